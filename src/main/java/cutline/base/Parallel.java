@@ -1,0 +1,53 @@
+package cutline.base;
+
+import com.google.common.base.Throwables;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Runs blocking work side by side. The first failure interrupts the rest and is thrown as it was. */
+public final class Parallel {
+    private Parallel() {}
+
+    /** Results come in the order of {@code items}. */
+    public static <T, R> List<R> map(int threads, Collection<T> items, Function<T, R> work) {
+        ExecutorService pool = Executors.newFixedThreadPool(
+                threads, Thread.ofPlatform().daemon().factory());
+        try {
+            CompletionService<R> finished = new ExecutorCompletionService<>(pool);
+            List<Future<R>> results = new ArrayList<>();
+            for (T item : items) {
+                results.add(finished.submit(() -> work.apply(item)));
+            }
+            for (int i = 0; i < results.size(); i++) {
+                finished.take().get();
+            }
+            return results.stream().map(Future::resultNow).toList();
+        } catch (ExecutionException e) {
+            Throwable cause = e.getCause() == null ? e : e.getCause();
+            Throwables.throwIfUnchecked(cause);
+            throw new IllegalStateException(cause);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new CancellationException("interrupted");
+        } finally {
+            pool.shutdownNow();
+        }
+    }
+
+    public static <T> void forEach(int threads, Collection<T> items, Consumer<T> work) {
+        map(threads, items, item -> {
+            work.accept(item);
+            return true;
+        });
+    }
+}

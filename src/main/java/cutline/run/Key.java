@@ -1,0 +1,51 @@
+package cutline.run;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.UUID;
+
+/** Names one document of one group: its collection's UUID, then the sort key of its {@code _id}. */
+public record Key(byte[] bytes) implements Comparable<Key> {
+    /** The made-up collection whose documents describe the real ones. Their ids are collection UUIDs. */
+    public static final UUID CATALOG = new UUID(0, 0);
+
+    private static final int UUID_BYTES = 16;
+
+    public static Key of(UUID collection, byte[] idSortKey) {
+        return new Key(ByteBuffer.allocate(UUID_BYTES + idSortKey.length)
+                .putLong(collection.getMostSignificantBits())
+                .putLong(collection.getLeastSignificantBits())
+                .put(idSortKey)
+                .array());
+    }
+
+    public static Key ofCatalogEntry(UUID collection) {
+        return of(CATALOG, of(collection, new byte[0]).bytes());
+    }
+
+    public UUID collection() {
+        ByteBuffer buffer = ByteBuffer.wrap(bytes);
+        return new UUID(buffer.getLong(), buffer.getLong());
+    }
+
+    @Override
+    public int compareTo(Key other) {
+        return Arrays.compareUnsigned(bytes, other.bytes);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Key key && Arrays.equals(bytes, key.bytes);
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.hashCode(bytes);
+    }
+
+    @Override
+    public String toString() {
+        return HexFormat.of().formatHex(bytes);
+    }
+}

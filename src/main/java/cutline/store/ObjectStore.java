@@ -1,0 +1,56 @@
+package cutline.store;
+
+import cutline.base.Parallel;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * What Cutline needs of a store. Keys are relative to the store's prefix, and no key is a folder of another. Reads and
+ * listings see every write that has been answered. Any call may throw {@link StoreUnavailable}; after a write, that
+ * means its outcome is unknown.
+ */
+public interface ObjectStore extends AutoCloseable {
+    int SIDE_BY_SIDE_CALLS = 64;
+
+    /** False means the key was taken, perhaps by an earlier try of this same call. Most callers want {@link #create}. */
+    boolean putIfAbsent(String key, byte[] bytes);
+
+    Optional<byte[]> get(String key);
+
+    /** Throws {@link MissingObject} if there is no such key. The result is shorter only where the object ends. */
+    byte[] getRange(String key, long offset, int length);
+
+    /** The first {@code limit} objects under {@code prefix}, in key order. */
+    List<Listed> list(String prefix, int limit);
+
+    /** Deleting a key reopens it to a stale writer. A key that is absent is no error. */
+    void delete(String key);
+
+    @Override
+    void close();
+
+    default List<Listed> list(String prefix) {
+        return list(prefix, Integer.MAX_VALUE);
+    }
+
+    default byte[] require(String key) {
+        return get(key).orElseThrow(() -> new MissingObject(key));
+    }
+
+    /** True if the key now holds exactly {@code bytes}. It reads back after a refusal, as a reply may have been lost. */
+    default boolean create(String key, byte[] bytes) {
+        return putIfAbsent(key, bytes)
+                || get(key).filter(held -> Arrays.equals(held, bytes)).isPresent();
+    }
+
+    /** Runs calls to this store side by side, and returns their results in order. */
+    default <T, R> List<R> each(Collection<T> items, Function<T, R> call) {
+        return Parallel.map(SIDE_BY_SIDE_CALLS, items, call);
+    }
+
+    /** {@code size} is what the store holds, and is 0 only for an empty object. */
+    record Listed(String key, long size) {}
+}
