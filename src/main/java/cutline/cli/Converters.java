@@ -1,0 +1,36 @@
+package cutline.cli;
+
+import cutline.base.ClusterTime;
+import java.time.Duration;
+import java.time.ZoneId;
+import java.util.function.Function;
+import picocli.CommandLine;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.TypeConversionException;
+
+/** Gives every command the same reading of {@link ClusterTime} and {@link Duration} options, and of sizes. */
+public final class Converters {
+    private Converters() {}
+
+    static void register(CommandLine command) {
+        command.registerConverter(ClusterTime.class, text -> read(text, t -> Times.parse(t, ZoneId.systemDefault())));
+        command.registerConverter(Duration.class, text -> read(text, Amounts::duration));
+    }
+
+    /** Picocli prints a {@link TypeConversionException}'s message as it is, and anything else with its class. */
+    static <T> T read(String text, Function<String, T> parser) {
+        try {
+            return parser.apply(text.strip());
+        } catch (WrongUsage | IllegalArgumentException wrong) {
+            throw new TypeConversionException(wrong.getMessage());
+        }
+    }
+
+    /** For {@code converter =}: bytes, or bytes a second. */
+    public static final class Size implements ITypeConverter<Long> {
+        @Override
+        public Long convert(String text) {
+            return read(text, Amounts::bytes);
+        }
+    }
+}

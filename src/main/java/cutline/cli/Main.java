@@ -1,0 +1,79 @@
+package cutline.cli;
+
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code cutline} command. */
+@Command(
+        name = "cutline",
+        description = "Backs up a sharded MongoDB cluster and restores it to any second.",
+        mixinStandardHelpOptions = true,
+        versionProvider = Main.Release.class,
+        scope = ScopeType.INHERIT,
+        usageHelpAutoWidth = true,
+        sortOptions = false,
+        subcommands = {
+            // Setting up and backing up
+
+            // Restoring
+
+            // Looking into the past
+
+            // Looking after the store
+
+            // Watching
+
+            // The directory server
+
+            // Trying it out
+
+            // Help
+            CommandLine.HelpCommand.class,
+        })
+public final class Main {
+    @Mixin
+    Output output;
+
+    public static void main(String[] args) {
+        System.exit(run(
+                new PrintWriter(System.out, true, StandardCharsets.UTF_8),
+                new PrintWriter(System.err, true, StandardCharsets.UTF_8),
+                args));
+    }
+
+    /** Runs one command in this process and returns its exit status. */
+    public static int run(PrintWriter out, PrintWriter err, String... args) {
+        return run(new CommandLine(new Main()), out, err, args);
+    }
+
+    static int run(CommandLine command, PrintWriter out, PrintWriter err, String... args) {
+        StandardOut standardOut = new StandardOut(out, args);
+        Errors errors = new Errors(standardOut, err);
+        Converters.register(command);
+        int status = command.setOut(standardOut)
+                .setErr(err)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .setParameterExceptionHandler((wrong, ignored) -> errors.wrongUsage(wrong))
+                .setExecutionExceptionHandler((thrown, ignored, parsed) -> errors.ended(thrown))
+                .execute(args);
+        standardOut.flush();
+        err.flush();
+        return status;
+    }
+
+    /** The version in the jar's manifest. */
+    static final class Release implements IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            @Nullable String version = Main.class.getPackage().getImplementationVersion();
+            return new String[] {"cutline " + (version == null ? "(unpackaged)" : version)};
+        }
+    }
+}
