@@ -1,0 +1,78 @@
+package cutline.base;
+
+import com.cronutils.model.CronType;
+import com.cronutils.model.definition.CronDefinitionBuilder;
+import com.cronutils.model.time.ExecutionTime;
+import com.cronutils.parser.CronParser;
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** When backups start: a cron line of five fields, or six with seconds first. It is read in UTC by every agent. */
+public final class Schedule {
+    public static final String HOURLY = "0 * * * *";
+    private static final int UNIX_FIELDS = 5;
+    private static final Map<String, String> NAMED =
+            Map.of("hourly", HOURLY, "daily", "0 0 * * *", "weekly", "0 0 * * 0");
+
+    private final String cron;
+    private final ExecutionTime ticks;
+
+    private Schedule(String cron, ExecutionTime ticks) {
+        this.cron = cron;
+        this.ticks = ticks;
+    }
+
+    /** Throws {@link IllegalArgumentException} with the cause. */
+    public static Schedule parse(String text) {
+        String lower = Ascii.toLowerCase(text.strip());
+        String line = NAMED.getOrDefault(CharMatcher.is('@').trimLeadingFrom(lower), lower);
+        List<String> fields =
+                Splitter.on(CharMatcher.whitespace()).omitEmptyStrings().splitToList(line);
+        if (fields.size() != UNIX_FIELDS && fields.size() != UNIX_FIELDS + 1) {
+            throw new IllegalArgumentException(
+                    "'" + text + "' is not a schedule; give five cron fields in quotes, like '" + HOURLY
+                            + "', or six with seconds first");
+        }
+        String cron = String.join(" ", fields);
+        Schedule schedule =
+                new Schedule(cron, ticks(cron, fields.size() == UNIX_FIELDS ? CronType.UNIX : CronType.SPRING53));
+        if (schedule.next(Instant.EPOCH).isEmpty()) {
+            throw new IllegalArgumentException("the schedule '" + text + "' names a day that never comes");
+        }
+        return schedule;
+    }
+
+    /** The latest tick at or before {@code now}. */
+    public Optional<Instant> latest(Instant now) {
+        Instant nextSecond = now.truncatedTo(ChronoUnit.SECONDS).plusSeconds(1);
+        return ticks.lastExecution(nextSecond.atZone(ZoneOffset.UTC)).map(ZonedDateTime::toInstant);
+    }
+
+    /** The first tick after {@code now}. */
+    public Optional<Instant> next(Instant now) {
+        return ticks.nextExecution(now.atZone(ZoneOffset.UTC)).map(ZonedDateTime::toInstant);
+    }
+
+    private static ExecutionTime ticks(String cron, CronType dialect) {
+        try {
+            return ExecutionTime.forCron(
+                    new CronParser(CronDefinitionBuilder.instanceDefinitionFor(dialect)).parse(cron));
+        } catch (IllegalArgumentException wrong) {
+            throw new IllegalArgumentException("'" + cron + "' is not a schedule: " + wrong.getMessage(), wrong);
+        }
+    }
+
+    /** The cron line, which {@link #parse} reads back. */
+    @Override
+    public String toString() {
+        return cron;
+    }
+}

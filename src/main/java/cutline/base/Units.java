@@ -1,0 +1,44 @@
+package cutline.base;
+
+import java.time.Duration;
+import java.util.Locale;
+
+/** Sizes and spans of time, rounded for people to read. */
+public final class Units {
+    private static final String PREFIXES = "KMGTPE";
+    private static final double STEP = 1000;
+    private static final double ROUNDS_UP_TO_STEP = 999.95;
+
+    private Units() {}
+
+    /** In powers of 1000: {@code 12.3 MB}. */
+    public static String bytes(long bytes) {
+        if (bytes < STEP) {
+            return bytes + " B";
+        }
+        double scaled = bytes / STEP;
+        int prefix = 0;
+        for (; scaled >= ROUNDS_UP_TO_STEP; prefix++) {
+            scaled /= STEP;
+        }
+        return String.format(Locale.ROOT, "%.1f %cB", scaled, PREFIXES.charAt(prefix));
+    }
+
+    /** The two largest units: {@code 45s}, {@code 3m20s}, {@code 7d}. */
+    public static String span(Duration span) {
+        if (span.toDays() > 0) {
+            return twoUnits(span.toDays(), "d", span.toHoursPart(), "h");
+        }
+        if (span.toHours() > 0) {
+            return twoUnits(span.toHours(), "h", span.toMinutesPart(), "m");
+        }
+        if (span.toMinutes() > 0) {
+            return twoUnits(span.toMinutes(), "m", span.toSecondsPart(), "s");
+        }
+        return Math.max(0, span.toSeconds()) + "s";
+    }
+
+    private static String twoUnits(long large, String largeUnit, int small, String smallUnit) {
+        return large + largeUnit + (small == 0 ? "" : small + smallUnit);
+    }
+}

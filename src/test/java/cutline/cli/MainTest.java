@@ -1,0 +1,115 @@
+package cutline.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import cutline.base.ClusterTime;
+import cutline.base.Failure;
+import cutline.base.Refused;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.bson.BsonDocument;
+import org.junit.jupiter.api.Test;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+class MainTest {
+    private final StringWriter out = new StringWriter();
+    private final StringWriter err = new StringWriter();
+
+    @Test
+    void eachEndingHasItsStatusAndOneJsonValue() {
+        Map<RuntimeException, Integer> statuses = Map.of(
+                new Failure("why"), 1,
+                new IllegalStateException("why"), 1,
+                new WrongUsage("why"), 2,
+                new Refused("why"), 3,
+                new NoSuchDocument("why"), 4);
+        statuses.forEach((thrown, status) -> {
+            out.getBuffer().setLength(0);
+
+            assertThat(run(throwing(thrown), "probe", "--json")).isEqualTo(status);
+
+            assertThat(out.toString()).hasLineCount(1);
+            BsonDocument value = BsonDocument.parse(out.toString());
+            assertThat(value.getString("reason").getValue()).contains("why");
+            assertThat(value.getString("state").getValue()).isEqualTo(status == 3 ? "refused" : "failed");
+        });
+        assertThat(err.toString()).hasLineCount(statuses.size());
+    }
+
+    @Test
+    void anUnknownOptionIsWrongUsageInJsonToo() {
+        assertThat(run(_ -> {}, "probe", "--nonsense", "--json")).isEqualTo(2);
+
+        assertThat(BsonDocument.parse(out.toString()).getString("reason").getValue())
+                .contains("--nonsense");
+        assertThat(err.toString()).contains("cutline probe --help");
+    }
+
+    @Test
+    void aFailureAfterTheResultAddsNoSecondValue() {
+        Consumer<Output> answer = output -> output.result(Json.object("ok", false), "no");
+
+        assertThat(run(answer.andThen(throwing(new Failure("late"))), "--json", "probe"))
+                .isEqualTo(1);
+
+        assertThat(out.toString().strip()).isEqualTo("{\"ok\": false}");
+    }
+
+    @Test
+    void passwordsAreHidden() {
+        run(throwing(new Failure("cannot reach mongodb://ann:hun@ter2@db1:27017")), "probe", "--json");
+
+        assertThat(out + " " + err).doesNotContain("hun", "ter2").contains("ann:****@db1");
+    }
+
+    @Test
+    void jsonIsPlain() {
+        BsonDocument value = Json.object(
+                "n",
+                1L << 40,
+                "t",
+                List.of(ClusterTime.of(7, 1), ClusterTime.of(7, 2).bson()),
+                "at",
+                Instant.EPOCH,
+                "no",
+                null);
+
+        assertThat(Json.plain(value))
+                .isEqualTo(
+                        "{\"n\": 1099511627776, \"t\": [\"7,1\", \"7,2\"], \"at\": \"1970-01-01T00:00:00Z\", \"no\": null}");
+    }
+
+    private static Consumer<Output> throwing(RuntimeException thrown) {
+        return _ -> {
+            throw thrown;
+        };
+    }
+
+    private int run(Consumer<Output> body, String... args) {
+        CommandLine command = new CommandLine(new Main()).addSubcommand(new Probe(body));
+        return Main.run(command, new PrintWriter(out), new PrintWriter(err), args);
+    }
+
+    @Command(name = "probe")
+    static final class Probe implements Runnable {
+        private final Consumer<Output> body;
+
+        @Mixin
+        Output output;
+
+        Probe(Consumer<Output> body) {
+            this.body = body;
+        }
+
+        @Override
+        public void run() {
+            body.accept(output);
+        }
+    }
+}
