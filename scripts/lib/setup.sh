@@ -1,0 +1,59 @@
+# shellcheck shell=bash
+# Shared by the scripts: finds each tool, or installs it from conda-forge into .tools.
+
+root=$(cd "$(dirname "${BASH_SOURCE[0]}")/../.." && pwd)
+# shellcheck source=scripts/lib/java.sh
+source "$root/scripts/lib/java.sh"
+
+MONGODB_VERSION=8.0.23
+
+fail() {
+  echo "$*" >&2
+  exit 1
+}
+
+# install_tool FOLDER DESCRIPTION PACKAGE...
+install_tool() {
+  local prefix=$root/.tools/$1 description=$2 installer
+  shift 2
+  for installer in micromamba mamba conda; do
+    command -v "$installer" >/dev/null || continue
+    echo "Installing $description into $prefix" >&2
+    # An install that was interrupted leaves a folder that the installers refuse.
+    rm -rf "$prefix"
+    "$installer" create --yes --quiet --prefix "$prefix" --override-channels --channel conda-forge "$@" >&2 ||
+      fail "$installer could not install $description (conda-forge: $*)."
+    return 0
+  done
+  fail "Missing: $description. Install it, or install micromamba, mamba or conda and run this again to have it fetched."
+}
+
+need_java() {
+  find_java javac && return 0
+  install_tool jdk "JDK $JAVA_RELEASE" "openjdk=$JAVA_RELEASE"
+  find_java javac || fail "No JDK $JAVA_RELEASE in $root/.tools/jdk after installing it."
+}
+
+# need_program COMMAND PACKAGE
+need_program() {
+  PATH=$PATH:$root/.tools/$2/bin
+  command -v "$1" >/dev/null || install_tool "$2" "$2" "$2"
+}
+
+# need_mongodb [VERSION]
+need_mongodb() {
+  local version=${1:-$MONGODB_VERSION}
+  local bin=.tools/mongodb-$version/bin
+  [[ -x $root/$bin/mongod && -x $root/$bin/mongos ]] ||
+    install_tool "mongodb-$version" "MongoDB $version (mongod and mongos in $bin)" "mongodb=$version"
+}
+
+maven() {
+  need_java
+  need_program mvn maven
+  (cd "$root" && mvn --batch-mode --no-transfer-progress "$@")
+}
+
+build() {
+  maven --quiet -Dmaven.test.skip package >&2
+}

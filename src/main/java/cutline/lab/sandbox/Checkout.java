@@ -1,0 +1,34 @@
+package cutline.lab.sandbox;
+
+import cutline.base.Failure;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** The checkout that this code was built in, and the programs that the scripts put there. */
+public final class Checkout {
+    private Checkout() {}
+
+    /** Both {@code target/cutline.jar} and {@code target/classes} lie two levels below it. */
+    public static Path root() {
+        String code = Checkout.class
+                .getProtectionDomain()
+                .getCodeSource()
+                .getLocation()
+                .toString();
+        return Path.of(URI.create(code)).resolve("../..").normalize();
+    }
+
+    public static Path launcher() {
+        return root().resolve("bin/cutline");
+    }
+
+    public static Path mongoProgram(String version, String name) {
+        Path program = root().resolve(".tools/mongodb-" + version + "/bin/" + name);
+        if (!Files.isExecutable(program)) {
+            throw new Failure("MongoDB " + version + " is not installed: there is no " + program
+                    + ". scripts/build installs " + ClusterSpec.DEFAULT_VERSION + " and scripts/test the others.");
+        }
+        return program;
+    }
+}

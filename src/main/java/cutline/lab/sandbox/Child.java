@@ -1,0 +1,176 @@
+package cutline.lab.sandbox;
+
+import cutline.base.Failure;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** A program that can be killed, paused and started again. It ends with this JVM unless it is detached. */
+public final class Child {
+    private static final int LOG_TAIL_CHARS = 2_000;
+    private static final Set<Process> ATTACHED = ConcurrentHashMap.newKeySet();
+    private static boolean exiting;
+
+    static {
+        Runtime.getRuntime().addShutdownHook(new Thread(Child::killAttached));
+    }
+
+    private final String name;
+    private final Path log;
+    private final ProcessBuilder builder;
+    private volatile @Nullable Process process;
+
+    /** Every run's output is appended to {@code log}. */
+    public Child(String name, List<String> command, Map<String, String> environment, Path log) {
+        this.name = name;
+        this.log = log;
+        this.builder = new ProcessBuilder(command)
+                .redirectInput(new File("/dev/null"))
+                .redirectOutput(Redirect.appendTo(log.toFile()))
+                .redirectErrorStream(true);
+        builder.environment().putAll(environment);
+    }
+
+    public String name() {
+        return name;
+    }
+
+    public Path logFile() {
+        return log;
+    }
+
+    public String log() {
+        return Folders.read(log);
+    }
+
+    /** Starts the program unless it is running, and returns at once. */
+    public synchronized void start() {
+        if (!isAlive()) {
+            process = launch(builder);
+        }
+    }
+
+    public boolean isAlive() {
+        Process current = process;
+        return current != null && current.isAlive();
+    }
+
+    public ProcessHandle handle() {
+        return started().toHandle();
+    }
+
+    /** SIGKILL, as in a crash. Returns once the process is gone. */
+    public void kill() {
+        if (isAlive()) {
+            started().destroyForcibly();
+            awaitExit();
+        }
+    }
+
+    /** SIGTERM. Returns once the process is gone. */
+    public void stop() {
+        if (isAlive()) {
+            started().destroy();
+            resume();
+            Await.until(name + " to stop", () -> !isAlive());
+        }
+    }
+
+    public void pause() {
+        signal("STOP");
+    }
+
+    public void resume() {
+        signal("CONT");
+    }
+
+    /** Returns the exit status. */
+    public int awaitExit() {
+        return started().onExit().join().exitValue();
+    }
+
+    /** Fails at once, with the end of the log, if the program exits instead. */
+    public void awaitListening(int port) {
+        Await.until(name + " to listen on port " + port, () -> {
+            requireAlive();
+            try (Socket socket = new Socket()) {
+                socket.connect(Ports.address(port));
+                return true;
+            } catch (IOException e) {
+                return false;
+            }
+        });
+    }
+
+    public void requireAlive() {
+        if (!isAlive()) {
+            throw new Failure(name + " exited with status " + awaitExit() + ". " + logTail());
+        }
+    }
+
+    public String logTail() {
+        String text = log();
+        return "The end of " + log + ":\n" + text.substring(Math.max(0, text.length() - LOG_TAIL_CHARS));
+    }
+
+    /** Lets the process outlive this JVM. */
+    public void detach() {
+        ATTACHED.remove(started());
+    }
+
+    /** Starts a process that is killed when this JVM ends. */
+    public static Process launch(ProcessBuilder builder) {
+        synchronized (ATTACHED) {
+            if (exiting) {
+                throw new Failure("Interrupted.");
+            }
+            try {
+                Process started = builder.start();
+                ATTACHED.removeIf(old -> !old.isAlive());
+                ATTACHED.add(started);
+                return started;
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+
+    private static void killAttached() {
+        synchronized (ATTACHED) {
+            exiting = true;
+            ATTACHED.forEach(Process::destroyForcibly);
+            ATTACHED.forEach(process -> process.onExit().join());
+        }
+    }
+
+    private void signal(String signal) {
+        if (isAlive()) {
+            // The shell's own kill, since small images have no kill program.
+            launch(new ProcessBuilder(
+                            "sh", "-c", "kill -" + signal + " " + started().pid()))
+                    .onExit()
+                    .join();
+        }
+    }
+
+    private Process started() {
+        Process current = process;
+        if (current == null) {
+            throw new IllegalStateException(name + " was never started");
+        }
+        return current;
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+}

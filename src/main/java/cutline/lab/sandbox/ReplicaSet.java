@@ -1,0 +1,73 @@
+package cutline.lab.sandbox;
+
+import cutline.base.Parallel;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.bson.Document;
+
+/** One group of a local cluster. A shard's name is its replica set's name, except that a config shard is "config". */
+public record ReplicaSet(String name, List<Node> members) {
+    /** Waits for one if there is none. */
+    public Node primary() {
+        return Await.value(
+                "a primary of " + name,
+                () -> members.stream().filter(Node::isPrimary).findFirst());
+    }
+
+    public List<Node> secondaries() {
+        return members.stream().filter(Node::isSecondary).toList();
+    }
+
+    public String uri() {
+        return "mongodb://" + addresses() + "/?replicaSet=" + name;
+    }
+
+    /** {@code NAME/HOST:PORT,...}, as addShard takes it. */
+    public String seedList() {
+        return name + "/" + addresses();
+    }
+
+    /** Has {@code member} call an election now, which saves waiting for the election timeout. */
+    public void stepUp(Node member) {
+        Await.until(member + " to become primary", () -> {
+            member.process().requireAlive();
+            if (member.isSecondary()) {
+                member.admin(new Document("replSetStepUp", 1));
+            }
+            return member.isPrimary();
+        });
+    }
+
+    /** Waits for a primary, and for every other running member to be a secondary. */
+    public void awaitHealthy() {
+        Await.until(
+                "the members of " + name + " to be ready",
+                () -> members.stream()
+                        .filter(Node::isRunning)
+                        .allMatch(node -> node.isPrimary() || node.isSecondary()));
+        primary();
+    }
+
+    void initiate(Duration electionTimeout) {
+        Parallel.forEach(members.size(), members, Node::start);
+        List<Document> hosts = IntStream.range(0, members.size())
+                .mapToObj(i ->
+                        new Document("_id", i).append("host", members.get(i).address()))
+                .toList();
+        long timeoutMs = electionTimeout.toMillis();
+        // Five heartbeats to a timeout, as in MongoDB's defaults.
+        Document settings =
+                new Document("electionTimeoutMillis", timeoutMs).append("heartbeatIntervalMillis", timeoutMs / 5);
+        Node first = members.getFirst();
+        first.admin(new Document(
+                "replSetInitiate",
+                new Document("_id", name).append("members", hosts).append("settings", settings)));
+        stepUp(first);
+    }
+
+    private String addresses() {
+        return members.stream().map(Node::address).collect(Collectors.joining(","));
+    }
+}
