@@ -10,7 +10,7 @@ public record Key(byte[] bytes) implements Comparable<Key> {
     /** The made-up collection whose documents describe the real ones. Their ids are collection UUIDs. */
     public static final UUID CATALOG = new UUID(0, 0);
 
-    private static final int UUID_BYTES = 16;
+    static final int UUID_BYTES = 16;
 
     public static Key of(UUID collection, byte[] idSortKey) {
         return new Key(ByteBuffer.allocate(UUID_BYTES + idSortKey.length)
@@ -22,6 +22,20 @@ public record Key(byte[] bytes) implements Comparable<Key> {
 
     public static Key ofCatalogEntry(UUID collection) {
         return of(CATALOG, of(collection, new byte[0]).bytes());
+    }
+
+    /** Sorts before every document of {@code collection}. */
+    public static Key first(UUID collection) {
+        return of(collection, new byte[0]);
+    }
+
+    /** The smallest key after this one. */
+    public Key next() {
+        return new Key(Arrays.copyOf(bytes, bytes.length + 1));
+    }
+
+    public boolean sameCollection(Key other) {
+        return Arrays.equals(bytes, 0, UUID_BYTES, other.bytes, 0, UUID_BYTES);
     }
 
     public UUID collection() {

@@ -1,6 +1,7 @@
 package cutline.run;
 
 import cutline.base.ClusterTime;
+import java.util.Collection;
 
 /**
  * Names a stored run, and says enough of it to plan a read without opening it.
@@ -8,6 +9,7 @@ import cutline.base.ClusterTime;
  * @param object the run's key in the store
  * @param indexOffset where the index and key filter start; they extend to {@code storedBytes}
  * @param rawBytes the sum of the bodies' lengths
+ * @param largestBlock the uncompressed length of its largest block
  */
 public record RunRef(
         String object,
@@ -15,7 +17,21 @@ public record RunRef(
         long indexOffset,
         long versions,
         long rawBytes,
+        int largestBlock,
         Key firstKey,
         Key lastKey,
         ClusterTime oldest,
-        ClusterTime newest) {}
+        ClusterTime newest) {
+    public static long storedBytes(Collection<RunRef> runs) {
+        return runs.stream().mapToLong(RunRef::storedBytes).sum();
+    }
+
+    public static long rawBytes(Collection<RunRef> runs) {
+        return runs.stream().mapToLong(RunRef::rawBytes).sum();
+    }
+
+    RunRef storedAs(String name, long length) {
+        return new RunRef(
+                name, length, indexOffset, versions, rawBytes, largestBlock, firstKey, lastKey, oldest, newest);
+    }
+}

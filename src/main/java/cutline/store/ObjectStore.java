@@ -5,7 +5,10 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * What Cutline needs of a store. Keys are relative to the store's prefix, and no key is a folder of another. Reads and
@@ -49,6 +52,13 @@ public interface ObjectStore extends AutoCloseable {
     /** Runs calls to this store side by side, and returns their results in order. */
     default <T, R> List<R> each(Collection<T> items, Function<T, R> call) {
         return Parallel.map(SIDE_BY_SIDE_CALLS, items, call);
+    }
+
+    /** Starts calls to this store whose result is wanted later. A store that must stay on one thread runs them at once. */
+    default <R> Future<R> ahead(Supplier<R> calls) {
+        FutureTask<R> task = new FutureTask<>(calls::get);
+        Thread.startVirtualThread(task);
+        return task;
     }
 
     /** {@code size} is what the store holds, and is 0 only for an empty object. */

@@ -1,0 +1,36 @@
+package cutline.run;
+
+import cutline.base.Damaged;
+import java.util.Iterator;
+import java.util.zip.CRC32C;
+
+/** Where one compressed block lies in its run. */
+record Block(long offset, int storedBytes, int rawBytes, int checksum) {
+    /** A block ends with the version that takes it to this size. */
+    static final int TARGET_BYTES = 32 << 10;
+
+    /** Room for MongoDB's largest document, with a key as long again. */
+    static final int MAX_BYTES = 48 << 20;
+
+    static int checksum(byte[] bytes, int offset, int length) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes, offset, length);
+        return (int) crc.getValue();
+    }
+
+    long end() {
+        return offset + storedBytes;
+    }
+
+    /** Decodes this block from {@code bytes}, which start at {@code bytesOffset} in the run. */
+    Iterator<Version> read(String object, byte[] bytes, long bytesOffset) {
+        int start = (int) (offset - bytesOffset);
+        if (storedBytes > bytes.length - start) {
+            throw new Damaged(object, "it is cut short");
+        }
+        if (checksum(bytes, start, storedBytes) != checksum) {
+            throw new Damaged(object, "the block at byte " + offset + " fails its checksum");
+        }
+        return new BlockReader(object, Compression.decompress(object, bytes, start, storedBytes, rawBytes));
+    }
+}

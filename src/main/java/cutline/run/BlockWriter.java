@@ -1,0 +1,46 @@
+package cutline.run;
+
+import java.util.Arrays;
+
+/** Encodes versions into one block after another. Each key and time is written relative to the one before it. */
+final class BlockWriter {
+    private static final byte[] NO_KEY = {};
+
+    private final Output raw = new Output(Block.TARGET_BYTES + Block.TARGET_BYTES / 4);
+    private byte[] previousKey = NO_KEY;
+    private long previousTime;
+
+    void add(Version version) {
+        byte[] key = version.key().bytes();
+        int mismatch = Arrays.mismatch(key, previousKey);
+        int shared = mismatch < 0 ? key.length : mismatch;
+        raw.varint(shared);
+        raw.string(key, shared);
+        raw.varint(version.time().value() ^ previousTime);
+        raw.varint(version.ordinal());
+        raw.varint(BlockReader.KINDS.indexOf(version.kind()));
+        raw.string(version.body());
+        previousKey = key;
+        previousTime = version.time().value();
+    }
+
+    int rawBytes() {
+        return raw.size();
+    }
+
+    boolean isFull() {
+        return raw.size() >= Block.TARGET_BYTES;
+    }
+
+    /** Returns the compressed block, and starts the next. */
+    byte[] take() {
+        if (raw.size() > Block.MAX_BYTES) {
+            throw new IllegalArgumentException("a version of " + raw.size() + " bytes is too large to store");
+        }
+        byte[] stored = Compression.compress(raw.array(), raw.size());
+        raw.clear();
+        previousKey = NO_KEY;
+        previousTime = 0;
+        return stored;
+    }
+}

@@ -1,0 +1,54 @@
+package cutline.run;
+
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** An iterator that holds buffers, requests or temporary files until it is closed. For one thread at a time. */
+public interface Cursor<T> extends Iterator<T>, AutoCloseable {
+    @Override
+    void close();
+
+    static <T> Cursor<T> of(Iterable<T> items) {
+        return of(items.iterator(), () -> {});
+    }
+
+    static <T> Cursor<T> of(Iterator<T> items, Runnable onClose) {
+        return new Cursor<>() {
+            @Override
+            public boolean hasNext() {
+                return items.hasNext();
+            }
+
+            @Override
+            public T next() {
+                return items.next();
+            }
+
+            @Override
+            public void close() {
+                onClose.run();
+            }
+        };
+    }
+
+    default Cursor<T> filter(Predicate<T> keep) {
+        return of(Iterators.filter(this, keep::test), this::close);
+    }
+
+    default <R> Cursor<R> map(Function<T, R> change) {
+        return of(Iterators.transform(this, change::apply), this::close);
+    }
+
+    /** Reads what is left into memory, and closes the cursor. */
+    default List<T> toList() {
+        try {
+            return Lists.newArrayList(this);
+        } finally {
+            close();
+        }
+    }
+}

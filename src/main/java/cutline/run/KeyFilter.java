@@ -1,0 +1,44 @@
+package cutline.run;
+
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.ImmutableLongArray;
+
+/** A Bloom filter over a run's keys and collections. About one in a hundred absent keys passes it. */
+record KeyFilter(byte[] bits) {
+    private static final int BITS_PER_KEY = 10;
+    private static final int PROBES = 7;
+    private static final int MIN_BYTES = 16;
+
+    static long hash(Key key) {
+        return Hashing.murmur3_128().hashBytes(key.bytes()).asLong();
+    }
+
+    static KeyFilter of(ImmutableLongArray hashes) {
+        KeyFilter filter = new KeyFilter(new byte[MIN_BYTES + hashes.length() * BITS_PER_KEY / Byte.SIZE]);
+        hashes.forEach(filter::add);
+        return filter;
+    }
+
+    boolean mayContain(Key key) {
+        long hash = hash(key);
+        for (int probe = 0; probe < PROBES; probe++) {
+            int bit = bit(hash, probe);
+            if ((bits[bit >>> 3] & 1 << (bit & 7)) == 0) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void add(long hash) {
+        for (int probe = 0; probe < PROBES; probe++) {
+            int bit = bit(hash, probe);
+            bits[bit >>> 3] |= (byte) (1 << (bit & 7));
+        }
+    }
+
+    private int bit(long hash, int probe) {
+        long mixed = Integer.toUnsignedLong((int) hash + probe * (int) (hash >>> 32));
+        return (int) ((mixed * bits.length * Byte.SIZE) >>> 32);
+    }
+}

@@ -1,0 +1,37 @@
+package cutline.run;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+
+/** Runs in key order that do not overlap, so that a merge needs only one of them open at a time. */
+record Lane(List<RunRef> runs) {
+    /** The fewest lanes that hold {@code runs}, largest first. */
+    static List<Lane> arrange(List<RunRef> runs) {
+        PriorityQueue<List<RunRef>> lanes =
+                new PriorityQueue<>(Comparator.comparing(lane -> lane.getLast().lastKey()));
+        for (RunRef run :
+                runs.stream().sorted(Comparator.comparing(RunRef::firstKey)).toList()) {
+            boolean fits =
+                    !lanes.isEmpty() && lanes.element().getLast().lastKey().compareTo(run.firstKey()) < 0;
+            List<RunRef> lane = fits ? lanes.remove() : new ArrayList<>();
+            lane.add(run);
+            lanes.add(lane);
+        }
+        return lanes.stream()
+                .map(Lane::new)
+                .sorted(Comparator.comparingLong(Lane::storedBytes).reversed())
+                .toList();
+    }
+
+    long storedBytes() {
+        return RunRef.storedBytes(runs);
+    }
+
+    /** What reading this lane holds in memory, with the least read-ahead. */
+    long memory() {
+        int largestBlock = runs.stream().mapToInt(RunRef::largestBlock).max().orElse(0);
+        return 3L * Math.max(largestBlock, Block.TARGET_BYTES);
+    }
+}

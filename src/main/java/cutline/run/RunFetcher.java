@@ -1,0 +1,117 @@
+package cutline.run;
+
+import com.google.common.base.Throwables;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import cutline.base.Damaged;
+import cutline.store.ObjectStore;
+import java.util.Arrays;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+
+/** Gets the indexes and blocks of runs from one store. All fetchers of a process share one budget for their caches. */
+final class RunFetcher {
+    /** A run this small is fetched whole, with its index, and a read this small is kept for its neighbours. */
+    static final int SMALL_READ_BYTES = 64 << 10;
+
+    private static final long INDEX_CACHE_BYTES = 24 << 20;
+    private static final long READ_CACHE_BYTES = 8 << 20;
+    private static final int ENTRY_OVERHEAD_BYTES = 400;
+    private static final int BLOCK_OVERHEAD_BYTES = 80;
+
+    private static final Cache<Place, RunIndex> INDEXES = CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumWeight(INDEX_CACHE_BYTES)
+            .<Place, RunIndex>weigher((place, index) ->
+                    ENTRY_OVERHEAD_BYTES + place.length() + index.blocks().size() * BLOCK_OVERHEAD_BYTES)
+            .build();
+    private static final Cache<Place, byte[]> SMALL_READS = CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumWeight(READ_CACHE_BYTES)
+            .<Place, byte[]>weigher((place, bytes) -> ENTRY_OVERHEAD_BYTES + bytes.length)
+            .build();
+
+    private final ObjectStore store;
+    private final Object identity = new Object();
+    private final Semaphore requests = new Semaphore(ObjectStore.SIDE_BY_SIDE_CALLS);
+
+    RunFetcher(ObjectStore store) {
+        this.store = store;
+    }
+
+    RunIndex index(RunRef run) {
+        long length = run.storedBytes() - run.indexOffset();
+        if (run.indexOffset() < 0 || length <= 0 || length > Integer.MAX_VALUE) {
+            throw new Damaged(run.object(), "the record that names it gives impossible sizes");
+        }
+        Place place = new Place(identity, run.object(), run.indexOffset(), (int) length);
+        RunIndex index = INDEXES.getIfPresent(place);
+        if (index == null) {
+            index = RunIndex.decode(run, isSmall(run) ? whole(run) : get(place));
+            INDEXES.put(place, index);
+        }
+        return index;
+    }
+
+    byte[] read(RunRef run, Extent extent) {
+        if (isSmall(run)) {
+            int offset = (int) extent.offset();
+            return Arrays.copyOfRange(whole(run), offset, offset + extent.length());
+        }
+        Place place = new Place(identity, run.object(), extent.offset(), extent.length());
+        return extent.length() <= SMALL_READ_BYTES ? getCached(place) : get(place);
+    }
+
+    <T> Future<T> ahead(Supplier<T> reading) {
+        return store.ahead(reading);
+    }
+
+    /** Waits for a read that was started ahead, and throws what it threw. */
+    static <T> T await(Future<T> reading) {
+        try {
+            return reading.get();
+        } catch (ExecutionException e) {
+            Throwable cause = e.getCause() == null ? e : e.getCause();
+            Throwables.throwIfUnchecked(cause);
+            throw new IllegalStateException(cause);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new CancellationException("interrupted");
+        }
+    }
+
+    private static boolean isSmall(RunRef run) {
+        return run.storedBytes() <= SMALL_READ_BYTES;
+    }
+
+    private byte[] whole(RunRef run) {
+        return getCached(new Place(identity, run.object(), 0, (int) run.storedBytes()));
+    }
+
+    private byte[] getCached(Place place) {
+        byte[] bytes = SMALL_READS.getIfPresent(place);
+        if (bytes == null) {
+            bytes = get(place);
+            SMALL_READS.put(place, bytes);
+        }
+        return bytes;
+    }
+
+    private byte[] get(Place place) {
+        requests.acquireUninterruptibly();
+        try {
+            byte[] bytes = store.getRange(place.object(), place.offset(), place.length());
+            if (bytes.length != place.length()) {
+                throw new Damaged(place.object(), "it is cut short");
+            }
+            return bytes;
+        } finally {
+            requests.release();
+        }
+    }
+
+    private record Place(Object fetcher, String object, long offset, int length) {}
+}

@@ -1,0 +1,103 @@
+package cutline.run;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Comparators;
+import cutline.run.RunCursor.ReadAhead;
+import cutline.store.ObjectStore;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Reads sets of stored runs as one sorted stream. Any number of threads may share a reader, and should, as it caches
+ * indexes. An open cursor holds at most about 20 MB, however many runs it covers, unless documents are larger than
+ * that allows. Reading throws {@link cutline.base.Damaged} or {@link cutline.store.MissingObject} rather than skip.
+ */
+public final class RunReader {
+    private static final int MIN_REQUEST_BYTES = Block.TARGET_BYTES;
+    private static final int MAX_REQUEST_BYTES = 1 << 20;
+    private static final int REQUESTS_AHEAD = 3;
+    /** Shared between the lanes of a merge by their size. */
+    private static final int REQUEST_BYTES_OF_ALL_LANES = 2 << 20;
+
+    private final ObjectStore store;
+    private final RunFetcher fetcher;
+
+    public RunReader(ObjectStore store) {
+        this.store = store;
+        fetcher = new RunFetcher(store);
+    }
+
+    /** Every version in {@code range}, in order and without exact duplicates. */
+    public Cursor<Version> scan(List<RunRef> runs, KeyRange range) {
+        return read(runs, new Selection.Range(range));
+    }
+
+    /** Every version of the given keys, in order and without exact duplicates. */
+    public Cursor<Version> lookup(List<RunRef> runs, List<Key> sortedKeys) {
+        checkArgument(Comparators.isInOrder(sortedKeys, Comparator.naturalOrder()), "keys are out of order");
+        return read(runs, new Selection.Keys(List.copyOf(sortedKeys)));
+    }
+
+    /** About how many uncompressed bytes a scan of {@code range} would decode. It errs by up to two blocks a run. */
+    public long estimateBytes(List<RunRef> runs, KeyRange range) {
+        return new Sizing(fetcher, runs, range).bytes();
+    }
+
+    /** Ascending keys that cut {@code range} into pieces of about {@code pieceBytes}; see {@link KeyRange#cutAt}. */
+    public List<Key> splitPoints(List<RunRef> runs, KeyRange range, long pieceBytes) {
+        return new Sizing(fetcher, runs, range).splitPoints(pieceBytes);
+    }
+
+    /** Reads the whole run afresh, and throws unless every byte of it is sound and it is what {@code run} describes. */
+    public void check(RunRef run) {
+        StoredRun.of(run, store.require(run.object())).check();
+    }
+
+    private Cursor<Version> read(List<RunRef> runs, Selection selection) {
+        List<List<Lane>> passes =
+                passes(Lane.arrange(runs.stream().filter(selection::overlaps).toList()));
+        if (passes.size() == 1) {
+            return merge(passes.getFirst(), selection);
+        }
+        try (Spills spills = new Spills()) {
+            for (List<Lane> pass : passes.subList(1, passes.size())) {
+                spills.add(merge(pass, selection));
+            }
+            // The largest lanes need not go through a file.
+            return new Merge(List.of(spills.merged(), merge(passes.getFirst(), selection)));
+        }
+    }
+
+    /** Groups lanes so that each group can be merged within the memory budget. The first leaves room for files. */
+    private static List<List<Lane>> passes(List<Lane> lanes) {
+        if (lanes.size() <= 2 || lanes.stream().mapToLong(Lane::memory).sum() <= Spills.MERGE_BYTES) {
+            return List.of(lanes);
+        }
+        List<List<Lane>> passes = new ArrayList<>(List.of(new ArrayList<>()));
+        long room = Spills.MERGE_BYTES / 4;
+        for (Lane lane : lanes) {
+            if (lane.memory() > room && !passes.getLast().isEmpty()) {
+                passes.add(new ArrayList<>());
+                room = Spills.MERGE_BYTES;
+            }
+            passes.getLast().add(lane);
+            room -= lane.memory();
+        }
+        return passes;
+    }
+
+    private Cursor<Version> merge(List<Lane> lanes, Selection selection) {
+        double storedBytes =
+                (double) lanes.stream().mapToLong(Lane::storedBytes).sum();
+        List<LaneCursor> cursors = new ArrayList<>();
+        for (Lane lane : lanes) {
+            long share = (long) (REQUEST_BYTES_OF_ALL_LANES * (lane.storedBytes() / storedBytes));
+            int request = Math.clamp(share, MIN_REQUEST_BYTES, MAX_REQUEST_BYTES);
+            int ahead = Math.clamp(REQUESTS_AHEAD * share, request, REQUESTS_AHEAD * request);
+            cursors.add(new LaneCursor(fetcher, lane, selection, new ReadAhead(request, ahead)));
+        }
+        return new Merge(cursors);
+    }
+}

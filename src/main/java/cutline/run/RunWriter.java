@@ -1,0 +1,131 @@
+package cutline.run;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.ImmutableLongArray;
+import cutline.base.ClusterTime;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Builds one run in memory from versions in order. It compresses as it goes, and keeps no version's body. */
+public final class RunWriter {
+    private final BlockWriter block = new BlockWriter();
+    private final List<byte[]> parts = new ArrayList<>();
+    private final List<Block> blocks = new ArrayList<>();
+    private final List<Key> lastKeys = new ArrayList<>();
+    private final ImmutableLongArray.Builder keyHashes = ImmutableLongArray.builder();
+    private @Nullable Key firstKey;
+    private @Nullable Version last;
+    private ClusterTime oldest = ClusterTime.MAX;
+    private ClusterTime newest = ClusterTime.MIN;
+    private long versions;
+    private long rawBytes;
+    private long size;
+    private long storedBytes;
+
+    /** One run of at least one version. */
+    public static RunBytes write(Iterable<Version> sorted) {
+        RunWriter writer = new RunWriter();
+        sorted.forEach(writer::add);
+        return writer.finish();
+    }
+
+    /**
+     * Cuts a sorted stream into runs whose {@link #size} is about {@code runBytes}, each built when it is asked for. A
+     * key's versions stay in one run unless that would double its size.
+     */
+    public static Iterator<RunBytes> cut(Iterator<Version> sorted, long runBytes) {
+        PeekingIterator<Version> versions = Iterators.peekingIterator(sorted);
+        return new AbstractIterator<>() {
+            @Override
+            protected @Nullable RunBytes computeNext() {
+                RunWriter writer = new RunWriter();
+                while (versions.hasNext() && writer.hasRoom(versions.peek().key(), runBytes)) {
+                    writer.add(versions.next());
+                }
+                return writer.isEmpty() ? endOfData() : writer.finish();
+            }
+        };
+    }
+
+    public void add(Version version) {
+        Key key = version.key();
+        checkArgument(last == null || last.compareTo(version) <= 0, "versions are out of order at key %s", key);
+        if (last == null) {
+            firstKey = key;
+        }
+        if (last == null || !last.key().sameCollection(key)) {
+            keyHashes.add(KeyFilter.hash(Key.first(key.collection())));
+        }
+        if (last == null || !last.key().equals(key)) {
+            keyHashes.add(KeyFilter.hash(key));
+        }
+        last = version;
+        oldest = oldest.min(version.time());
+        newest = newest.max(version.time());
+        versions++;
+        rawBytes += version.body().length;
+        size += key.bytes().length + version.body().length;
+        block.add(version);
+        if (block.isFull()) {
+            endBlock(key);
+        }
+    }
+
+    public boolean isEmpty() {
+        return versions == 0;
+    }
+
+    /** The bytes of the keys and bodies added so far. */
+    public long size() {
+        return size;
+    }
+
+    /** Call once, after at least one version. */
+    public RunBytes finish() {
+        checkState(!isEmpty(), "a run cannot be empty");
+        if (block.rawBytes() > 0) {
+            endBlock(Objects.requireNonNull(last).key());
+        }
+        int largestBlock = blocks.stream().mapToInt(Block::rawBytes).max().orElseThrow();
+        RunRef run = new RunRef(
+                "",
+                0,
+                storedBytes,
+                versions,
+                rawBytes,
+                largestBlock,
+                Objects.requireNonNull(firstKey),
+                lastKeys.getLast(),
+                oldest,
+                newest);
+        parts.add(new RunIndex(run, blocks, lastKeys, KeyFilter.of(keyHashes.build())).encode());
+        byte[] bytes = Bytes.concat(parts.toArray(byte[][]::new));
+        parts.clear();
+        int length = bytes.length;
+        return new RunBytes(bytes, object -> run.storedAs(object, length));
+    }
+
+    private boolean hasRoom(Key key, long runBytes) {
+        return last == null
+                || size < runBytes
+                || (size < 2 * runBytes && last.key().equals(key));
+    }
+
+    private void endBlock(Key lastKey) {
+        int raw = block.rawBytes();
+        byte[] stored = block.take();
+        parts.add(stored);
+        blocks.add(new Block(storedBytes, stored.length, raw, Block.checksum(stored, 0, stored.length)));
+        lastKeys.add(lastKey);
+        storedBytes += stored.length;
+    }
+}

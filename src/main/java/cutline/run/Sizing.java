@@ -1,0 +1,96 @@
+package cutline.run;
+
+import com.google.common.collect.Lists;
+import cutline.store.ObjectStore;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.function.Function;
+
+/** Works out from indexes alone how much of some runs lies in a range, and where to cut it. */
+final class Sizing {
+    private static final int SAMPLES_PER_PIECE = 32;
+    private static final int MAX_SAMPLES = 200_000;
+
+    private final RunFetcher fetcher;
+    private final KeyRange range;
+    private final Selection selection;
+    private final List<RunRef> runs;
+
+    Sizing(RunFetcher fetcher, List<RunRef> runs, KeyRange range) {
+        this.fetcher = fetcher;
+        this.range = range;
+        this.selection = new Selection.Range(range);
+        this.runs = runs.stream().filter(selection::overlaps).toList();
+    }
+
+    long bytes() {
+        long inside =
+                runs.stream().filter(this::isInside).mapToLong(Sizing::rawBytes).sum();
+        List<Long> parts = fromIndexes(
+                runs.stream().filter(run -> !isInside(run)).toList(),
+                index -> selection.blocks(index).stream()
+                        .mapToLong(Block::rawBytes)
+                        .sum());
+        return inside + parts.stream().mapToLong(Long::longValue).sum();
+    }
+
+    List<Key> splitPoints(long pieceBytes) {
+        long total = bytes();
+        if (total <= pieceBytes) {
+            return List.of();
+        }
+        long step = Math.max(1, Math.max(pieceBytes / SAMPLES_PER_PIECE, total / MAX_SAMPLES));
+        List<Key> samples = new ArrayList<>();
+        fromIndexes(runs, index -> sample(index, step)).forEach(samples::addAll);
+        Collections.sort(samples);
+        long pieces = Math.min(samples.size(), Math.ceilDiv(total, pieceBytes));
+        List<Key> points = new ArrayList<>();
+        for (long piece = 1; piece < pieces; piece++) {
+            Key point = samples.get((int) (piece * samples.size() / pieces));
+            if (point.compareTo(points.isEmpty() ? range.from() : points.getLast()) > 0) {
+                points.add(point);
+            }
+        }
+        return points;
+    }
+
+    /** One key for every {@code step} bytes. Each run starts at its own phase, so that like runs give unlike keys. */
+    private List<Key> sample(RunIndex index, long step) {
+        List<Key> samples = new ArrayList<>();
+        long passed = Math.floorMod(KeyFilter.hash(index.run().firstKey()), step);
+        for (int block = index.firstBlockReaching(range.from());
+                block < index.blocks().size();
+                block++) {
+            Key key = index.lastKeys().get(block);
+            if (!range.contains(key)) {
+                break;
+            }
+            for (passed += index.blocks().get(block).rawBytes(); passed >= step; passed -= step) {
+                samples.add(key);
+            }
+        }
+        return samples;
+    }
+
+    private boolean isInside(RunRef run) {
+        return range.contains(run.firstKey()) && range.contains(run.lastKey());
+    }
+
+    // A run of deletes has no bodies, but it still has to be read.
+    private static long rawBytes(RunRef run) {
+        return Math.max(run.rawBytes(), run.indexOffset());
+    }
+
+    private <T> List<T> fromIndexes(List<RunRef> some, Function<RunIndex, T> measure) {
+        List<T> results = new ArrayList<>();
+        for (List<RunRef> batch : Lists.partition(some, ObjectStore.SIDE_BY_SIDE_CALLS / 2)) {
+            List<Future<T>> measuring = batch.stream()
+                    .map(run -> fetcher.ahead(() -> measure.apply(fetcher.index(run))))
+                    .toList();
+            measuring.forEach(result -> results.add(RunFetcher.await(result)));
+        }
+        return results;
+    }
+}
