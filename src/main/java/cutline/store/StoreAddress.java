@@ -1,10 +1,69 @@
 package cutline.store;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Where a store is. It holds no secret. {@code prefix} has no slash at either end, and may be empty. */
 public record StoreAddress(
         String bucket, String prefix, @Nullable String endpoint) {
+    private static final Pattern URL = Pattern.compile("(?i:s3)://+([^/]+)(.*)");
+    private static final Pattern BUCKET = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]*");
+    private static final Pattern LOOPBACK = Pattern.compile("(localhost|127(\\.\\d+){3}|\\[::1])(:\\d+)?/*");
+
+    /** Throws {@link IllegalArgumentException}, with a message for the person who typed it. */
+    public static StoreAddress parse(String url, @Nullable String endpoint) {
+        Matcher parts = URL.matcher(url.strip());
+        if (!parts.matches()) {
+            throw new IllegalArgumentException(
+                    "'" + url + "' is not a store address. Write s3://BUCKET/PREFIX, and"
+                            + " give a server other than Amazon's with --endpoint. To use a folder, run 'cutline store serve'.");
+        }
+        String bucket = parts.group(1);
+        if (!BUCKET.matcher(bucket).matches()) {
+            throw new IllegalArgumentException("the store address does not start with a bucket's name. Write"
+                    + " s3://BUCKET/PREFIX; a host goes in --endpoint, and credentials in the AWS variables.");
+        }
+        List<String> folders = Splitter.on('/').omitEmptyStrings().splitToList(parts.group(2));
+        if (folders.contains(".") || folders.contains("..")) {
+            throw new IllegalArgumentException("the prefix in '" + url + "' may not have '.' or '..' as a folder.");
+        }
+        return new StoreAddress(
+                bucket, String.join("/", folders), endpoint == null || endpoint.isBlank() ? null : endpoint(endpoint));
+    }
+
+    private static String endpoint(String typed) {
+        String text = typed.strip().toLowerCase(Locale.ROOT);
+        if (text.contains("@")) {
+            throw new IllegalArgumentException("the endpoint may not hold credentials. Put them in the AWS variables.");
+        }
+        if (!text.contains("://")) {
+            text = (LOOPBACK.matcher(text).matches() ? "http://" : "https://") + text;
+        }
+        text = CharMatcher.is('/').trimTrailingFrom(text);
+        String advice = "'" + typed + "' is not an endpoint. Write http://HOST:PORT or https://HOST, with no path.";
+        try {
+            URI uri = new URI(text);
+            if (uri.getHost() == null || !text.matches("https?://[^/?#]+") || uri.getPort() > Character.MAX_VALUE) {
+                throw new IllegalArgumentException(advice);
+            }
+            return text;
+        } catch (URISyntaxException e) {
+            throw new IllegalArgumentException(advice, e);
+        }
+    }
+
+    /** The address with its endpoint, for messages. */
+    public String describe() {
+        return endpoint == null ? toString() : this + " at " + endpoint;
+    }
+
     @Override
     public String toString() {
         return "s3://" + bucket + (prefix.isEmpty() ? "" : "/" + prefix);

@@ -1,0 +1,59 @@
+package cutline.store;
+
+import com.google.common.base.Throwables;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import software.amazon.awssdk.core.exception.AbortedException;
+import software.amazon.awssdk.core.exception.ApiCallAttemptTimeoutException;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** Puts the SDK's errors into words that an operator can act on. */
+final class S3Errors {
+    private S3Errors() {}
+
+    static RuntimeException explain(StoreAddress address, String action, SdkException e) {
+        if (e instanceof AbortedException) {
+            Thread.currentThread().interrupt();
+            return new CancellationException("interrupted");
+        }
+        String cause = e instanceof S3Exception answer ? answered(address, answer) : unanswered(e);
+        return new StoreUnavailable("cannot " + action + " in " + address.describe() + ": " + cause, e);
+    }
+
+    private static String answered(StoreAddress address, S3Exception e) {
+        String code = Objects.requireNonNullElse(e.awsErrorDetails().errorCode(), "");
+        String said = Objects.requireNonNullElse(e.awsErrorDetails().errorMessage(), "no reason given");
+        String advice = switch (code) {
+            case "NoSuchBucket" ->
+                "Create the bucket '" + address.bucket()
+                        + "'. For 'cutline store serve', that is a folder in its --dir.";
+            case "InvalidAccessKeyId", "SignatureDoesNotMatch", "ExpiredToken" ->
+                "Check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or ~/.aws/credentials.";
+            case "PermanentRedirect", "AuthorizationHeaderMalformed" -> "Set AWS_REGION to the bucket's region.";
+            case "RequestTimeTooSkewed" -> "Set this machine's clock.";
+            default -> adviceFor(e.statusCode());
+        };
+        return "the store answered " + (e.statusCode() + " " + code).strip() + " (" + said + "). " + advice;
+    }
+
+    private static String adviceFor(int status) {
+        return switch (status) {
+            case 401, 403 -> "The credentials must allow get, put, list and delete under this prefix.";
+            case 507 -> "The store is full. Free some space, or shorten the retention.";
+            case 429, 500, 502, 503, 504 -> "It is overloaded or failing; look at its own log.";
+            default -> "Check that the endpoint is an S3 server with conditional writes.";
+        };
+    }
+
+    private static String unanswered(SdkException e) {
+        if (String.valueOf(e.getMessage()).startsWith("Unable to load credentials")) {
+            return "there are no credentials. Set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or write them in"
+                    + " ~/.aws/credentials.";
+        }
+        String reason = e instanceof ApiCallAttemptTimeoutException
+                ? "timed out"
+                : Throwables.getRootCause(e).getMessage();
+        return "no answer (" + reason + "). Check that the store is running and that this machine can reach it.";
+    }
+}

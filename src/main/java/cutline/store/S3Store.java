@@ -1,0 +1,160 @@
+package cutline.store;
+
+import com.google.common.io.ByteStreams;
+import com.google.common.primitives.Ints;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.Optional;
+import java.util.zip.CRC32;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.core.exception.RetryableException;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** A bucket and prefix on any S3 server that honours {@code If-None-Match}. */
+public final class S3Store implements ObjectStore {
+    private static final int PAGE_KEYS = 1000;
+    private static final int RANGE_NOT_SATISFIABLE = 416;
+    private static final Duration SMALL_CALL_TIMEOUT = Duration.ofSeconds(10);
+    private static final int SLOWEST_BYTES_PER_SECOND = 256 * 1024;
+
+    private final StoreAddress address;
+    private final String root;
+    private final S3Client client;
+
+    public S3Store(StoreAddress address, AwsCredentialsProvider credentials) {
+        this.address = address;
+        this.root = address.prefix().isEmpty() ? "" : address.prefix() + "/";
+        this.client = S3Clients.create(address, credentials);
+    }
+
+    @Override
+    public boolean putIfAbsent(String key, byte[] bytes) {
+        PutObjectRequest request = PutObjectRequest.builder()
+                .bucket(address.bucket())
+                .key(root + key)
+                .ifNoneMatch("*")
+                .checksumCRC32(crc32(bytes))
+                .overrideConfiguration(call -> call.apiCallAttemptTimeout(timeoutFor(bytes.length)))
+                .build();
+        try {
+            // RequestBody.fromBytes would copy the array.
+            client.putObject(
+                    request,
+                    RequestBody.fromContentProvider(
+                            () -> new ByteArrayInputStream(bytes), bytes.length, "application/octet-stream"));
+            return true;
+        } catch (SdkException e) {
+            if (hasStatus(e, HttpURLConnection.HTTP_PRECON_FAILED)) {
+                return false;
+            }
+            throw S3Errors.explain(address, "write " + key, e);
+        }
+    }
+
+    @Override
+    public Optional<byte[]> get(String key) {
+        return read(key, GetObjectRequest.builder());
+    }
+
+    @Override
+    public byte[] getRange(String key, long offset, int length) {
+        // HTTP has no empty range, and the key must be looked up even so.
+        long last = offset + Math.max(length, 1) - 1;
+        GetObjectRequest.Builder request = GetObjectRequest.builder()
+                .range("bytes=" + offset + "-" + last)
+                .overrideConfiguration(call -> call.apiCallAttemptTimeout(timeoutFor(length)));
+        byte[] bytes = read(key, request).orElseThrow(() -> new MissingObject(key));
+        return length == 0 ? new byte[0] : bytes;
+    }
+
+    @Override
+    public List<Listed> list(String prefix, int limit) {
+        try {
+            return client
+                    .listObjectsV2Paginator(request -> request.bucket(address.bucket())
+                            .prefix(root + prefix)
+                            .maxKeys(Math.min(limit, PAGE_KEYS))
+                            .overrideConfiguration(call -> call.apiCallAttemptTimeout(SMALL_CALL_TIMEOUT)))
+                    .stream()
+                    .flatMap(page -> page.contents().stream())
+                    .filter(object -> !object.key().endsWith("/")) // Some servers and consoles make folder markers.
+                    .limit(limit)
+                    .map(object -> new Listed(object.key().substring(root.length()), object.size()))
+                    .toList();
+        } catch (SdkException e) {
+            throw S3Errors.explain(address, "list " + prefix + "*", e);
+        }
+    }
+
+    @Override
+    public void delete(String key) {
+        try {
+            client.deleteObject(request -> request.bucket(address.bucket())
+                    .key(root + key)
+                    .overrideConfiguration(call -> call.apiCallAttemptTimeout(SMALL_CALL_TIMEOUT)));
+        } catch (SdkException e) {
+            throw S3Errors.explain(address, "delete " + key, e);
+        }
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+
+    private Optional<byte[]> read(String key, GetObjectRequest.Builder request) {
+        try {
+            return Optional.of(client.getObject(
+                    request.bucket(address.bucket()).key(root + key).build(), S3Store::readBody));
+        } catch (NoSuchKeyException e) {
+            return Optional.empty();
+        } catch (SdkException e) {
+            if (hasStatus(e, RANGE_NOT_SATISFIABLE)) {
+                return Optional.of(new byte[0]);
+            }
+            throw S3Errors.explain(address, "read " + key, e);
+        }
+    }
+
+    /** Reads straight into an array of the right size. The SDK's own reader grows a buffer and then copies it. */
+    private static byte[] readBody(GetObjectResponse response, InputStream body) {
+        try {
+            Long length = response.contentLength();
+            if (length == null) {
+                return body.readAllBytes();
+            }
+            byte[] bytes = new byte[Math.toIntExact(length)];
+            ByteStreams.readFully(body, bytes);
+            return bytes;
+        } catch (IOException e) {
+            throw RetryableException.create("the download was cut short", e);
+        }
+    }
+
+    private static Duration timeoutFor(int bytes) {
+        return SMALL_CALL_TIMEOUT.plusSeconds(bytes / SLOWEST_BYTES_PER_SECOND);
+    }
+
+    /** Lets the store turn down a body that changed on the way. */
+    private static String crc32(byte[] bytes) {
+        CRC32 crc = new CRC32();
+        crc.update(bytes);
+        return Base64.getEncoder().encodeToString(Ints.toByteArray((int) crc.getValue()));
+    }
+
+    private static boolean hasStatus(SdkException e, int status) {
+        return e instanceof S3Exception answer && answer.statusCode() == status;
+    }
+}

@@ -1,0 +1,8 @@
+package cutline.store;
+
+class MemoryStoreTest extends StoreContract {
+    @Override
+    protected ObjectStore openEmpty() {
+        return new MemoryStore();
+    }
+}
