@@ -1,5 +1,6 @@
 package cutline.cli;
 
+import cutline.lab.server.StoreCommand;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ import picocli.CommandLine.ScopeType;
             // Watching
 
             // The directory server
+            StoreCommand.class,
 
             // Trying it out
 
