@@ -1,0 +1,146 @@
+package cutline.bson;
+
+import com.google.common.base.Preconditions;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.UUID;
+import org.bson.BsonDocument;
+import org.bson.BsonType;
+import org.bson.BsonValue;
+import org.bson.types.Decimal128;
+
+/** One field of a {@link RawDocument}: a type byte at {@code start}, a name, then a value up to {@code end}. */
+public record Field(byte[] bytes, int start, int valueStart, int end) {
+    /** A binary value's length and subtype. */
+    static final int BINARY_HEADER = Integer.BYTES + 1;
+
+    private static final int OBJECT_ID_BYTES = 12;
+    private static final int DECIMAL_BYTES = 16;
+    private static final int UUID_BYTES = 16;
+
+    public static Field of(BsonValue value) {
+        return RawDocument.of(new BsonDocument("", value)).first();
+    }
+
+    static Field at(byte[] bytes, int start) {
+        int valueStart = afterCString(bytes, start + 1);
+        return new Field(bytes, start, valueStart, valueStart + valueLength(bytes, start, valueStart));
+    }
+
+    public BsonType type() {
+        return BsonType.findByValue(bytes[start]);
+    }
+
+    public String name() {
+        return new String(bytes, start + 1, valueStart - start - 2, StandardCharsets.UTF_8);
+    }
+
+    public boolean isNamed(byte[] name) {
+        return Arrays.equals(bytes, start + 1, valueStart - 1, name, 0, name.length);
+    }
+
+    /** The value of a document or an array. */
+    public RawDocument document() {
+        expect(type().isContainer(), "a document");
+        return new RawDocument(bytes, valueStart);
+    }
+
+    public String string() {
+        expect(type() == BsonType.STRING, "a string");
+        int text = valueStart + Integer.BYTES;
+        return new String(bytes, text, end - 1 - text, StandardCharsets.UTF_8);
+    }
+
+    /** The value of an integer of either width, a date or a timestamp. */
+    public long longValue() {
+        return switch (type()) {
+            case INT32 -> RawDocument.int32(bytes, valueStart);
+            case INT64, DATE_TIME, TIMESTAMP -> RawDocument.int64(bytes, valueStart);
+            default -> throw new IllegalArgumentException("field " + name() + " is not an integer");
+        };
+    }
+
+    public boolean isTrue() {
+        return type() == BsonType.BOOLEAN && bytes[valueStart] != 0;
+    }
+
+    public UUID uuid() {
+        expect(type() == BsonType.BINARY && binaryLength() == UUID_BYTES, "a UUID");
+        ByteBuffer buffer = ByteBuffer.wrap(bytes, valueStart + BINARY_HEADER, UUID_BYTES);
+        return new UUID(buffer.getLong(), buffer.getLong());
+    }
+
+    double doubleValue() {
+        return Double.longBitsToDouble(RawDocument.int64(bytes, valueStart));
+    }
+
+    Decimal128 decimal() {
+        return Decimal128.fromIEEE754BIDEncoding(
+                RawDocument.int64(bytes, valueStart + Long.BYTES), RawDocument.int64(bytes, valueStart));
+    }
+
+    int binaryLength() {
+        return RawDocument.int32(bytes, valueStart);
+    }
+
+    /** Where the scope of code with a scope starts. The code's length and text come before it. */
+    int scopeStart() {
+        return valueStart + 2 * Integer.BYTES + RawDocument.int32(bytes, valueStart + Integer.BYTES);
+    }
+
+    /** The server's rank for this value's type. Types that compare with each other share one. */
+    int rank() {
+        return switch (type()) {
+            case MIN_KEY -> -1;
+            case END_OF_DOCUMENT, UNDEFINED -> 0;
+            case NULL -> 5;
+            case INT32, INT64, DOUBLE, DECIMAL128 -> 10;
+            case STRING, SYMBOL -> 15;
+            case DOCUMENT -> 20;
+            case ARRAY -> 25;
+            case BINARY -> 30;
+            case OBJECT_ID -> 35;
+            case BOOLEAN -> 40;
+            case DATE_TIME -> 45;
+            case TIMESTAMP -> 47;
+            case REGULAR_EXPRESSION -> 50;
+            case DB_POINTER -> 55;
+            case JAVASCRIPT -> 60;
+            case JAVASCRIPT_WITH_SCOPE -> 65;
+            case MAX_KEY -> 127;
+        };
+    }
+
+    private void expect(boolean holds, String what) {
+        if (!holds) {
+            throw new IllegalArgumentException("field " + name() + " is not " + what);
+        }
+    }
+
+    private static int valueLength(byte[] bytes, int start, int valueStart) {
+        BsonType type = BsonType.findByValue(bytes[start]);
+        Preconditions.checkArgument(type != null, "unknown BSON type %s", bytes[start]);
+        return switch (type) {
+            case END_OF_DOCUMENT, UNDEFINED, NULL, MIN_KEY, MAX_KEY -> 0;
+            case BOOLEAN -> 1;
+            case INT32 -> Integer.BYTES;
+            case INT64, DOUBLE, DATE_TIME, TIMESTAMP -> Long.BYTES;
+            case OBJECT_ID -> OBJECT_ID_BYTES;
+            case DECIMAL128 -> DECIMAL_BYTES;
+            case DOCUMENT, ARRAY, JAVASCRIPT_WITH_SCOPE -> RawDocument.int32(bytes, valueStart);
+            case STRING, SYMBOL, JAVASCRIPT -> Integer.BYTES + RawDocument.int32(bytes, valueStart);
+            case BINARY -> BINARY_HEADER + RawDocument.int32(bytes, valueStart);
+            case DB_POINTER -> Integer.BYTES + RawDocument.int32(bytes, valueStart) + OBJECT_ID_BYTES;
+            case REGULAR_EXPRESSION -> afterCString(bytes, afterCString(bytes, valueStart)) - valueStart;
+        };
+    }
+
+    private static int afterCString(byte[] bytes, int start) {
+        int position = start;
+        while (bytes[position] != 0) {
+            position++;
+        }
+        return position + 1;
+    }
+}

@@ -1,0 +1,77 @@
+package cutline.fold;
+
+import cutline.base.Failure;
+import cutline.bson.RawDocument;
+import java.util.ArrayList;
+import java.util.List;
+import org.bson.BsonBoolean;
+import org.bson.BsonDocument;
+import org.bson.BsonValue;
+
+/** Applies a logged command, the body of a DDL version, to a {@link CatalogEntry}. */
+public final class CatalogEdit {
+    private CatalogEdit() {}
+
+    public static byte[] apply(byte[] entry, byte[] command) {
+        return apply(CatalogEntry.fromBytes(entry), RawDocument.of(command).decode())
+                .toBytes();
+    }
+
+    /** Asked when the command is logged, so that one which is not understood never waits for the day of a restore. */
+    public static boolean understands(BsonDocument command) {
+        return switch (command.getFirstKey()) {
+            case "renameCollection", "createIndexes", "commitIndexBuild", "dropIndexes" -> true;
+            case "collMod" -> CatalogCollMod.understands(command);
+            default -> false;
+        };
+    }
+
+    private static CatalogEntry apply(CatalogEntry entry, BsonDocument command) {
+        return switch (command.getFirstKey()) {
+            case "renameCollection" -> rename(entry, command);
+            case "createIndexes" -> add(entry, List.of(loggedSpec(command)));
+            case "commitIndexBuild" -> add(entry, command.getArray("indexes"));
+            case "dropIndexes" ->
+                withIndexes(
+                        entry,
+                        without(entry.indexes(), command.getString("index").getValue()));
+            case "collMod" -> CatalogCollMod.apply(entry, command);
+            default -> throw new Failure("cannot apply " + command.toJson() + " to " + entry.namespace());
+        };
+    }
+
+    private static CatalogEntry rename(CatalogEntry entry, BsonDocument command) {
+        String to = command.getString("to").getValue();
+        BsonDocument options = entry.options().clone();
+        if (!command.getBoolean("stayTemp", BsonBoolean.FALSE).getValue()) {
+            options.remove("temp");
+        }
+        int dot = to.indexOf('.');
+        return new CatalogEntry(to.substring(0, dot), to.substring(dot + 1), entry.uuid(), options, entry.indexes());
+    }
+
+    /** Older servers spread the spec over the command itself. */
+    private static BsonDocument loggedSpec(BsonDocument command) {
+        command.remove("createIndexes");
+        return command.getDocument("spec", command);
+    }
+
+    private static CatalogEntry add(CatalogEntry entry, List<? extends BsonValue> specs) {
+        List<BsonDocument> indexes = entry.indexes();
+        for (BsonValue spec : specs) {
+            indexes = without(indexes, CatalogEntry.indexName(spec.asDocument()));
+            indexes.add(spec.asDocument());
+        }
+        return withIndexes(entry, indexes);
+    }
+
+    private static List<BsonDocument> without(List<BsonDocument> indexes, String name) {
+        List<BsonDocument> rest = new ArrayList<>(indexes);
+        rest.removeIf(spec -> CatalogEntry.indexName(spec).equals(name));
+        return rest;
+    }
+
+    private static CatalogEntry withIndexes(CatalogEntry entry, List<BsonDocument> indexes) {
+        return new CatalogEntry(entry.db(), entry.name(), entry.uuid(), entry.options(), indexes);
+    }
+}

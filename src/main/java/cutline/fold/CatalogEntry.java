@@ -1,0 +1,92 @@
+package cutline.fold;
+
+import cutline.bson.RawDocument;
+import cutline.run.Key;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.bson.BsonArray;
+import org.bson.BsonBinary;
+import org.bson.BsonBoolean;
+import org.bson.BsonDocument;
+import org.bson.BsonString;
+import org.bson.BsonValue;
+
+/**
+ * One collection on one group: a document of {@link Key#CATALOG}. Options are kept in order of name, and indexes too
+ * after {@code _id_}, so that an entry has the same bytes whether it was read or folded.
+ *
+ * @param options as {@code listCollections} shows them and {@code create} accepts them
+ * @param indexes the finished ones, as {@code listIndexes} shows them; a clustered index is an option instead
+ */
+public record CatalogEntry(String db, String name, UUID uuid, BsonDocument options, List<BsonDocument> indexes) {
+    public static final String ID_INDEX = "_id_";
+
+    private static final Comparator<String> ID_FIRST =
+            Comparator.comparing((String name) -> !name.equals(ID_INDEX)).thenComparing(Comparator.naturalOrder());
+
+    public CatalogEntry {
+        BsonDocument sorted = new BsonDocument();
+        sorted.putAll(new TreeMap<>(options));
+        options = sorted;
+        indexes = indexes.stream()
+                .sorted(Comparator.comparing(CatalogEntry::indexName, ID_FIRST))
+                .toList();
+    }
+
+    /** False for the views that {@code $listCatalog} also returns. They are documents of {@code system.views}. */
+    public static boolean isCollection(BsonDocument listed) {
+        return listed.containsKey("md");
+    }
+
+    /** Reads one result of {@code $listCatalog} for which {@link #isCollection} holds. */
+    public static CatalogEntry fromListCatalog(BsonDocument listed) {
+        BsonDocument metadata = RawDocument.of(listed.getDocument("md")).decode();
+        BsonDocument options = metadata.getDocument("options");
+        UUID uuid = options.getBinary("uuid").asUuid();
+        options.remove("uuid");
+        List<BsonDocument> indexes = metadata.getArray("indexes", new BsonArray()).stream()
+                .map(BsonValue::asDocument)
+                .filter(index -> index.getBoolean("ready", BsonBoolean.FALSE).getValue())
+                .map(index -> index.getDocument("spec"))
+                .toList();
+        return new CatalogEntry(
+                listed.getString("db").getValue(), listed.getString("name").getValue(), uuid, options, indexes);
+    }
+
+    public static CatalogEntry fromBytes(byte[] bytes) {
+        BsonDocument stored = RawDocument.of(bytes).decode();
+        return new CatalogEntry(
+                stored.getString("db").getValue(),
+                stored.getString("name").getValue(),
+                stored.getBinary("_id").asUuid(),
+                stored.getDocument("options"),
+                stored.getArray("indexes").stream().map(BsonValue::asDocument).toList());
+    }
+
+    public static String indexName(BsonDocument spec) {
+        return spec.getString("name").getValue();
+    }
+
+    public byte[] toBytes() {
+        return RawDocument.of(new BsonDocument("_id", new BsonBinary(uuid))
+                        .append("db", new BsonString(db))
+                        .append("name", new BsonString(name))
+                        .append("options", options)
+                        .append("indexes", new BsonArray(indexes)))
+                .copy();
+    }
+
+    public Key key() {
+        return Key.ofCatalogEntry(uuid);
+    }
+
+    public String namespace() {
+        return db + "." + name;
+    }
+
+    public boolean isCapped() {
+        return options.getBoolean("capped", BsonBoolean.FALSE).getValue();
+    }
+}

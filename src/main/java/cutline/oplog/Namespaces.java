@@ -1,0 +1,49 @@
+package cutline.oplog;
+
+import java.util.Set;
+
+/** Which collections a group's image and log hold. */
+public final class Namespaces {
+    /** Starts the name of a collection that a restore fills before it takes its real name. */
+    public static final String STAGING_PREFIX = "cutline.staging.";
+
+    /** Starts the name of the collection that holds a time series. */
+    public static final String BUCKETS_PREFIX = "system.buckets.";
+
+    private static final Set<String> ADMIN = Set.of("system.users", "system.roles", "system.version");
+    private static final Set<String> CONFIG = Set.of(
+            "shards",
+            "databases",
+            "collections",
+            "chunks",
+            "tags",
+            "settings",
+            "version",
+            "system.sharding_ddl_coordinators");
+
+    private Namespaces() {}
+
+    /** Temporary and staging collections are backed up too, as a rename can make them real at any time. */
+    public static boolean isBackedUp(String db, String collection) {
+        return switch (db) {
+            case "local" -> false;
+            case "admin" -> ADMIN.contains(collection);
+            case "config" -> CONFIG.contains(collection);
+            default -> !collection.equals("system.profile");
+        };
+    }
+
+    /** {@code namespace} is {@code DB.COLLECTION}. */
+    public static boolean isBackedUp(String namespace) {
+        int dot = namespace.indexOf('.');
+        return dot > 0 && isBackedUp(namespace.substring(0, dot), namespace.substring(dot + 1));
+    }
+
+    public static boolean isUserDatabase(String db) {
+        return !db.equals("admin") && !db.equals("config") && !db.equals("local");
+    }
+
+    public static boolean isStaging(String collection) {
+        return collection.startsWith(STAGING_PREFIX) || collection.startsWith(BUCKETS_PREFIX + STAGING_PREFIX);
+    }
+}
