@@ -36,6 +36,7 @@ import picocli.CommandLine.ScopeType;
             // Trying it out
 
             // Help
+            CompletionCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class Main {

@@ -1,5 +1,6 @@
 package cutline.cli;
 
+import cutline.base.SystemClock;
 import java.io.PrintWriter;
 import org.bson.BsonDocument;
 import picocli.CommandLine.Model.CommandSpec;
@@ -42,6 +43,11 @@ public final class Output {
     /** For an answer too long to hold in memory. The caller sees to it that {@code --json} gets one value. */
     public PrintWriter stream() {
         return out();
+    }
+
+    /** Progress on standard error. Close it before printing the result. */
+    public Progress progress() {
+        return new Progress(err(), Terminal.isStandardError(), new SystemClock());
     }
 
     PrintWriter err() {

@@ -1,0 +1,119 @@
+// Draws status.json. Everything from the cluster is set as text, never as markup.
+const REFRESH_MS = 5000;
+const GIVE_UP_MS = 30000;
+const HOUR_SECONDS = 3600;
+const TICK_SECONDS = { 1: 600, 24: 3 * HOUR_SECONDS, 168: 24 * HOUR_SECONDS };
+
+let status = null;
+let hoursShown = 168;
+
+const byId = (id) => document.getElementById(id);
+const seconds = (clusterTime) => parseInt(clusterTime, 10);
+const utc = (epochSeconds) => new Date(epochSeconds * 1000).toISOString().replace(/\.\d+/, "");
+const hoverText = (text) => ({ textContent: text, title: text });
+
+function element(tag, properties, ...children) {
+  const node = Object.assign(document.createElement(tag), properties);
+  node.append(...children);
+  return node;
+}
+
+function span(totalSeconds) {
+  const [size, unit] = [[86400, "d"], [3600, "h"], [60, "m"]].find(([size]) => totalSeconds >= 2 * size) ?? [1, "s"];
+  return Math.floor(totalSeconds / size) + unit;
+}
+
+function drawHeadings() {
+  const { settings, restorable, operation } = status;
+  const newest = restorable.at(-1);
+  byId("settings").textContent = settings
+    ? `${settings.store} · schedule ${settings.schedule} · kept ${span(settings.retainSeconds)}`
+    : "";
+  byId("updated").textContent = `as of ${status.at}`;
+  byId("window").textContent = newest
+    ? `${utc(seconds(newest.from))} to ${utc(seconds(newest.to))}` + (restorable.length > 1 ? ", and earlier spans" : "")
+    : "nothing yet";
+  byId("operation").textContent = operation ? `${operation.kind} ${operation.id} is running` : "no backup or restore is running";
+}
+
+function drawAttention() {
+  const findings = status.attention.length ? status.attention : [{ level: "good", what: "Nothing needs attention.", fix: "" }];
+  byId("attention").replaceChildren(...findings.map(({ level, what, fix }) =>
+    element("li", { className: `finding ${level}` }, what, element("span", {}, fix))));
+}
+
+function drawTimeline() {
+  const end = Date.parse(status.at) / 1000;
+  const start = end - hoursShown * HOUR_SECONDS;
+  const percent = (time) => Math.min(100, Math.max(0, (100 * (time - start)) / (end - start)));
+  const placed = (node, from, to) => {
+    node.style.left = `${percent(from)}%`;
+    if (to) node.style.width = `${percent(to) - percent(from)}%`;
+    return node;
+  };
+  byId("spans").replaceChildren(...status.restorable
+    .map(({ from, to }) => [seconds(from), seconds(to)])
+    .filter(([, to]) => to >= start)
+    .map(([from, to]) => placed(element("div", { className: "restorable", title: `${utc(from)} to ${utc(to)}` }), from, to)));
+  byId("backups").replaceChildren(...status.backups
+    .map((backup) => [backup, backup.time ? seconds(backup.time) : Date.parse(backup.ended) / 1000])
+    .filter(([, time]) => time >= start)
+    .map(([{ id, state, reason }, time]) =>
+      placed(element("div", { className: state, title: `${id} ${state} ${utc(time)} ${reason ?? ""}` }), time)));
+  const step = TICK_SECONDS[hoursShown];
+  const ticks = [];
+  for (let time = Math.ceil(start / step) * step; time < end; time += step) {
+    const label = step < TICK_SECONDS[168] ? utc(time).slice(11, 16) : new Date(time * 1000).toUTCString().slice(0, 11);
+    ticks.push(placed(element("span", {}, label), time));
+  }
+  byId("axis").replaceChildren(...ticks);
+}
+
+function groupCard(group) {
+  const work = status.operation?.groups.find(({ name }) => name === group.name);
+  const { holder, token } = work ?? group.log ?? {};
+  const lag = group.lagSeconds === null ? "no log" : `lag ${span(group.lagSeconds)}`;
+  const agents = `${group.members.length - group.missingAgents.length}/${group.members.length} agents`;
+  const share = work?.bytesTotal ? Math.min(1, work.bytesDone / work.bytesTotal) : null;
+  const card = element("li", { className: group.level },
+    element("p", {}, element("strong", hoverText(group.name)), element("span", {}, lag)),
+    element("p", {}, element("span", hoverText(holder ?? "no holder")), element("span", {}, holder ? `token ${token}` : "")),
+    element("p", {}, element("span", { title: group.missingAgents.join(" ") }, agents),
+      element("span", {}, share === null ? "" : `${Math.floor(100 * share)}%`)));
+  if (share !== null) card.append(element("progress", { value: share }));
+  return card;
+}
+
+function draw() {
+  drawHeadings();
+  drawAttention();
+  drawTimeline();
+  byId("groups").replaceChildren(...status.groups.map(groupCard));
+}
+
+async function refresh() {
+  try {
+    const reply = await fetch("status.json", { signal: AbortSignal.timeout(GIVE_UP_MS) });
+    if (!reply.ok) throw new Error(await reply.text());
+    status = await reply.json();
+    draw();
+    byId("stale").hidden = true;
+  } catch (error) {
+    byId("stale").textContent = `This page is out of date, as the agent gave no status: ${error.message}`;
+    byId("stale").hidden = false;
+  }
+}
+
+for (const button of byId("ranges").children) {
+  button.onclick = () => {
+    hoursShown = Number(button.dataset.hours);
+    for (const other of byId("ranges").children) other.ariaPressed = String(other === button);
+    if (status) drawTimeline();
+  };
+}
+
+// A tab that nobody is looking at asks nothing of the cluster.
+do {
+  if (!document.hidden || !status) await refresh();
+  await new Promise((resolve) => setTimeout(resolve, REFRESH_MS));
+} while (true);
