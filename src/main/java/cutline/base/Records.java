@@ -1,7 +1,9 @@
 package cutline.base;
 
+import java.lang.reflect.Type;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.bson.BsonBinaryReader;
@@ -52,36 +54,43 @@ public final class Records {
                     new CollectionCodecProvider(),
                     new RecordCodecProvider()));
 
+    private static final EncoderContext ENCODING = EncoderContext.builder().build();
+    private static final DecoderContext DECODING = DecoderContext.builder().build();
+
     private Records() {}
 
     public static BsonDocument toDocument(Record value) {
         BsonDocument document = new BsonDocument();
-        write(new BsonDocumentWriter(document), value);
+        Records.<Record>codec(value.getClass()).encode(new BsonDocumentWriter(document), value, ENCODING);
         return document;
     }
 
     public static <T extends Record> T fromDocument(BsonDocument document, Class<T> type) {
-        return read(new BsonDocumentReader(document), type);
+        return CODECS.get(type).decode(new BsonDocumentReader(document), DECODING);
     }
 
     public static byte[] toBytes(Record value) {
+        return toBytes(value, codec(value.getClass()));
+    }
+
+    public static <T> byte[] toBytes(T value, Codec<T> codec) {
         BasicOutputBuffer buffer = new BasicOutputBuffer();
-        write(new BsonBinaryWriter(buffer), value);
+        codec.encode(new BsonBinaryWriter(buffer), value, ENCODING);
         return buffer.toByteArray();
     }
 
     public static <T extends Record> T fromBytes(byte[] bytes, Class<T> type) {
-        return read(new BsonBinaryReader(ByteBuffer.wrap(bytes)), type);
+        return fromBytes(bytes, CODECS.get(type));
     }
 
-    @SuppressWarnings("unchecked") // The codec is looked up by the value's own class.
-    private static <T> void write(BsonWriter writer, T value) {
-        CODECS.get((Class<T>) value.getClass())
-                .encode(writer, value, EncoderContext.builder().build());
+    public static <T> T fromBytes(byte[] bytes, Codec<T> codec) {
+        return codec.decode(new BsonBinaryReader(ByteBuffer.wrap(bytes)), DECODING);
     }
 
-    private static <T> T read(BsonReader reader, Class<T> type) {
-        return CODECS.get(type).decode(reader, DecoderContext.builder().build());
+    /** The codec of a record, given its type arguments if it is generic. */
+    @SuppressWarnings("unchecked") // A Class cannot carry type arguments.
+    public static <T> Codec<T> codec(Class<?> type, Type... arguments) {
+        return (Codec<T>) (arguments.length == 0 ? CODECS.get(type) : CODECS.get(type, List.of(arguments)));
     }
 
     private record ScalarCodec<T>(Class<T> type, BiConsumer<BsonWriter, T> write, Function<BsonReader, T> read)

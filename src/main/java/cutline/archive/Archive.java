@@ -1,0 +1,66 @@
+package cutline.archive;
+
+import cutline.chain.Chain;
+import cutline.chain.StoredForm;
+import cutline.run.RunRef;
+import cutline.store.ObjectStore;
+import java.util.Optional;
+
+/** Where each thing lives in a store. */
+public record Archive(ObjectStore store) {
+    private static final StoredForm<Outcome> OUTCOME = StoredForm.of(Outcome.class);
+
+    public Ledger ledger() {
+        return new Ledger(store, "ledger");
+    }
+
+    /** Each link commits the runs of one slice. */
+    public Chain<LogState, RunRef> log(String group) {
+        return new Chain<>(store, "groups/" + group + "/log", LogState.EMPTY, RunRef.class);
+    }
+
+    public Chain<Layers, RunRef> layers(String group) {
+        return new Chain<>(store, "groups/" + group + "/layers", Layers.EMPTY, RunRef.class);
+    }
+
+    /** The folder of the chain on which a group copies its image for a backup. */
+    public static String imageFolder(String backup, String group) {
+        return "backups/" + backup + "/" + group;
+    }
+
+    public Optional<Outcome> outcome(String backup) {
+        return OUTCOME.get(store, outcomeKey(backup));
+    }
+
+    /** Tells readers to look for this backup's outcome. It must come before a done outcome. */
+    public void begin(String backup) {
+        ledger().update(state ->
+                outcome(backup).isPresent() ? state : state.withUndecided(LedgerState.plus(state.undecided(), backup)));
+    }
+
+    /** Ends a backup for good. Returns the outcome that stands, which is another's if that came first. */
+    public Outcome decide(Outcome proposed) {
+        String key = outcomeKey(proposed.id());
+        Outcome outcome = store.putIfAbsent(key, OUTCOME.encode(proposed)) ? proposed : OUTCOME.require(store, key);
+        ledger().update(state -> state.withOutcome(outcome));
+        return outcome;
+    }
+
+    /** The ledger, with any outcome that has been stored but not yet copied into it. */
+    public LedgerState contents() {
+        LedgerState stored = ledger().read();
+        LedgerState state = stored;
+        for (Optional<Outcome> outcome : store.each(stored.undecided(), this::outcome)) {
+            state = outcome.map(state::withOutcome).orElse(state);
+        }
+        return state;
+    }
+
+    public ArchiveView view() {
+        return new ArchiveView(this, contents());
+    }
+
+    private static String outcomeKey(String backup) {
+        return "outcomes/" + backup;
+    }
+}

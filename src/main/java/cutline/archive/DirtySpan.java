@@ -1,0 +1,9 @@
+package cutline.archive;
+
+import cutline.base.ClusterTime;
+
+/**
+ * The cluster was in a mixed state at every time strictly between {@code after} and {@code until}, because a restore was
+ * changing it. {@code until} is {@link ClusterTime#MAX} while that lasts.
+ */
+public record DirtySpan(String operation, ClusterTime after, ClusterTime until) {}

@@ -1,0 +1,92 @@
+package cutline.archive;
+
+import com.google.common.base.Suppliers;
+import cutline.base.ClusterTime;
+import cutline.base.Refused;
+import cutline.chain.Link;
+import cutline.run.RunRef;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** One group's bases and log, as they stood when the view was taken. */
+public final class GroupView {
+    private final Archive archive;
+    private final Group group;
+    private final Layers layers;
+    private final LogState log;
+    private final List<Base> bases;
+    private final Supplier<List<RunRef>> unmergedSlices;
+
+    GroupView(Archive archive, Group group, List<Outcome> backups) {
+        this.archive = archive;
+        this.group = group;
+        // Layers first, so that the log's tail is never behind them.
+        this.layers = archive.layers(group.id()).tail().state();
+        Link<LogState, RunRef> tail = archive.log(group.id()).tail();
+        this.log = tail.state();
+        this.bases = Stream.concat(backups.stream().flatMap(backup -> backup.bases().stream()), layers.bases().stream())
+                .filter(base -> base.group().equals(group.id()))
+                .sorted(Comparator.comparing(Base::time))
+                .toList();
+        this.unmergedSlices =
+                Suppliers.memoize(() -> archive.log(group.id()).between(layers.nextLogLink(), tail).stream()
+                        .flatMap(link -> link.entries().stream())
+                        .toList());
+    }
+
+    public Group group() {
+        return group;
+    }
+
+    public LogState log() {
+        return log;
+    }
+
+    public Layers layers() {
+        return layers;
+    }
+
+    /** Oldest first. */
+    public List<Base> bases() {
+        return bases;
+    }
+
+    public Coverage coverage() {
+        return new Coverage(group, log.epochs(), bases);
+    }
+
+    public Sources sourcesAt(ClusterTime time) {
+        Base base = coverage()
+                .baseFor(time)
+                .orElseThrow(
+                        () -> new Refused("group " + group.name() + " has no image and log for " + time.describe()));
+        return new Sources(runsOf(base.manifest()), base.from(), logRuns(base.from(), time), time);
+    }
+
+    /** Whether every change after {@code after} and up to {@code through} is stored. */
+    public boolean isLogWhole(ClusterTime after, ClusterTime through) {
+        Optional<Epoch> epoch = coverage().epochAt(through);
+        return epoch.isPresent() && !epoch.get().start().isAfter(after);
+    }
+
+    /** The runs that may hold a change with an effective time after {@code after} and up to {@code through}. */
+    public List<RunRef> logRuns(ClusterTime after, ClusterTime through) {
+        List<String> manifests = layers.layers().stream()
+                .filter(layer ->
+                        layer.newest().isAfter(after) && !layer.oldest().isAfter(through))
+                .map(Layer::manifest)
+                .toList();
+        Stream<RunRef> merged =
+                archive.store().each(manifests, this::runsOf).stream().flatMap(List::stream);
+        return Stream.concat(merged, unmergedSlices.get().stream())
+                .filter(run -> run.newest().isAfter(after) && !run.oldest().isAfter(through))
+                .toList();
+    }
+
+    public List<RunRef> runsOf(String manifest) {
+        return Manifest.FORM.require(archive.store(), manifest).runs();
+    }
+}

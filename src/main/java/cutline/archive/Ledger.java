@@ -1,0 +1,84 @@
+package cutline.archive;
+
+import static cutline.archive.LedgerState.plus;
+import static cutline.archive.LedgerState.without;
+
+import cutline.base.ClusterTime;
+import cutline.base.Refused;
+import cutline.chain.Sequence;
+import cutline.chain.StoredForm;
+import cutline.store.ObjectStore;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+
+/** The one record that anyone may change, by creating its next version. Old versions are never deleted. */
+public final class Ledger {
+    private final Sequence<LedgerState> versions;
+
+    Ledger(ObjectStore store, String folder) {
+        this.versions = new Sequence<>(store, folder, StoredForm.of(LedgerState.class));
+    }
+
+    public LedgerState read() {
+        return versions.last().map(Sequence.Numbered::value).orElse(LedgerState.EMPTY);
+    }
+
+    /** {@code change} may run more than once, also on a state that already shows it. */
+    public LedgerState update(UnaryOperator<LedgerState> change) {
+        while (true) {
+            Optional<Sequence.Numbered<LedgerState>> last = versions.last();
+            LedgerState before = last.map(Sequence.Numbered::value).orElse(LedgerState.EMPTY);
+            LedgerState after = change.apply(before);
+            long next = last.map(version -> version.index() + 1).orElse(0L);
+            if (after.equals(before) || versions.create(next, after)) {
+                return after;
+            }
+        }
+    }
+
+    /** Refuses the leading group of a second cluster. */
+    public void register(Group group) {
+        update(state -> {
+            Optional<Group> other =
+                    state.leadingGroup().filter(owner -> !owner.id().equals(group.id()));
+            if (group.leads() && other.isPresent()) {
+                throw new Refused("this store holds the backups of another cluster (replica set "
+                        + other.get().name() + ", id " + other.get().id() + "); choose another prefix");
+            }
+            return state.withGroups(plus(state.groups(), group));
+        });
+    }
+
+    /** Keeps everything that {@code time} and later times need. Take the view to read from afterwards. */
+    public void pin(String operation, ClusterTime time) {
+        update(state -> {
+            if (time.isBefore(state.floor())) {
+                throw new Refused(time.describe() + " has expired; nothing is kept from before "
+                        + state.floor().describe());
+            }
+            return state.withPins(plus(state.pins(), new Pin(operation, time)));
+        });
+    }
+
+    public void unpin(String operation) {
+        update(state ->
+                state.withPins(without(state.pins(), pin -> pin.operation().equals(operation))));
+    }
+
+    /** Takes every time after {@code after} out of the window. Only an operation's first call counts. */
+    public void beginDirty(String operation, ClusterTime after) {
+        update(state -> state.dirty().stream().anyMatch(span -> span.operation().equals(operation))
+                ? state
+                : state.withDirty(plus(state.dirty(), new DirtySpan(operation, after, ClusterTime.MAX))));
+    }
+
+    /** Ends the open spans, a failed restore's included, that began before {@code cleanAt}. */
+    public void endDirty(ClusterTime cleanAt) {
+        update(state -> state.withDirty(state.dirty().stream()
+                .map(span ->
+                        span.until().equals(ClusterTime.MAX) && span.after().isBefore(cleanAt)
+                                ? new DirtySpan(span.operation(), span.after(), cleanAt)
+                                : span)
+                .toList()));
+    }
+}

@@ -1,0 +1,70 @@
+package cutline.archive;
+
+import cutline.base.ClusterTime;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * The table of contents of a store.
+ *
+ * @param groups every group that has a log; the one that leads identifies the cluster
+ * @param floor nothing earlier is restorable; it rises before anything is deleted
+ * @param undecided backups that have begun, and whose outcome is not yet copied into {@code backups}
+ */
+public record LedgerState(
+        List<Group> groups,
+        ClusterTime floor,
+        List<Pin> pins,
+        List<String> undecided,
+        List<Outcome> backups,
+        List<DirtySpan> dirty) {
+    public static final LedgerState EMPTY =
+            new LedgerState(List.of(), ClusterTime.MIN, List.of(), List.of(), List.of(), List.of());
+
+    public Optional<Group> leadingGroup() {
+        return groups.stream().filter(Group::leads).findAny();
+    }
+
+    public LedgerState withGroups(List<Group> value) {
+        return new LedgerState(value, floor, pins, undecided, backups, dirty);
+    }
+
+    public LedgerState withFloor(ClusterTime value) {
+        return new LedgerState(groups, value, pins, undecided, backups, dirty);
+    }
+
+    public LedgerState withPins(List<Pin> value) {
+        return new LedgerState(groups, floor, value, undecided, backups, dirty);
+    }
+
+    public LedgerState withUndecided(List<String> value) {
+        return new LedgerState(groups, floor, pins, value, backups, dirty);
+    }
+
+    public LedgerState withBackups(List<Outcome> value) {
+        return new LedgerState(groups, floor, pins, undecided, value, dirty);
+    }
+
+    public LedgerState withDirty(List<DirtySpan> value) {
+        return new LedgerState(groups, floor, pins, undecided, backups, value);
+    }
+
+    /** Moves a backup from the undecided to the ended. One that has moved before may have expired since, so it stays out. */
+    LedgerState withOutcome(Outcome outcome) {
+        return undecided.contains(outcome.id())
+                ? withUndecided(without(undecided, outcome.id()::equals)).withBackups(plus(backups, outcome))
+                : this;
+    }
+
+    static <T> List<T> plus(List<T> list, T item) {
+        return list.contains(item)
+                ? list
+                : Stream.concat(list.stream(), Stream.of(item)).toList();
+    }
+
+    static <T> List<T> without(List<T> list, Predicate<T> unwanted) {
+        return list.stream().filter(unwanted.negate()).toList();
+    }
+}

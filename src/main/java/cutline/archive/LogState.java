@@ -1,0 +1,37 @@
+package cutline.archive;
+
+import cutline.base.ClusterTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What each link of a group's log chain says of the whole log.
+ *
+ * @param position null unless the last epoch is open
+ * @param storedBytes the size of every slice ever stored
+ */
+public record LogState(List<Epoch> epochs, @Nullable LogPosition position, long storedBytes) {
+    public static final LogState EMPTY = new LogState(List.of(), null, 0);
+
+    public Optional<Epoch> openEpoch() {
+        return epochs.stream().filter(Epoch::isOpen).findAny();
+    }
+
+    public ClusterTime settled() {
+        return epochs.isEmpty() ? ClusterTime.MIN : epochs.getLast().settled();
+    }
+
+    public long nextEpochNumber() {
+        return epochs.isEmpty() ? 1 : epochs.getLast().number() + 1;
+    }
+
+    /** Adds {@code epoch}, or replaces the last one if it has the same number. */
+    public LogState with(Epoch epoch, @Nullable LogPosition newPosition, long moreBytes) {
+        List<Epoch> updated = new ArrayList<>(epochs);
+        updated.removeIf(earlier -> earlier.number() == epoch.number());
+        updated.add(epoch);
+        return new LogState(updated, newPosition, storedBytes + moreBytes);
+    }
+}

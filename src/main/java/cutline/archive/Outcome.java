@@ -1,0 +1,34 @@
+package cutline.archive;
+
+import cutline.base.ClusterTime;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a backup ended. The first one stored stands for ever.
+ *
+ * @param time the cut; null if the backup failed
+ * @param reason why it failed; null if it is done
+ * @param full whether every group was copied from the database
+ * @param logBytes the size of every slice stored up to the cut, from which the next backup works out its own share
+ * @param bases the images that this backup copied
+ */
+public record Outcome(
+        String id,
+        @Nullable ClusterTime time,
+        @Nullable String reason,
+        Instant endedAt,
+        boolean full,
+        long bytesRead,
+        long bytesStored,
+        long logBytes,
+        List<Base> bases) {
+    public static Outcome failed(String id, String reason, Instant endedAt) {
+        return new Outcome(id, null, reason, endedAt, false, 0, 0, 0, List.of());
+    }
+
+    public boolean isDone() {
+        return time != null;
+    }
+}

@@ -1,0 +1,83 @@
+package cutline.archive;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import cutline.base.ClusterTime;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The one test of what can be restored. A time passes if the leading group covers it, and so does every shard that the
+ * cluster had at that time.
+ */
+public record Window(List<Coverage> groups, ClusterTime floor, List<DirtySpan> dirty) {
+    /** Oldest first. */
+    public List<Span> spans() {
+        RangeSet<ClusterTime> times = TreeRangeSet.create();
+        leader().ifPresent(leader -> leader.epochs().forEach(epoch -> times.addAll(timesIn(leader, epoch))));
+        times.remove(Range.lessThan(floor));
+        dirty.forEach(span -> times.remove(Range.closedOpen(span.after().next(), span.until())));
+        return times.asRanges().stream()
+                .map(range ->
+                        new Span(range.lowerEndpoint(), range.upperEndpoint().previous()))
+                .toList();
+    }
+
+    public boolean contains(ClusterTime time) {
+        return spans().stream().anyMatch(span -> span.contains(time));
+    }
+
+    /** The groups that count at a restorable {@code time}, the leading one first. */
+    public List<Group> groupsAt(ClusterTime time) {
+        Coverage leader = leader().orElseThrow();
+        List<Group> counted = new ArrayList<>(List.of(leader.group()));
+        for (Membership member : leader.epochAt(time).orElseThrow().shards()) {
+            if (member.holdsAt(time)) {
+                counted.add(groups.stream()
+                        .filter(group -> timesAs(member, group).contains(time))
+                        .max(Comparator.comparing(
+                                group -> group.epochAt(time).orElseThrow().start()))
+                        .orElseThrow()
+                        .group());
+            }
+        }
+        return counted;
+    }
+
+    /** The restorable time closest to {@code time}. */
+    public Optional<ClusterTime> nearest(ClusterTime time) {
+        return spans().stream()
+                .map(span -> time.max(span.from()).min(span.to()))
+                .min(Comparator.comparingLong(candidate -> Math.abs(candidate.value() - time.value())));
+    }
+
+    private Optional<Coverage> leader() {
+        return groups.stream().filter(coverage -> coverage.group().leads()).findAny();
+    }
+
+    private RangeSet<ClusterTime> timesIn(Coverage leader, Epoch epoch) {
+        RangeSet<ClusterTime> times = TreeRangeSet.create();
+        leader.timesIn(epoch).ifPresent(times::add);
+        for (Membership member : epoch.shards()) {
+            RangeSet<ClusterTime> uncovered = TreeRangeSet.create();
+            uncovered.add(Range.closedOpen(member.since(), member.until()));
+            groups.forEach(group -> uncovered.removeAll(timesAs(member, group)));
+            times.removeAll(uncovered);
+        }
+        return times;
+    }
+
+    /** A shard's name can be used again by another replica set. An epoch belongs to the membership it began in. */
+    private static RangeSet<ClusterTime> timesAs(Membership member, Coverage group) {
+        RangeSet<ClusterTime> times = TreeRangeSet.create();
+        if (!group.group().leads() && group.group().shard().equals(member.shard())) {
+            group.epochs().stream()
+                    .filter(epoch -> member.holdsAt(epoch.start()))
+                    .forEach(epoch -> group.timesIn(epoch).ifPresent(times::add));
+        }
+        return times;
+    }
+}

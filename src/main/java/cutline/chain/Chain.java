@@ -1,0 +1,151 @@
+package cutline.chain;
+
+import cutline.base.Fenced;
+import cutline.store.MissingObject;
+import cutline.store.ObjectStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+
+/**
+ * A job's saved progress: numbered links, and numbered slots for the large objects that links commit.
+ *
+ * <p>Every write is create-if-absent. A successor appends a seal, so the old holder's next link meets it. The successor
+ * then plugs each slot that was reserved and not committed, so the old holder's uploads are refused too.
+ */
+public final class Chain<S extends Record, E extends Record> {
+    /** The token of the last seal, which no holder can pass. */
+    public static final long CLOSED = Long.MAX_VALUE;
+
+    static final int SLOTS_AHEAD = 8;
+    private static final byte[] PLUG = new byte[0];
+
+    private final ObjectStore store;
+    private final String slotPrefix;
+    private final Sequence<Link<S, E>> links;
+    private final Link<S, E> beforeFirst;
+
+    public Chain(ObjectStore store, String folder, S initialState, Class<E> entryType) {
+        this.store = store;
+        this.slotPrefix = folder + "/slots/";
+        this.links = new Sequence<>(
+                store, folder + "/links", StoredForm.ofGeneric(Link.class, initialState.getClass(), entryType));
+        this.beforeFirst = new Link<>(-1, 0, "", true, 0, 0, List.of(), initialState, List.of());
+    }
+
+    /** The last link. An empty chain gives one with index -1 and the initial state. */
+    public Link<S, E> tail() {
+        return links.last().map(Sequence.Numbered::value).orElse(beforeFirst);
+    }
+
+    /** The links from {@code from} up to and including {@code last}, which the caller has read. */
+    public List<Link<S, E>> between(long from, Link<S, E> last) {
+        List<Link<S, E>> found = new ArrayList<>(
+                store.each(LongStream.range(from, last.index()).boxed().toList(), this::link));
+        if (last.index() >= from) {
+            found.add(last);
+        }
+        for (int i = 1; i < found.size(); i++) {
+            Link<S, E> link = found.get(i);
+            // A stale successor can leave its seal where a deleted link used to be.
+            if (found.get(i - 1).appends() != link.appends() - (link.seal() ? 0 : 1)) {
+                throw new MissingObject(links.key(link.index() - 1));
+            }
+        }
+        return found;
+    }
+
+    public Link<S, E> link(long index) {
+        return links.get(index).orElseThrow(() -> new MissingObject(links.key(index)));
+    }
+
+    /** Shuts out every earlier holder. Throws {@link Fenced} if the chain has seen this token or a higher one. */
+    public ChainWriter<S, E> takeOver(long token, String holder) {
+        Link<S, E> seal = seal(token, holder, SLOTS_AHEAD);
+        List<Long> reserved = seal.reserved();
+        int inherited = reserved.size() - SLOTS_AHEAD;
+        plug(reserved.subList(0, inherited));
+        return new ChainWriter<>(this, seal, reserved.subList(inherited, reserved.size()));
+    }
+
+    /** Shuts out every holder, for ever. Anyone may call it, any number of times. */
+    public void close() {
+        plug(seal(CLOSED, "", 0).reserved());
+    }
+
+    /** Deletes the links in [from, until), except seals. {@code until} must not be past the tail. */
+    public void deleteLinks(long from, long until) {
+        store.each(LongStream.range(from, until).boxed().toList(), index -> {
+            if (links.get(index).filter(link -> !link.seal()).isPresent()) {
+                store.delete(links.key(index));
+            }
+            return index;
+        });
+    }
+
+    /** The prefix of every slot's key. */
+    public String slotPrefix() {
+        return slotPrefix;
+    }
+
+    public String slotKey(long slot) {
+        return slotPrefix + Sequence.padded(slot);
+    }
+
+    void append(Link<S, E> link) {
+        if (!links.create(link.index(), link)) {
+            throw fencedBy(tail());
+        }
+    }
+
+    void fill(long slot, byte[] bytes) {
+        if (!store.create(slotKey(slot), bytes)) {
+            throw fencedBy(tail());
+        }
+    }
+
+    /** A seal counts only once it is seen to be the tail: it may have landed where a deleted link used to be. */
+    private Link<S, E> seal(long token, String holder, int slots) {
+        while (true) {
+            Link<S, E> tail = tail();
+            if (tail.seal() && tail.token() == token && tail.holder().equals(holder)) {
+                return tail;
+            }
+            if (tail.token() >= token) {
+                throw fencedBy(tail);
+            }
+            long nextSlot = tail.nextSlot() + slots;
+            List<Long> reserved = new ArrayList<>(tail.reserved());
+            LongStream.range(tail.nextSlot(), nextSlot).forEach(reserved::add);
+            long index = tail.index() + 1;
+            links.create(
+                    index,
+                    new Link<>(
+                            index, token, holder, true, tail.appends(), nextSlot, reserved, tail.state(), List.of()));
+        }
+    }
+
+    /** An upload that beat its plug can never be committed, so its bytes go at once. */
+    private void plug(List<Long> slots) {
+        store.each(slots, slot -> {
+            String key = slotKey(slot);
+            while (!store.putIfAbsent(key, PLUG) && !isPlugged(key)) {
+                store.delete(key);
+            }
+            return key;
+        });
+    }
+
+    private boolean isPlugged(String key) {
+        Optional<ObjectStore.Listed> held = store.list(key, 1).stream().findFirst();
+        return held.isPresent() && held.get().size() == 0;
+    }
+
+    private static Fenced fencedBy(Link<?, ?> link) {
+        String why = link.token() == CLOSED
+                ? "the job has ended"
+                : link.holder() + " has taken over with token " + link.token();
+        return new Fenced("the store refused this holder: " + why, link.token());
+    }
+}

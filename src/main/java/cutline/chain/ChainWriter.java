@@ -1,0 +1,78 @@
+package cutline.chain;
+
+import cutline.base.Fenced;
+import cutline.run.RunBytes;
+import cutline.run.RunRef;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/**
+ * One holder's turn on a chain. Uploads run side by side, and commits one at a time. Every method that writes throws
+ * {@link Fenced} once there is a successor. After any other exception, give up the turn: the write may have happened.
+ */
+public final class ChainWriter<S extends Record, E extends Record> {
+    private final Chain<S, E> chain;
+    private final Deque<Long> unusedSlots;
+    private Link<S, E> tail;
+    private List<Long> reserved;
+
+    ChainWriter(Chain<S, E> chain, Link<S, E> seal, List<Long> slots) {
+        this.chain = chain;
+        this.tail = seal;
+        this.unusedSlots = new ArrayDeque<>(slots);
+        this.reserved = slots;
+    }
+
+    public synchronized Link<S, E> tail() {
+        return tail;
+    }
+
+    public S state() {
+        return tail().state();
+    }
+
+    /** Uploads to a fresh slot and returns its key. The object counts for nothing until it is committed. */
+    public String put(byte[] bytes) {
+        long slot = takeSlot();
+        chain.fill(slot, bytes);
+        return chain.slotKey(slot);
+    }
+
+    public RunRef put(RunBytes run) {
+        return run.storedAs().apply(put(run.bytes()));
+    }
+
+    /** Appends a link. {@code objects} are keys from {@link #put}; a successor keeps them, and discards any others. */
+    public synchronized void commit(S state, List<E> entries, Collection<String> objects) {
+        long nextSlot = tail.nextSlot() + Chain.SLOTS_AHEAD - unusedSlots.size();
+        List<Long> fresh = LongStream.range(tail.nextSlot(), nextSlot).boxed().toList();
+        List<Long> open = new ArrayList<>(reserved);
+        open.removeIf(slot -> objects.contains(chain.slotKey(slot)));
+        open.addAll(fresh);
+        Link<S, E> link = new Link<>(
+                tail.index() + 1,
+                tail.token(),
+                tail.holder(),
+                false,
+                tail.appends() + 1,
+                nextSlot,
+                open,
+                state,
+                entries);
+        chain.append(link);
+        tail = link;
+        reserved = open;
+        unusedSlots.addAll(fresh);
+    }
+
+    private synchronized long takeSlot() {
+        if (unusedSlots.isEmpty()) {
+            commit(tail.state(), List.of(), List.of());
+        }
+        return unusedSlots.remove();
+    }
+}

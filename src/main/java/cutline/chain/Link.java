@@ -1,0 +1,25 @@
+package cutline.chain;
+
+import java.util.List;
+
+/**
+ * One record of a chain.
+ *
+ * @param holder names one run of one process
+ * @param seal whether this link opens a new holder's turn; a seal repeats the state and commits nothing
+ * @param appends how many links up to and including this one are not seals
+ * @param nextSlot the lowest slot that has never been reserved
+ * @param reserved slots that may be written to and are not committed
+ * @param state the job's whole state, which must stay small
+ * @param entries what this link alone commits
+ */
+public record Link<S, E>(
+        long index,
+        long token,
+        String holder,
+        boolean seal,
+        long appends,
+        long nextSlot,
+        List<Long> reserved,
+        S state,
+        List<E> entries) {}

@@ -1,0 +1,85 @@
+package cutline.chain;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import cutline.base.Damaged;
+import cutline.base.Records;
+import cutline.store.ObjectStore;
+import java.lang.reflect.Type;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.zip.CRC32C;
+import org.bson.BSONException;
+import org.bson.codecs.Codec;
+import org.bson.codecs.configuration.CodecConfigurationException;
+
+/** How a record is kept in the store: magic, format version, length, zstd-compressed BSON, checksum. */
+public final class StoredForm<T> {
+    private static final int MAGIC = 0x43544C44; // "CTLD"
+    private static final int FORMAT_VERSION = 1;
+    private static final int HEADER_BYTES = 3 * Integer.BYTES;
+    private static final int CHECKSUM_BYTES = Integer.BYTES;
+    private static final int MAX_BSON_BYTES = 64 << 20;
+    private static final int ZSTD_LEVEL = 1;
+
+    private final Codec<T> codec;
+
+    private StoredForm(Codec<T> codec) {
+        this.codec = codec;
+    }
+
+    public static <T extends Record> StoredForm<T> of(Class<T> type) {
+        return new StoredForm<>(Records.codec(type));
+    }
+
+    static <T> StoredForm<T> ofGeneric(Class<?> type, Type... arguments) {
+        return new StoredForm<>(Records.codec(type, arguments));
+    }
+
+    public byte[] encode(T value) {
+        byte[] bson = Records.toBytes(value, codec);
+        byte[] compressed = Zstd.compress(bson, ZSTD_LEVEL);
+        ByteBuffer object = ByteBuffer.allocate(HEADER_BYTES + compressed.length + CHECKSUM_BYTES)
+                .putInt(MAGIC)
+                .putInt(FORMAT_VERSION)
+                .putInt(bson.length)
+                .put(compressed);
+        return object.putInt(checksum(object.array())).array();
+    }
+
+    public T decode(String key, byte[] object) {
+        ByteBuffer fields = ByteBuffer.wrap(object);
+        if (object.length < HEADER_BYTES + CHECKSUM_BYTES || fields.getInt() != MAGIC) {
+            throw new Damaged(key, "it is not a Cutline document");
+        }
+        int version = fields.getInt();
+        if (version != FORMAT_VERSION) {
+            throw new Damaged(key, "its format version " + version + " is unknown to this release");
+        }
+        int length = fields.getInt();
+        int end = object.length - CHECKSUM_BYTES;
+        if (fields.getInt(end) != checksum(object) || length < 0 || length > MAX_BSON_BYTES) {
+            throw new Damaged(key, "its checksum or length is wrong");
+        }
+        try {
+            return Records.fromBytes(Zstd.decompress(Arrays.copyOfRange(object, HEADER_BYTES, end), length), codec);
+        } catch (ZstdException | BSONException | CodecConfigurationException | IllegalArgumentException e) {
+            throw new Damaged(key, "its content cannot be parsed", e);
+        }
+    }
+
+    public Optional<T> get(ObjectStore store, String key) {
+        return store.get(key).map(object -> decode(key, object));
+    }
+
+    public T require(ObjectStore store, String key) {
+        return decode(key, store.require(key));
+    }
+
+    private static int checksum(byte[] object) {
+        CRC32C crc = new CRC32C();
+        crc.update(object, 0, object.length - CHECKSUM_BYTES);
+        return (int) crc.getValue();
+    }
+}

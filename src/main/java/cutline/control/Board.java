@@ -1,0 +1,15 @@
+package cutline.control;
+
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** What one read tells an agent: the settings, the running operation and its own group's leases. */
+public record Board(
+        @Nullable Row<Settings> settings, @Nullable Operation operation, List<Row<Lease>> leases) {
+    public static final Board EMPTY = new Board(null, null, List.of());
+
+    public Optional<Row<Lease>> lease(String job) {
+        return leases.stream().filter(row -> row.value().job().equals(job)).findAny();
+    }
+}

@@ -1,0 +1,47 @@
+package cutline.control;
+
+import com.google.common.collect.Iterables;
+import cutline.archive.Group;
+import cutline.base.Refused;
+import java.util.List;
+import org.bson.BsonDocument;
+
+/** All of a cluster's control tables. */
+public record Control(Table table, Bulletin bulletin) {
+    public Rows<Settings> settings() {
+        return new Rows<>(table, "settings", Settings.class);
+    }
+
+    public Settings requireSettings() {
+        return settings()
+                .value(Rows.ONLY)
+                .orElseThrow(() -> new Refused("this cluster has no store yet; run `cutline init --store s3://…`"));
+    }
+
+    public Rows<DirtyMark> dirtyMark() {
+        return new Rows<>(table, "dirty", DirtyMark.class);
+    }
+
+    /** Named by host. */
+    public Rows<AgentInfo> agents() {
+        return new Rows<>(table, "agent/", AgentInfo.class);
+    }
+
+    public Operations operations() {
+        return new Operations(table, bulletin);
+    }
+
+    public Leases leases() {
+        return new Leases(table);
+    }
+
+    public Board board(Group group) {
+        Rows<Operation> lock = operations().lock();
+        List<Row<BsonDocument>> rows =
+                table.list(List.of(settings().prefix(), lock.prefix(), leases().prefixOf(group)));
+        return new Board(
+                Iterables.getFirst(settings().among(rows), null),
+                lock.among(rows).stream().map(Row::value).findAny().orElse(null),
+                leases().rows().among(rows));
+    }
+}

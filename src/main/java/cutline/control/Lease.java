@@ -1,0 +1,69 @@
+package cutline.control;
+
+import cutline.archive.Group;
+import cutline.base.Records;
+import java.util.Optional;
+import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who does one job for one group.
+ *
+ * @param job an operation's id, or the name of a standing job
+ * @param claimed the holder of the highest token
+ * @param active the last holder that finished taking over, which is the one to show
+ * @param stalls how many holders in a row were replaced for making no progress
+ * @param saved what a holder left for its successor or for the leader; it must stay small
+ */
+public record Lease(
+        String job,
+        Group group,
+        State state,
+        Holder claimed,
+        @Nullable Holder active,
+        int stalls,
+        Progress progress,
+        @Nullable BsonDocument saved) {
+    public static final String LOG = "log";
+    public static final String COMPACTION = "compaction";
+
+    public enum State {
+        HELD,
+        /** Anyone may claim it at once. */
+        RELEASED,
+        /** The group's part is finished. */
+        DONE
+    }
+
+    public boolean isStanding() {
+        return job.equals(LOG) || job.equals(COMPACTION);
+    }
+
+    public <T extends Record> Optional<T> saved(Class<T> type) {
+        return Optional.ofNullable(saved).map(document -> Records.fromDocument(document, type));
+    }
+
+    public Lease in(State newState) {
+        return new Lease(job, group, newState, claimed, active, stalls, progress, saved);
+    }
+
+    public Lease claimedBy(Holder holder) {
+        return new Lease(job, group, state, holder, active, stalls, progress, saved);
+    }
+
+    public Lease activated() {
+        return new Lease(job, group, state, claimed, claimed, stalls, progress, saved);
+    }
+
+    public Lease withStalls(int count) {
+        return new Lease(job, group, state, claimed, active, count, progress, saved);
+    }
+
+    public Lease with(Progress newProgress) {
+        return new Lease(job, group, state, claimed, active, stalls, newProgress, saved);
+    }
+
+    public Lease saving(Record value) {
+        return new Lease(job, group, state, claimed, active, stalls, progress, Records.toDocument(value));
+    }
+}

@@ -1,0 +1,54 @@
+package cutline.control;
+
+import cutline.base.ClusterTime;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.Locale;
+import java.util.UUID;
+import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A backup or a restore. The one that is running is the value of the lock row.
+ *
+ * @param request what was asked for, in a form that the kind defines
+ * @param cut a time that the leader waits to see stored; log holders hurry until their log has passed it
+ */
+public record Operation(
+        String id,
+        Kind kind,
+        String startedBy,
+        Instant startedAt,
+        BsonDocument request,
+        @Nullable ClusterTime cut) {
+    private static final DateTimeFormatter ID_TIME =
+            DateTimeFormatter.ofPattern("yyyyMMdd-HHmmss", Locale.ROOT).withZone(ZoneOffset.UTC);
+    private static final int RANDOM_DIGITS = 6;
+
+    public enum Kind {
+        BACKUP,
+        RESTORE;
+
+        public String label() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    public static String newId(Instant now) {
+        return id(now, UUID.randomUUID().toString().substring(0, RANDOM_DIGITS));
+    }
+
+    public static String id(Instant time, String suffix) {
+        return ID_TIME.format(time) + "-" + suffix;
+    }
+
+    public Operation withCut(@Nullable ClusterTime time) {
+        return new Operation(id, kind, startedBy, startedAt, request, time);
+    }
+
+    public String describe() {
+        return kind.label() + " " + id + " (started at " + Instant.ofEpochSecond(startedAt.getEpochSecond()) + " by "
+                + startedBy + ")";
+    }
+}

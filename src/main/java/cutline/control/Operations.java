@@ -1,0 +1,91 @@
+package cutline.control;
+
+import cutline.base.ClusterTime;
+import cutline.base.Refused;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The operation lock, and the results of the operations that have held it. */
+public final class Operations {
+    private static final Duration RESULTS_KEPT = Duration.ofDays(14);
+
+    private final Rows<Operation> lock;
+    private final Rows<Result> results;
+    private final Bulletin bulletin;
+
+    Operations(Table table, Bulletin bulletin) {
+        this.lock = new Rows<>(table, "lock", Operation.class);
+        this.results = new Rows<>(table, "result/", Result.class);
+        this.bulletin = bulletin;
+    }
+
+    /**
+     * Takes the lock, or is refused with the name of what holds it. Repeating a call is harmless: an operation that
+     * finds its own result releases the lock without running.
+     */
+    public void start(Operation operation) {
+        while (lock.insert(Rows.ONLY, operation).isEmpty()) {
+            Optional<Operation> other = running();
+            if (other.isEmpty()) {
+                continue;
+            }
+            if (other.get().id().equals(operation.id())) {
+                break;
+            }
+            if (result(other.get().id()).isEmpty()) {
+                throw new Refused(other.get().describe() + " is running; wait for it, or cancel it");
+            }
+            release(other.get().id());
+        }
+        bulletin.ring("start " + operation.id());
+        bulletin.post(
+                operation.id(),
+                operation.startedBy(),
+                "started " + operation.kind().label());
+    }
+
+    public Optional<Operation> running() {
+        return lock.value(Rows.ONLY);
+    }
+
+    public Optional<Result> result(String id) {
+        return results.value(id);
+    }
+
+    public Rows<Result> results() {
+        return results;
+    }
+
+    /** Publishes or withdraws the time that log holders should hurry to reach. */
+    public void publishCut(String id, @Nullable ClusterTime time) {
+        lock.update(Rows.ONLY, running -> running.id().equals(id) ? running.withCut(time) : running);
+        bulletin.ring("cut " + id);
+    }
+
+    /** Records the result, unless there is one, and then releases the lock. Returns the result that stands. */
+    public Result finish(Result proposed) {
+        Result result = results.insert(proposed.id(), proposed)
+                .map(Row::value)
+                .or(() -> result(proposed.id()))
+                .orElseThrow();
+        release(result.id());
+        return result;
+    }
+
+    /** Frees the lock if that operation holds it. */
+    public void release(String id) {
+        lock.deleteIf(Rows.ONLY, running -> running.id().equals(id));
+        bulletin.ring("end " + id);
+    }
+
+    public void forgetOldResults() {
+        results.list().stream()
+                .filter(row -> row.age().compareTo(RESULTS_KEPT) > 0)
+                .forEach(results.table()::delete);
+    }
+
+    Rows<Operation> lock() {
+        return lock;
+    }
+}

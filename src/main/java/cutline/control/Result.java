@@ -1,0 +1,18 @@
+package cutline.control;
+
+import cutline.base.ClusterTime;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How an operation ended. For a backup it mirrors the outcome in the store.
+ *
+ * @param reason why it failed, or what the operator should know of its success
+ */
+public record Result(
+        String id,
+        Operation.Kind kind,
+        boolean done,
+        @Nullable ClusterTime time,
+        @Nullable String reason,
+        long bytesRead,
+        long bytesStored) {}

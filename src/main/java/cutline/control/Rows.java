@@ -1,0 +1,79 @@
+package cutline.control;
+
+import cutline.base.Records;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.bson.BsonDocument;
+
+/** The rows of a {@link Table} that hold one kind of record. Each id is {@code prefix} and then a name. */
+public record Rows<T extends Record>(Table table, String prefix, Class<T> type) {
+    /** The name of a row that is the only one of its kind. */
+    public static final String ONLY = "";
+
+    public Optional<Row<T>> get(String name) {
+        return table.get(prefix + name).map(this::decode);
+    }
+
+    public Optional<T> value(String name) {
+        return get(name).map(Row::value);
+    }
+
+    public List<Row<T>> list() {
+        return among(table.list(List.of(prefix)));
+    }
+
+    /** This kind's rows out of a wider listing. */
+    public List<Row<T>> among(List<Row<BsonDocument>> rows) {
+        return rows.stream()
+                .filter(row -> row.id().startsWith(prefix))
+                .map(this::decode)
+                .toList();
+    }
+
+    public Optional<Row<T>> insert(String name, T value) {
+        return table.insert(prefix + name, Records.toDocument(value)).map(row -> row.with(value));
+    }
+
+    public Optional<Row<T>> replace(Row<T> expected, T value) {
+        return table.replace(expected, Records.toDocument(value)).map(row -> row.with(value));
+    }
+
+    /** Writes whatever is there. */
+    public Row<T> put(String name, T value) {
+        while (true) {
+            Optional<Row<T>> current = get(name);
+            Optional<Row<T>> written = current.isPresent() ? replace(current.get(), value) : insert(name, value);
+            if (written.isPresent()) {
+                return written.get();
+            }
+        }
+    }
+
+    /** Changes a row if there is one. {@code change} may run more than once, and may throw to give up. */
+    public Optional<T> update(String name, UnaryOperator<T> change) {
+        while (true) {
+            Optional<Row<T>> current = get(name);
+            Optional<T> changed = current.map(Row::value).map(change);
+            if (changed.isEmpty()
+                    || changed.get().equals(current.orElseThrow().value())
+                    || replace(current.orElseThrow(), changed.get()).isPresent()) {
+                return changed;
+            }
+        }
+    }
+
+    public void deleteIf(String name, Predicate<T> condition) {
+        while (true) {
+            Optional<Row<T>> current = get(name).filter(row -> condition.test(row.value()));
+            if (current.isEmpty() || table.delete(current.get())) {
+                return;
+            }
+        }
+    }
+
+    private Row<T> decode(Row<BsonDocument> row) {
+        return row.with(Records.fromDocument(row.value(), type));
+    }
+}

@@ -1,0 +1,26 @@
+package cutline.control;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import org.bson.BsonDocument;
+
+/**
+ * Versioned rows with compare-and-set, all at majority. A read may be stale, so only a write proves anything. A call
+ * that throws may or may not have taken effect, then or later.
+ */
+public interface Table {
+    Optional<Row<BsonDocument>> get(String id);
+
+    /** The rows whose id starts with one of {@code prefixes}, in order of id. */
+    List<Row<BsonDocument>> list(Collection<String> prefixes);
+
+    /** Empty if the id is taken. */
+    Optional<Row<BsonDocument>> insert(String id, BsonDocument value);
+
+    /** Empty if the row has changed or gone since {@code expected} was read. */
+    Optional<Row<BsonDocument>> replace(Row<?> expected, BsonDocument value);
+
+    /** False if the row has changed or gone since {@code expected} was read. */
+    boolean delete(Row<?> expected);
+}

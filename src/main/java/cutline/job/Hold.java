@@ -1,0 +1,171 @@
+package cutline.job;
+
+import cutline.base.Clock;
+import cutline.base.Fenced;
+import cutline.chain.Chain;
+import cutline.chain.ChainWriter;
+import cutline.control.Control;
+import cutline.control.Holder;
+import cutline.control.Lease;
+import cutline.control.Progress;
+import cutline.control.Row;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A claimed lease, in the hands of the job. Any thread may use it. The lease is renewed only while the job reports
+ * progress every few seconds, or is {@link #waiting} for something that no peer could do better.
+ */
+public final class Hold {
+    private final Control control;
+    private final Clock clock;
+    private final Lease claim;
+    private final AtomicLong bytesRead;
+    private final AtomicInteger waiters = new AtomicInteger();
+    private volatile Row<Lease> row;
+    private volatile Duration lastProgress;
+    private volatile long bytesDone;
+    private volatile long bytesTotal;
+    private volatile String note = "";
+    private volatile @Nullable Fenced lost;
+
+    public Hold(Control control, Clock clock, Row<Lease> claimed) {
+        this.control = control;
+        this.clock = clock;
+        this.claim = claimed.value();
+        this.row = claimed;
+        this.lastProgress = clock.uptime();
+        this.bytesRead = new AtomicLong(claim.progress().bytesRead());
+        this.bytesDone = claim.progress().bytesDone();
+        this.bytesTotal = claim.progress().bytesTotal();
+    }
+
+    public Holder holder() {
+        return claim.claimed();
+    }
+
+    public long token() {
+        return holder().token();
+    }
+
+    /** The lease as this holder last wrote it. */
+    public Lease lease() {
+        return row.value();
+    }
+
+    /** Seals and plugs {@code chain}, and only then shows this holder in status. */
+    public <S extends Record, E extends Record> ChainWriter<S, E> takeOver(Chain<S, E> chain) {
+        ChainWriter<S, E> writer = chain.takeOver(token(), holder().name());
+        activate();
+        return writer;
+    }
+
+    /** Shows this holder in status. Call it once every predecessor is shut out. */
+    public void activate() {
+        write(Lease::activated);
+        Holder before = claim.active();
+        post(
+                before == null
+                        ? "took " + claim.group().name() + " with token " + token()
+                        : "took over " + claim.group().name() + " from " + before.host() + " with token " + token());
+        progressed();
+    }
+
+    /** Says that the job is alive. It makes no call, and throws {@link Fenced} if the lease is known to be lost. */
+    public void progressed() {
+        Fenced fenced = lost;
+        if (fenced != null) {
+            throw fenced;
+        }
+        lastProgress = clock.uptime();
+    }
+
+    public void report(long done, long total) {
+        bytesDone = done;
+        bytesTotal = total;
+        progressed();
+    }
+
+    public void addBytesRead(long bytes) {
+        bytesRead.addAndGet(bytes);
+        progressed();
+    }
+
+    /** What status shows that this group is doing. */
+    public void note(String text) {
+        note = text;
+    }
+
+    /** Runs a call that may rightly take long, such as an index build. It must end by itself if its server is lost. */
+    public <T> T waiting(Supplier<T> call) {
+        progressed();
+        waiters.incrementAndGet();
+        try {
+            return call.get();
+        } finally {
+            lastProgress = clock.uptime();
+            waiters.decrementAndGet();
+        }
+    }
+
+    /** Sleeps without counting as a stall. */
+    public void pause(Duration duration) {
+        waiting(() -> {
+            clock.sleep(duration);
+            return duration;
+        });
+        progressed();
+    }
+
+    /** Writes to the lease at majority. It succeeds only if this holder has the highest token at that moment. */
+    public void save(Record value) {
+        write(lease -> lease.saving(value));
+        progressed();
+    }
+
+    public <T extends Record> Optional<T> saved(Class<T> type) {
+        return lease().saved(type);
+    }
+
+    /** Adds a line to the job's events. */
+    public void post(String message) {
+        control.bulletin().post(claim.job(), holder().host(), message);
+    }
+
+    public long bytesRead() {
+        return bytesRead.get();
+    }
+
+    /** Also proves that this holder had the highest token at some moment during the call. */
+    public void renew() {
+        write(UnaryOperator.identity());
+    }
+
+    public void finish() {
+        write(lease -> lease.in(Lease.State.DONE));
+    }
+
+    /** Lets a peer take over at once. */
+    public void release(UnaryOperator<Lease> lastChange) {
+        write(lease -> lastChange.apply(lease).in(Lease.State.RELEASED));
+        control.bulletin().ring("released " + claim.job());
+    }
+
+    Duration sinceProgress() {
+        return waiters.get() > 0 ? Duration.ZERO : clock.since(lastProgress);
+    }
+
+    void lose(Fenced fenced) {
+        lost = fenced;
+    }
+
+    void write(UnaryOperator<Lease> change) {
+        Progress progress = new Progress(bytesDone, bytesTotal, bytesRead.get(), note);
+        row = control.leases().change(row, lease -> change.apply(lease.with(progress)));
+    }
+}

@@ -1,0 +1,19 @@
+package cutline.job;
+
+import cutline.base.Failure;
+import cutline.base.Fenced;
+
+/** One group's part of an operation, or a standing duty. */
+public interface Job {
+    /**
+     * Continues from whatever earlier holders saved, and returns when the part is finished. After {@link Fenced} the
+     * agent just stops. After {@link Failure} it calls {@link #fail}. After anything else it releases the lease, and a
+     * successor starts here again.
+     */
+    void run(Hold hold);
+
+    /** Ends the operation because of {@code failure}. A standing duty has nothing to end, and is tried again. */
+    default void fail(Hold hold, Failure failure) {
+        throw failure;
+    }
+}

@@ -1,0 +1,100 @@
+package cutline.mongo;
+
+import com.google.common.base.Splitter;
+import com.mongodb.ConnectionString;
+import com.mongodb.MongoClientSettings;
+import com.mongodb.ReadConcern;
+import com.mongodb.ReadPreference;
+import com.mongodb.ServerAddress;
+import com.mongodb.WriteConcern;
+import com.mongodb.client.MongoClients;
+import com.mongodb.connection.ClusterConnectionMode;
+import com.mongodb.connection.ClusterSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.bson.UuidRepresentation;
+
+/** Opens and keeps connections to any part of one cluster, all with the credentials and TLS options of one URI. */
+public final class Connector implements AutoCloseable {
+    public static final Duration REPLY_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration IDLE_CONNECTION = Duration.ofMinutes(1);
+
+    private final ConnectionString uri;
+    private final Gossip gossip = new Gossip();
+    private final Map<String, Server> servers = new ConcurrentHashMap<>();
+
+    public Connector(ConnectionString uri) {
+        this.uri = uri;
+    }
+
+    /** The addresses in the URI. */
+    public List<String> hosts() {
+        return uri.getHosts();
+    }
+
+    /** Whatever the URI names: routers, or a replica set. */
+    public Server asGiven() {
+        return server("", cluster -> {});
+    }
+
+    /** One process, whatever its state. */
+    public Server direct(String host) {
+        return server(
+                host,
+                cluster -> cluster.applySettings(ClusterSettings.builder()
+                        .hosts(List.of(new ServerAddress(host)))
+                        .mode(ClusterConnectionMode.SINGLE)
+                        .build()));
+    }
+
+    /** The primary of a group, given as MongoDB writes it: {@code name/host:port,host:port}. */
+    public Server primary(String seeds) {
+        int slash = seeds.indexOf('/');
+        List<ServerAddress> hosts = Splitter.on(',')
+                .splitToStream(seeds.substring(slash + 1))
+                .map(ServerAddress::new)
+                .toList();
+        return server(
+                seeds,
+                cluster -> cluster.applySettings(ClusterSettings.builder()
+                        .hosts(hosts)
+                        .requiredReplicaSetName(seeds.substring(0, slash))
+                        .mode(ClusterConnectionMode.MULTIPLE)
+                        .build()));
+    }
+
+    @Override
+    public void close() {
+        servers.values().forEach(server -> server.client().close());
+    }
+
+    private Server server(String name, Consumer<ClusterSettings.Builder> target) {
+        return servers.computeIfAbsent(name, unused -> new Server(MongoClients.create(settings(target)), gossip));
+    }
+
+    private MongoClientSettings settings(Consumer<ClusterSettings.Builder> target) {
+        return MongoClientSettings.builder()
+                .applyConnectionString(uri)
+                .applicationName("cutline")
+                .uuidRepresentation(UuidRepresentation.STANDARD)
+                .readPreference(ReadPreference.primary())
+                .readConcern(ReadConcern.DEFAULT)
+                .writeConcern(WriteConcern.MAJORITY)
+                .retryWrites(true)
+                .applyToSocketSettings(
+                        socket -> socket.connectTimeout(CONNECT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                                .readTimeout(REPLY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS))
+                .applyToConnectionPoolSettings(
+                        pool -> pool.maxConnectionIdleTime(IDLE_CONNECTION.toMillis(), TimeUnit.MILLISECONDS))
+                .applyToClusterSettings(cluster -> {
+                    target.accept(cluster);
+                    cluster.serverSelectionTimeout(CONNECT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+                })
+                .build();
+    }
+}

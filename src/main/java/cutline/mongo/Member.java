@@ -1,0 +1,69 @@
+package cutline.mongo;
+
+import com.mongodb.client.model.Filters;
+import cutline.archive.Group;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.bson.BsonBoolean;
+import org.bson.BsonDocument;
+import org.bson.BsonString;
+
+/** One {@code mongod}, reached directly. */
+public record Member(Connector connector, String address) {
+    private static final Duration PROBE = Duration.ofSeconds(2);
+
+    /** Where a member belongs. {@code seeds} reaches its own group's primary. */
+    public record Place(Group group, String seeds, Cluster cluster) {
+        public Server primary() {
+            return cluster.connector().primary(seeds);
+        }
+    }
+
+    public Server server() {
+        return connector.direct(address);
+    }
+
+    public MemberStatus status() {
+        return MemberStatus.parse(server().run(Server.ADMIN, Server.command("replSetGetStatus"), PROBE));
+    }
+
+    /** Empty for a shard that has not been added to a cluster. */
+    public Optional<Place> locate() {
+        BsonDocument config =
+                server().run(Server.ADMIN, Server.command("replSetGetConfig")).getDocument("config");
+        String id = config.getDocument("settings")
+                .getObjectId("replicaSetId")
+                .getValue()
+                .toHexString();
+        String name = config.getString("_id").getValue();
+        String seeds = config.getArray("members").stream()
+                .map(member -> member.asDocument().getString("host").getValue())
+                .collect(Collectors.joining(",", name + "/", ""));
+        if (config.getBoolean("configsvr", BsonBoolean.FALSE).getValue()) {
+            return Optional.of(place(new Group(id, name, Group.CONFIG_SHARD, Group.Role.CONFIG), seeds, seeds));
+        }
+        if (!wasStartedAsShard()) {
+            return Optional.of(place(new Group(id, name, name, Group.Role.REPLICA_SET), seeds, seeds));
+        }
+        return server().find(Server.ADMIN, "system.version", Filters.eq("shardIdentity")).stream()
+                .findAny()
+                .map(identity -> place(
+                        new Group(id, name, identity.getString("shardName").getValue(), Group.Role.SHARD),
+                        seeds,
+                        identity.getString("configsvrConnectionString").getValue()));
+    }
+
+    private Place place(Group group, String seeds, String configSeeds) {
+        boolean sharded = group.role() != Group.Role.REPLICA_SET;
+        return new Place(group, seeds, new Cluster(connector, connector.primary(configSeeds), sharded));
+    }
+
+    private boolean wasStartedAsShard() {
+        return new BsonString("shardsvr")
+                .equals(server().run(Server.ADMIN, Server.command("getCmdLineOpts"))
+                        .getDocument("parsed")
+                        .getDocument("sharding", new BsonDocument())
+                        .get("clusterRole"));
+    }
+}

@@ -1,0 +1,113 @@
+package cutline.mongo;
+
+import com.mongodb.ErrorCategory;
+import com.mongodb.MongoServerException;
+import com.mongodb.ReadConcern;
+import com.mongodb.client.MongoCollection;
+import com.mongodb.client.model.Filters;
+import com.mongodb.client.model.FindOneAndUpdateOptions;
+import com.mongodb.client.model.ReturnDocument;
+import com.mongodb.client.model.Sorts;
+import com.mongodb.client.model.Updates;
+import cutline.control.Row;
+import cutline.control.Table;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import org.bson.BsonDocument;
+import org.bson.conversions.Bson;
+
+/** The control rows, in {@code admin.cutline.state}: {@code {_id, version, at, value}}. */
+public final class MongoTable implements Table {
+    /** The driver retries within this limit. It is short so that a paused primary holds nobody for long. */
+    private static final Duration LIMIT = Duration.ofSeconds(5);
+
+    private static final BsonDocument WITH_CLOCK = BsonDocument.parse("{version: 1, at: 1, value: 1, now: '$$NOW'}");
+
+    private final Server server;
+    private final MongoCollection<BsonDocument> rows;
+
+    public MongoTable(Server server) {
+        this.server = server;
+        this.rows = server.client()
+                .getDatabase(Server.ADMIN)
+                .getCollection("cutline.state", BsonDocument.class)
+                .withReadConcern(ReadConcern.MAJORITY)
+                .withTimeout(LIMIT.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public Optional<Row<BsonDocument>> get(String id) {
+        return find(Filters.eq(id)).stream().findAny();
+    }
+
+    @Override
+    public List<Row<BsonDocument>> list(Collection<String> prefixes) {
+        return find(Filters.or(prefixes.stream()
+                .map(prefix -> Filters.and(Filters.gte("_id", prefix), Filters.lt("_id", prefix + '\uffff')))
+                .toList()));
+    }
+
+    @Override
+    public Optional<Row<BsonDocument>> insert(String id, BsonDocument value) {
+        try {
+            // An upsert, so that `at` comes from the server. No row matches, so a taken id is a duplicate key.
+            return write(Filters.and(Filters.eq(id), Filters.exists("version", false)), value, upsert());
+        } catch (MongoServerException e) {
+            if (ErrorCategory.fromErrorCode(e.getCode()) == ErrorCategory.DUPLICATE_KEY) {
+                return Optional.empty();
+            }
+            throw e;
+        }
+    }
+
+    @Override
+    public Optional<Row<BsonDocument>> replace(Row<?> expected, BsonDocument value) {
+        return write(unchanged(expected), value, new FindOneAndUpdateOptions());
+    }
+
+    @Override
+    public boolean delete(Row<?> expected) {
+        return server.inSession(
+                session -> rows.deleteOne(session, unchanged(expected)).getDeletedCount() == 1);
+    }
+
+    private List<Row<BsonDocument>> find(Bson filter) {
+        return server.inSession(session -> rows.find(session, filter)
+                .projection(WITH_CLOCK)
+                .sort(Sorts.ascending("_id"))
+                .batchSize(Integer.MAX_VALUE)
+                .map(document -> row(document, "now"))
+                .into(new ArrayList<>()));
+    }
+
+    private Optional<Row<BsonDocument>> write(Bson filter, BsonDocument value, FindOneAndUpdateOptions options) {
+        Bson update = Updates.combine(
+                Updates.set("version", UUID.randomUUID()), Updates.set("value", value), Updates.currentDate("at"));
+        return server.inSession(session -> Optional.ofNullable(
+                        rows.findOneAndUpdate(session, filter, update, options.returnDocument(ReturnDocument.AFTER))))
+                .map(document -> row(document, "at"));
+    }
+
+    private static FindOneAndUpdateOptions upsert() {
+        return new FindOneAndUpdateOptions().upsert(true);
+    }
+
+    private static Bson unchanged(Row<?> row) {
+        return Filters.and(Filters.eq(row.id()), Filters.eq("version", row.version()));
+    }
+
+    private static Row<BsonDocument> row(BsonDocument document, String clockField) {
+        return new Row<>(
+                document.getString("_id").getValue(),
+                document.getBinary("version").asUuid(),
+                Instant.ofEpochMilli(document.getDateTime("at").getValue()),
+                Instant.ofEpochMilli(document.getDateTime(clockField).getValue()),
+                document.getDocument("value"));
+    }
+}

@@ -1,0 +1,95 @@
+package cutline.mongo;
+
+import com.mongodb.ClientSessionOptions;
+import com.mongodb.ReadConcern;
+import com.mongodb.client.ClientSession;
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoDatabase;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.bson.BsonDocument;
+import org.bson.BsonInt32;
+import org.bson.RawBsonDocument;
+import org.bson.conversions.Bson;
+
+/**
+ * One member, one group's primary, or a router. Commands go out as given and are not retried; replies come back raw.
+ * A reply must start within {@link Connector#REPLY_TIMEOUT} unless the call names its own limit.
+ */
+public final class Server {
+    public static final String ADMIN = "admin";
+    public static final String CONFIG = "config";
+    private static final ClientSessionOptions SESSION =
+            ClientSessionOptions.builder().causallyConsistent(false).build();
+
+    private final MongoClient client;
+    private final Gossip gossip;
+
+    Server(MongoClient client, Gossip gossip) {
+        this.client = client;
+        this.gossip = gossip;
+    }
+
+    /** {@code {name: 1}}, to which more fields can be appended. */
+    public static BsonDocument command(String name) {
+        return new BsonDocument(name, new BsonInt32(1));
+    }
+
+    public RawBsonDocument run(String database, BsonDocument command) {
+        return inSession(session -> run(session, database, command));
+    }
+
+    /** The limit may be shorter or longer than the usual one. The driver also sends it as {@code maxTimeMS}. */
+    public RawBsonDocument run(String database, BsonDocument command, Duration limit) {
+        MongoDatabase timed = client.getDatabase(database).withTimeout(limit.toMillis(), TimeUnit.MILLISECONDS);
+        return inSession(session -> timed.runCommand(session, command, RawBsonDocument.class));
+    }
+
+    /** Opens the cursor of a {@code find}, {@code aggregate} or similar command. */
+    public RawCursor open(String database, BsonDocument command) {
+        ClientSession session = startSession();
+        try {
+            return new RawCursor(this, session, database, run(session, database, command));
+        } catch (RuntimeException e) {
+            session.close();
+            throw e;
+        }
+    }
+
+    /** All matches of a small query, read at majority. */
+    public List<BsonDocument> find(String database, String collection, Bson filter) {
+        return inSession(session -> client.getDatabase(database)
+                .getCollection(collection, BsonDocument.class)
+                .withReadConcern(ReadConcern.MAJORITY)
+                .find(session, filter)
+                .into(new ArrayList<>()));
+    }
+
+    /** For the driver's own API. The session passes cluster times on to this process's other connections. */
+    public <T> T inSession(Function<ClientSession, T> work) {
+        try (ClientSession session = startSession()) {
+            T result = work.apply(session);
+            gossip.learn(session);
+            return result;
+        }
+    }
+
+    public MongoClient client() {
+        return client;
+    }
+
+    public RawBsonDocument run(ClientSession session, String database, BsonDocument command) {
+        RawBsonDocument reply = client.getDatabase(database).runCommand(session, command, RawBsonDocument.class);
+        gossip.learn(session);
+        return reply;
+    }
+
+    private ClientSession startSession() {
+        ClientSession session = client.startSession(SESSION);
+        gossip.tell(session);
+        return session;
+    }
+}
