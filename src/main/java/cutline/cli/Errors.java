@@ -49,9 +49,7 @@ final class Errors {
 
     static String explain(Exception thrown) {
         return switch (thrown) {
-            case Failure _, WrongUsage _ -> String.valueOf(thrown.getMessage());
-            case StoreUnavailable _ ->
-                thrown.getMessage() + ". Check that the store is up, its endpoint and the AWS credentials.";
+            case Failure _, WrongUsage _, StoreUnavailable _ -> String.valueOf(thrown.getMessage());
             case MongoSecurityException _ ->
                 "MongoDB refused the user name or password. Check them, and authSource, in the URI.";
             case MongoTimeoutException _ ->

@@ -56,12 +56,18 @@ final class S3Clients {
                         .connectionAcquisitionTimeout(SILENCE_TIMEOUT)
                         .socketTimeout(SILENCE_TIMEOUT)
                         .expectContinueEnabled(false))
-                .overrideConfiguration(calls -> calls.retryStrategy(retries()).apiCallAttemptTimeout(ATTEMPT_TIMEOUT));
+                .overrideConfiguration(calls ->
+                        calls.appId(clientName()).retryStrategy(retries()).apiCallAttemptTimeout(ATTEMPT_TIMEOUT));
         String endpoint = address.endpoint();
         if (endpoint != null) {
             builder.endpointOverride(URI.create(endpoint)).forcePathStyle(true);
         }
         return builder.build();
+    }
+
+    /** Goes in the User-Agent header, so that a store's access log tells processes apart. */
+    private static String clientName() {
+        return "cutline-" + ProcessHandle.current().pid();
     }
 
     private static Region region() {

@@ -1,0 +1,33 @@
+package cutline.lab.server;
+
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * A request as the proxy saw it. {@code target} is {@code /BUCKET/PREFIX/KEY}, or {@code /BUCKET?QUERY} for a listing,
+ * decoded. {@code pid} is the process that sent it, or 0 if that was not Cutline.
+ */
+public record StoreCall(Instant arrived, long pid, String method, String target, int bodyBytes) {
+    private static final Pattern CLIENT = Pattern.compile("app/cutline-(\\d+)");
+
+    static StoreCall of(HttpMessage request) {
+        Matcher client = CLIENT.matcher(request.head());
+        return new StoreCall(
+                Instant.now(),
+                client.find() ? Long.parseLong(client.group(1)) : 0,
+                request.word(0),
+                URLDecoder.decode(request.word(1), StandardCharsets.UTF_8),
+                request.body().length);
+    }
+
+    public boolean isPut() {
+        return method.equals("PUT");
+    }
+
+    public boolean isGet() {
+        return method.equals("GET");
+    }
+}
