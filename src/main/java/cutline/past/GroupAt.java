@@ -1,0 +1,120 @@
+package cutline.past;
+
+import com.google.common.base.Suppliers;
+import cutline.archive.Sources;
+import cutline.base.ClusterTime;
+import cutline.fold.CatalogEntry;
+import cutline.fold.Fold;
+import cutline.fold.Folded;
+import cutline.run.Cursor;
+import cutline.run.Key;
+import cutline.run.KeyRange;
+import cutline.run.RunReader;
+import cutline.run.RunRef;
+import cutline.run.Version;
+import cutline.store.ObjectStore;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * What one group held at one time, from the store alone. Orphans are included: who owned a document is a question for
+ * the whole cluster. Any number of threads may share it.
+ */
+public final class GroupAt {
+    private final RunReader reader;
+    private final List<RunRef> runs;
+    private final Fold fold;
+    private final Supplier<Catalog> catalog = Suppliers.memoize(this::readCatalog);
+
+    /** @param lastDrops a collection can leave a shard and come back under the same UUID, without its old documents */
+    private record Catalog(Map<UUID, CatalogEntry> entries, Map<Key, ClusterTime> lastDrops) {}
+
+    public GroupAt(ObjectStore store, Sources sources) {
+        this(new RunReader(store), sources);
+    }
+
+    public GroupAt(RunReader reader, Sources sources) {
+        this.reader = reader;
+        this.runs = Stream.concat(sources.baseRuns().stream(), sources.logRuns().stream())
+                .toList();
+        this.fold = new Fold(sources.from(), sources.time());
+    }
+
+    public ClusterTime time() {
+        return fold.time();
+    }
+
+    /** The collections that existed, in key order. */
+    public List<CatalogEntry> catalog() {
+        return List.copyOf(catalog.get().entries().values());
+    }
+
+    public Optional<CatalogEntry> collection(UUID uuid) {
+        return Optional.ofNullable(catalog.get().entries().get(uuid));
+    }
+
+    /** In key order. A range that covers {@link Key#CATALOG} yields the catalog's entries as documents too. */
+    public Cursor<Folded> documents(KeyRange range) {
+        return fold.documents(existing(() -> reader.scan(runs, range)));
+    }
+
+    /** Those of {@code sortedKeys} that existed. */
+    public Cursor<Folded> lookup(List<Key> sortedKeys) {
+        return fold.documents(existing(() -> reader.lookup(runs, sortedKeys)));
+    }
+
+    /** The states that the documents went through since the base, in collections that still existed. */
+    public Cursor<Fold.State> states(List<Key> sortedKeys) {
+        return fold.states(existing(() -> reader.lookup(runs, sortedKeys)));
+    }
+
+    /** About how many bytes of base and log the range holds. The documents come to no more, give or take a few blocks. */
+    public long estimateBytes(KeyRange range) {
+        return reader.estimateBytes(runs, range);
+    }
+
+    /** Keys that cut {@code range} into pieces of about {@code pieceBytes}. The same sources give the same keys. */
+    public List<Key> splitPoints(KeyRange range, long pieceBytes) {
+        return reader.splitPoints(runs, range, pieceBytes);
+    }
+
+    /** Leaves out the versions of collections that were dropped, which may well have no base. */
+    private Cursor<Version> existing(Supplier<Cursor<Version>> versions) {
+        Catalog known = catalog.get();
+        return versions.get().filter(version -> {
+            UUID collection = version.key().collection();
+            if (!known.entries().containsKey(collection)) {
+                return collection.equals(Key.CATALOG);
+            }
+            ClusterTime dropped =
+                    known.lastDrops().isEmpty() ? null : known.lastDrops().get(Key.ofCatalogEntry(collection));
+            return dropped == null || version.time().isAfter(dropped);
+        });
+    }
+
+    private Catalog readCatalog() {
+        Catalog read = new Catalog(new LinkedHashMap<>(), new HashMap<>());
+        Cursor<Version> versions = reader.scan(runs, KeyRange.of(Key.CATALOG)).map(version -> {
+            if (version.kind() == Version.Kind.DELETE && !version.time().isAfter(time())) {
+                read.lastDrops().put(version.key(), version.time());
+            }
+            return version;
+        });
+        try (Cursor<CatalogEntry> entries =
+                fold.documents(versions).map(entry -> CatalogEntry.fromBytes(entry.bytes()))) {
+            entries.forEachRemaining(entry -> read.entries().put(entry.uuid(), entry));
+        }
+        read.lastDrops()
+                .keySet()
+                .retainAll(
+                        read.entries().values().stream().map(CatalogEntry::key).collect(Collectors.toSet()));
+        return read;
+    }
+}

@@ -1,0 +1,128 @@
+package cutline.run;
+
+import static cutline.run.Runs.describe;
+import static cutline.run.Runs.key;
+import static cutline.run.Runs.put;
+import static cutline.run.Runs.version;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.sun.management.ThreadMXBean;
+import cutline.base.Damaged;
+import cutline.run.Version.Kind;
+import cutline.store.MemoryStore;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class DamagedRunTest {
+    private static final long MEMORY_CAP = Block.MAX_BYTES + (4 << 20);
+    private static final int FOOTER_BYTES = 16;
+    private static final List<Version> VERSIONS = IntStream.range(0, 3000)
+            .mapToObj(i -> version(
+                    key(i / 1000, i),
+                    i,
+                    Kind.INSERT,
+                    ("body " + i * 7919).repeat(5).getBytes(StandardCharsets.UTF_8)))
+            .toList();
+    private static final RunBytes RUN = RunWriter.write(VERSIONS);
+    private static final RunRef REF = RUN.storedAs().apply("run");
+
+    @Property(tries = 2000, seed = "1")
+    void anyDamageIsNoticedAndNeverChangesWhatIsRead(@ForAll long seed) {
+        MemoryStore store = new MemoryStore();
+        store.overwrite("run", damage(RUN.bytes(), new Random(seed)));
+        assertThatThrownBy(() -> new RunReader(store).check(REF)).isInstanceOf(Damaged.class);
+        try {
+            assertThat(describe(new RunReader(store)
+                            .scan(List.of(REF), KeyRange.ALL)
+                            .toList()))
+                    .isEqualTo(describe(VERSIONS));
+        } catch (Damaged expected) {
+            assertThat(expected.key()).isEqualTo("run");
+        }
+    }
+
+    @Property(tries = 3000, seed = "2")
+    void anIndexWithAGoodChecksumAndBadContentIsParsedWithinTheCap(@ForAll long seed) {
+        int start = (int) REF.indexOffset();
+        Random random = new Random(seed);
+        // The filter is most of an index and has no structure, so damage goes to the part before it.
+        byte[] head = damage(Arrays.copyOfRange(RUN.bytes(), start, start + 200), random);
+        byte[] bytes = RUN.bytes().clone();
+        System.arraycopy(head, 0, bytes, start, head.length);
+        int length = bytes.length - FOOTER_BYTES - start;
+        ByteBuffer.wrap(bytes).putInt(start + length + Integer.BYTES, Block.checksum(bytes, start, length));
+        assertSoundOrDamaged(() -> StoredRun.of("run", bytes).check());
+    }
+
+    @Property(tries = 3000, seed = "3")
+    void aBlockWithAGoodChecksumAndBadContentIsParsedWithinTheCap(@ForAll long seed) {
+        Random random = new Random(seed);
+        BlockWriter writer = new BlockWriter();
+        VERSIONS.subList(0, 50).forEach(writer::add);
+        int rawBytes = writer.rawBytes();
+        byte[] frame = writer.take();
+        byte[] raw = damage(Compression.decompress("run", frame, 0, frame.length, rawBytes), random);
+        assertSoundOrDamaged(() -> new BlockReader("run", raw).forEachRemaining(version -> {}));
+        byte[] stored = damage(frame, random);
+        Block block = new Block(0, stored.length, rawBytes, Block.checksum(stored, 0, stored.length));
+        assertSoundOrDamaged(() -> block.read("run", stored, 0).forEachRemaining(version -> {}));
+    }
+
+    @Test
+    void anUnknownFormatVersionIsRefused() {
+        byte[] bytes = RUN.bytes().clone();
+        ByteBuffer.wrap(bytes).putInt(bytes.length - 2 * Integer.BYTES, 2);
+        assertThatThrownBy(() -> StoredRun.of("run", bytes))
+                .isInstanceOf(Damaged.class)
+                .hasMessageContaining("format version 2");
+    }
+
+    @Test
+    void aSoundRunUnderAnotherRunsNameIsRefused() {
+        MemoryStore store = new MemoryStore();
+        RunRef expected = put(store, "a", List.of(version(key(0, 1), 5, Kind.DELETE, new byte[0])));
+        put(store, "b", List.of(version(key(0, 1), 6, Kind.DELETE, new byte[0])));
+        store.overwrite("a", store.require("b"));
+        assertThatThrownBy(() -> new RunReader(store)
+                        .scan(List.of(expected), KeyRange.ALL)
+                        .toList())
+                .isInstanceOf(Damaged.class);
+    }
+
+    private static void assertSoundOrDamaged(Runnable parse) {
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getCurrentThreadAllocatedBytes();
+        Throwable thrown = catchThrowable(parse::run);
+        assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(MEMORY_CAP);
+        if (thrown != null) {
+            assertThat(thrown).isInstanceOf(Damaged.class);
+        }
+    }
+
+    private static byte[] damage(byte[] sound, Random random) {
+        byte[] bytes = sound.clone();
+        while (Arrays.equals(bytes, sound)) {
+            int at = random.nextInt(8) == 0
+                    ? sound.length - 1 - random.nextInt(FOOTER_BYTES)
+                    : random.nextInt(sound.length);
+            switch (random.nextInt(5)) {
+                case 0 -> bytes = Arrays.copyOf(sound, at);
+                case 1 -> bytes = Arrays.copyOf(sound, sound.length + random.nextInt(9));
+                case 2 -> Arrays.fill(bytes, at, Math.min(sound.length, at + random.nextInt(12)), (byte) -1);
+                case 3 -> bytes[at] = (byte) random.nextInt();
+                default -> bytes[at] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+            }
+        }
+        return bytes;
+    }
+}

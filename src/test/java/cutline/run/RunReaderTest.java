@@ -1,0 +1,189 @@
+package cutline.run;
+
+import static cutline.run.Runs.collection;
+import static cutline.run.Runs.describe;
+import static cutline.run.Runs.key;
+import static cutline.run.Runs.put;
+import static cutline.run.Runs.version;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
+import cutline.base.ClusterTime;
+import cutline.run.Version.Kind;
+import cutline.store.MemoryStore;
+import cutline.store.MissingObject;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class RunReaderTest {
+    private final MemoryStore memory = new MemoryStore();
+    private final RunReader reader = new RunReader(memory);
+
+    @Property(tries = 60, seed = "1")
+    void scansAndLookupsAgreeWithASortedSet(@ForAll long seed) {
+        Random random = new Random(seed);
+        MemoryStore store = new MemoryStore();
+        int ids = 1 + random.nextInt(random.nextBoolean() ? 5 : 2000);
+        List<Version> versions = randomVersions(random, 1 + random.nextInt(4000), ids);
+        if (random.nextBoolean()) {
+            Collections.sort(versions);
+        }
+        List<RunRef> runs = new ArrayList<>();
+        for (List<Version> part : Lists.partition(versions, 1 + random.nextInt(random.nextBoolean() ? 10 : 2000))) {
+            for (int copies = random.nextInt(10) == 0 ? 2 : 1; copies > 0; copies--) {
+                runs.add(put(store, "run" + runs.size(), part));
+            }
+        }
+        RunReader subject = new RunReader(store);
+        runs.forEach(subject::check);
+        TreeSet<Version> model = new TreeSet<>(versions);
+        Key from = key(random.nextInt(2), random.nextInt(ids));
+        for (KeyRange range : List.of(
+                KeyRange.ALL,
+                KeyRange.of(collection(1)),
+                KeyRange.of(collection(9)),
+                new KeyRange(from, from.next()),
+                new KeyRange(from, key(2, random.nextInt(ids))))) {
+            assertThat(describe(subject.scan(runs, range).toList()))
+                    .isEqualTo(describe(model.stream()
+                            .filter(each -> range.contains(each.key()))
+                            .toList()));
+        }
+        List<Key> keys = IntStream.range(0, 20)
+                .mapToObj(i -> key(random.nextInt(4), random.nextInt(ids)))
+                .sorted()
+                .toList();
+        assertThat(describe(subject.lookup(runs, keys).toList()))
+                .isEqualTo(describe(
+                        model.stream().filter(each -> keys.contains(each.key())).toList()));
+    }
+
+    @Property(tries = 30, seed = "2")
+    void theSorterSortsWhateverItsBudget(@ForAll long seed) {
+        Random random = new Random(seed);
+        List<Version> versions = randomVersions(random, random.nextInt(3000), 500);
+        try (Sorter sorter = new Sorter(1L << random.nextInt(8, 24))) {
+            versions.forEach(sorter::add);
+            assertThat(describe(sorter.sorted().toList()))
+                    .isEqualTo(describe(versions.stream().sorted().toList()));
+        }
+    }
+
+    @Test
+    void twentyThousandOverlappingRunsMergeInPasses() {
+        int count = 20_000;
+        List<RunRef> runs = IntStream.range(0, count)
+                .mapToObj(i -> put(memory, "run" + i, List.of(image(key(0, i), 8), image(key(0, count + i), 8))))
+                .toList();
+        memory.resetCounts();
+        assertThat(reader.scan(runs, KeyRange.ALL).map(Version::key).toList())
+                .isEqualTo(
+                        IntStream.range(0, 2 * count).mapToObj(i -> key(0, i)).toList());
+        assertThat(memory.requests()).isEqualTo(count);
+    }
+
+    @Test
+    void aScanReadsInLargeRequestsAndOpensRunsAsItReachesThem() {
+        List<RunRef> runs = disjointRuns(40_000, 2 << 20);
+        memory.resetCounts();
+        assertThat(Iterators.size(reader.scan(runs, KeyRange.ALL))).isEqualTo(40_000);
+        assertThat(memory.requests()).isLessThanOrEqualTo(4L * runs.size());
+        memory.delete(runs.getLast().object());
+        try (Cursor<Version> cursor = new RunReader(memory).scan(runs, KeyRange.ALL)) {
+            assertThat(Iterators.advance(cursor, 30_000)).isEqualTo(30_000);
+            assertThatThrownBy(() -> Iterators.size(cursor)).isInstanceOf(MissingObject.class);
+        }
+    }
+
+    @Test
+    void aLookupReadsOneIndexAndOneBlock() {
+        List<RunRef> runs = disjointRuns(20_000, 4 << 20);
+        memory.resetCounts();
+        assertThat(reader.lookup(runs, List.of(key(0, 12_345))).toList()).hasSize(1);
+        assertThat(memory.requests()).isEqualTo(2);
+        assertThat(memory.bytesRead()).isLessThan(100_000);
+    }
+
+    @Test
+    void tinyCollectionsShareTheirRequests() {
+        List<RunRef> runs = List.of(put(
+                memory,
+                "run",
+                IntStream.range(0, 10_000).mapToObj(i -> image(key(i, 1), 200)).toList()));
+        memory.resetCounts();
+        for (int i = 0; i < 10_000; i++) {
+            assertThat(reader.scan(runs, KeyRange.of(collection(i))).toList()).hasSize(1);
+        }
+        assertThat(memory.requests()).isLessThan(200);
+    }
+
+    @Test
+    void splitPointsCutOverlappingRunsEvenly() {
+        List<Version> versions = new ArrayList<>(
+                IntStream.range(0, 40_000).mapToObj(i -> image(key(0, i), 1000)).toList());
+        Collections.shuffle(versions, new Random(3));
+        List<RunRef> runs = new ArrayList<>();
+        Lists.partition(versions, 2000).forEach(part -> runs.add(put(memory, "run" + runs.size(), part)));
+        KeyRange range = KeyRange.of(collection(0));
+        List<KeyRange> pieces = range.cutAt(reader.splitPoints(runs, range, 8_000_000));
+        assertThat(pieces).hasSize(5).allSatisfy(piece -> {
+            assertThat(Iterators.size(reader.scan(runs, piece))).isBetween(6500, 9500);
+            assertThat(reader.estimateBytes(runs, piece)).isBetween(6_500_000L, 10_500_000L);
+        });
+    }
+
+    @Test
+    void theLargestDocumentsAndTheLastCollectionSurvive() {
+        UUID last = new UUID(-1, -1);
+        List<Version> versions = List.of(
+                image(key(0, 1), 16 << 20),
+                image(key(0, 2), 0),
+                new Version(Key.of(last, new byte[] {-1}), ClusterTime.MAX, Long.MIN_VALUE, Kind.DDL, new byte[1]));
+        List<RunRef> runs = List.of(put(memory, "run", versions));
+        assertThat(describe(reader.scan(runs, KeyRange.ALL).toList())).isEqualTo(describe(versions));
+        assertThat(reader.scan(runs, KeyRange.of(last)).toList()).hasSize(1);
+        assertThat(StoredRun.of("run", memory.require("run")).ref()).isEqualTo(runs.getFirst());
+    }
+
+    private List<RunRef> disjointRuns(int documents, int runBytes) {
+        List<RunRef> runs = new ArrayList<>();
+        RunWriter.cut(
+                        IntStream.range(0, documents)
+                                .mapToObj(i -> image(key(0, i), 1000))
+                                .iterator(),
+                        runBytes)
+                .forEachRemaining(run -> {
+                    runs.add(run.storedAs().apply("run" + runs.size()));
+                    memory.putIfAbsent(runs.getLast().object(), run.bytes());
+                });
+        return runs;
+    }
+
+    private static Version image(Key key, int length) {
+        byte[] body = new byte[length];
+        new Random(key.hashCode()).nextBytes(body);
+        return version(key, 1, Kind.IMAGE, body);
+    }
+
+    private static List<Version> randomVersions(Random random, int count, int ids) {
+        List<Version> versions = new ArrayList<>();
+        for (int i = 0; i < count; i++) {
+            byte[] body = new byte[random.nextInt(random.nextInt(100) == 0 ? 70_000 : 600)];
+            random.nextBytes(body);
+            Key key = key(random.nextInt(3), random.nextInt(ids));
+            Kind kind = BlockReader.KINDS.get(random.nextInt(BlockReader.KINDS.size()));
+            versions.add(new Version(key, new ClusterTime(random.nextLong()), i, kind, body));
+        }
+        return versions;
+    }
+}
