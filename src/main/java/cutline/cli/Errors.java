@@ -16,7 +16,6 @@ import picocli.CommandLine.UnmatchedArgumentException;
 /** Turns whatever ended a command into a message with no stack trace or password, and an exit status. */
 final class Errors {
     private static final String DEBUG_VARIABLE = "CUTLINE_DEBUG";
-    private static final int UNAUTHORIZED = 13;
     private static final Pattern URI_PASSWORD = Pattern.compile("(://[^:/\\s]*:)\\S*@");
 
     private final StandardOut out;
@@ -56,7 +55,7 @@ final class Errors {
                 "MongoDB did not answer in time. Check the address, and that the config group has a primary. ("
                         + thrown.getMessage() + ")";
             case MongoException mongo
-            when mongo.getCode() == UNAUTHORIZED ->
+            when Failovers.isUnauthorized(mongo) ->
                 "the MongoDB user lacks a privilege; 'cutline doctor' lists what is needed. (" + thrown.getMessage()
                         + ")";
             case MongoException _ -> thrown.getMessage() + ". Run 'cutline doctor' to check the cluster.";
@@ -71,8 +70,7 @@ final class Errors {
     private void report(String state, String message) {
         String reason = withoutPasswords(message);
         err.println("cutline: " + (state.equals("refused") ? "refused: " : "") + reason);
-        BsonDocument outcome = Json.object(
-                "id", null, "state", state, "time", null, "reason", reason, "bytesRead", 0, "bytesStored", 0);
+        BsonDocument outcome = Outcomes.json(null, state, null, reason, 0, 0);
         out.printOnlyValue(Json.plain(outcome));
     }
 }

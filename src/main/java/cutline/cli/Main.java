@@ -21,6 +21,7 @@ import picocli.CommandLine.ScopeType;
         sortOptions = false,
         subcommands = {
             // Setting up and backing up
+            WaitCommand.class,
 
             // Restoring
 
@@ -29,6 +30,9 @@ import picocli.CommandLine.ScopeType;
             // Looking after the store
 
             // Watching
+            StatusCommand.class,
+            ListCommand.class,
+            EventsCommand.class,
 
             // The directory server
             StoreCommand.class,
@@ -40,6 +44,9 @@ import picocli.CommandLine.ScopeType;
             CommandLine.HelpCommand.class,
         })
 public final class Main {
+    @Mixin
+    ClusterOption cluster;
+
     @Mixin
     Output output;
 

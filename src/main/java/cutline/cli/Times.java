@@ -3,6 +3,7 @@ package cutline.cli;
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import com.google.common.base.Throwables;
+import cutline.archive.Span;
 import cutline.base.ClusterTime;
 import java.math.BigInteger;
 import java.time.DateTimeException;
@@ -42,6 +43,13 @@ final class Times {
             throw new WrongUsage("'" + text + "' is outside 1970 to 2106, the span of cluster times");
         }
         return ClusterTime.endOfSecond(instant);
+    }
+
+    /** The first and last seconds that {@link #parse} reads as times inside {@code span}, so either can be pasted. */
+    static String wholeSeconds(Span span) {
+        Instant first = span.from().instant();
+        Instant last = span.to().next().instant().minusSeconds(1);
+        return last.isBefore(first) ? "part of " + first : first + " to " + last;
     }
 
     private static Instant instant(String text, Matcher calendar, ZoneId localZone) {

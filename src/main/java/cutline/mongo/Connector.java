@@ -74,7 +74,7 @@ public final class Connector implements AutoCloseable {
     }
 
     private Server server(String name, Consumer<ClusterSettings.Builder> target) {
-        return servers.computeIfAbsent(name, unused -> new Server(MongoClients.create(settings(target)), gossip));
+        return servers.computeIfAbsent(name, _ -> new Server(MongoClients.create(settings(target)), gossip));
     }
 
     private MongoClientSettings settings(Consumer<ClusterSettings.Builder> target) {

@@ -1,0 +1,41 @@
+package cutline.cli;
+
+import com.mongodb.ConnectionString;
+import cutline.mongo.Cluster;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Mixed into a command, this gives it {@code --cluster}, which may also come before the command's name. */
+public final class ClusterOption {
+    private static final String NAME = "--cluster";
+    private static final String VARIABLE = "CUTLINE_CLUSTER";
+
+    @Spec(Spec.Target.MIXEE)
+    CommandSpec command;
+
+    @Option(names = NAME, paramLabel = "URI", description = "A mongos of the cluster. Default: $" + VARIABLE + ".")
+    @Nullable
+    String typed;
+
+    public boolean isGiven() {
+        return !text().isBlank();
+    }
+
+    public ConnectionString uri() {
+        if (!isGiven()) {
+            throw new WrongUsage("which cluster? Give " + NAME + " mongodb://MONGOS:PORT, or set " + VARIABLE);
+        }
+        return MongoUris.parse(NAME, text());
+    }
+
+    public Cluster connect() {
+        return Cluster.connect(uri());
+    }
+
+    private String text() {
+        String text = typed != null ? typed : command.root().findOption(NAME).getValue();
+        return text != null ? text : System.getenv().getOrDefault(VARIABLE, "");
+    }
+}

@@ -1,0 +1,74 @@
+package cutline.cli;
+
+import cutline.archive.Archive;
+import cutline.archive.ArchiveView;
+import cutline.archive.LedgerState;
+import cutline.archive.Outcome;
+import cutline.archive.Span;
+import cutline.base.ClusterTime;
+import cutline.base.Units;
+import cutline.store.ObjectStore;
+import java.util.List;
+import java.util.stream.Stream;
+import org.bson.BsonDocument;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+        name = "list",
+        description = "List the backups, and the times that can be restored.",
+        footer = {"%nExamples:", "  cutline list", "  cutline list --from s3://backups/prod   # needs no cluster"})
+final class ListCommand implements Runnable {
+    @Mixin
+    StoreOption store;
+
+    @Mixin
+    Output output;
+
+    @Override
+    public void run() {
+        try (ObjectStore opened = store.open()) {
+            ArchiveView view = new Archive(opened).view();
+            List<Span> spans = view.window().spans();
+            output.result(json(view.ledger(), spans), backups(view.ledger()) + "\n" + restorable(spans));
+        }
+    }
+
+    private static BsonDocument json(LedgerState ledger, List<Span> spans) {
+        Stream<BsonDocument> running =
+                ledger.undecided().stream().map(id -> Outcomes.json(id, "running", null, null, 0, 0));
+        Stream<BsonDocument> ended = ledger.backups().stream().map(StatusJson::backup);
+        return Json.object("backups", Stream.concat(ended, running).toList(), "restorable", StatusJson.spans(spans));
+    }
+
+    private static String backups(LedgerState ledger) {
+        if (ledger.backups().isEmpty() && ledger.undecided().isEmpty()) {
+            return "This store has no backups.\n";
+        }
+        Columns table = new Columns().row("BACKUP", "STATE", "TIME", "STORED", "");
+        for (Outcome backup : ledger.backups()) {
+            ClusterTime time = backup.time();
+            if (time == null) {
+                table.row(backup.id(), "failed", null, null, backup.reason());
+            } else {
+                table.row(
+                        backup.id(),
+                        "done",
+                        time.instant(),
+                        Units.bytes(backup.bytesStored()),
+                        backup.full() ? "full" : "");
+            }
+        }
+        ledger.undecided().forEach(id -> table.row(id, "running"));
+        return table.toString();
+    }
+
+    private static String restorable(List<Span> spans) {
+        if (spans.isEmpty()) {
+            return "Nothing can be restored.";
+        }
+        Columns table = new Columns().row("RESTORABLE", "AS CLUSTER TIMES");
+        spans.forEach(span -> table.row(Times.wholeSeconds(span), span.from() + " to " + span.to()));
+        return table.toString();
+    }
+}

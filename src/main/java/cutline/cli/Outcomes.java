@@ -1,0 +1,68 @@
+package cutline.cli;
+
+import cutline.base.ClusterTime;
+import cutline.base.SystemClock;
+import cutline.base.Units;
+import cutline.control.Control;
+import cutline.control.Result;
+import cutline.store.StoreAddress;
+import cutline.store.Stores;
+import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
+
+/** How {@code backup}, {@code restore} and {@code wait} end. Each method prints and returns the exit status. */
+public final class Outcomes {
+    private Outcomes() {}
+
+    /** For {@code --no-wait}. {@code time} is a restore's target. */
+    public static int running(Output output, String id, @Nullable ClusterTime time) {
+        output.result(json(id, "running", time, null, 0, 0), "Started " + id + ". Follow it with: cutline wait " + id);
+        return ExitStatus.DONE;
+    }
+
+    /** Shows progress until the operation ends. {@code store} is the cluster's own, if the caller has read it. */
+    public static int await(Output output, Control control, String id, @Nullable StoreAddress store) {
+        Result result;
+        try (Progress progress = output.progress()) {
+            result = new Waiter(control, Stores::open, new SystemClock(), progress, id).await(store);
+        }
+        return ended(output, result);
+    }
+
+    public static int ended(Output output, Result result) {
+        String text = describe(result);
+        if (!result.done()) {
+            output.note("cutline: " + text);
+            text = "See what happened with: cutline events " + result.id();
+        }
+        output.result(json(result), text);
+        return result.done() ? ExitStatus.DONE : ExitStatus.FAILED;
+    }
+
+    static String describe(Result result) {
+        String name = result.kind().label() + " " + result.id();
+        if (!result.done()) {
+            return name + " failed: " + result.reason();
+        }
+        return name + " is done"
+                + (result.time() == null ? "" : ", at " + result.time().describe())
+                + "\n  read " + Units.bytes(result.bytesRead()) + ", stored " + Units.bytes(result.bytesStored())
+                + (result.reason() == null ? "" : "\n  " + result.reason());
+    }
+
+    static BsonDocument json(Result result) {
+        String state = result.done() ? "done" : "failed";
+        return json(result.id(), state, result.time(), result.reason(), result.bytesRead(), result.bytesStored());
+    }
+
+    static BsonDocument json(
+            @Nullable String id,
+            String state,
+            @Nullable ClusterTime time,
+            @Nullable String reason,
+            long read,
+            long stored) {
+        return Json.object(
+                "id", id, "state", state, "time", time, "reason", reason, "bytesRead", read, "bytesStored", stored);
+    }
+}

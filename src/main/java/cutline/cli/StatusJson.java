@@ -1,0 +1,109 @@
+package cutline.cli;
+
+import com.google.common.base.Ascii;
+import cutline.archive.Outcome;
+import cutline.archive.Span;
+import cutline.control.Holder;
+import cutline.control.Operation;
+import cutline.control.Settings;
+import cutline.monitor.Attention;
+import cutline.monitor.Finding;
+import cutline.monitor.GroupStatus;
+import cutline.monitor.Running;
+import cutline.monitor.Status;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Objects;
+import org.bson.BsonBoolean;
+import org.bson.BsonDocument;
+import org.bson.BsonString;
+
+/** The JSON of {@code status} and {@code list}. Scripts and the status page rely on these names. */
+final class StatusJson {
+    private StatusJson() {}
+
+    static BsonDocument of(Status status) {
+        Attention attention = new Attention(status);
+        // spotless:off
+        return Json.object(
+                "restorable", spans(status.stored().restorable()),
+                "operation", status.running() == null ? null : operation(status.running()),
+                "attention", attention.findings().stream().map(StatusJson::finding).toList(),
+                "groups", status.groups().stream().map(group -> group(group, status, attention)).toList(),
+                "backups", status.stored().backups().stream().map(StatusJson::backup).toList(),
+                "settings", status.settings() == null ? null : settings(status.settings()),
+                "at", status.at().truncatedTo(ChronoUnit.SECONDS));
+        // spotless:on
+    }
+
+    static List<BsonDocument> spans(List<Span> spans) {
+        return spans.stream()
+                .map(span -> Json.object("from", span.from(), "to", span.to()))
+                .toList();
+    }
+
+    static BsonDocument backup(Outcome outcome) {
+        return Outcomes.json(Waiter.resultOf(outcome))
+                .append("full", BsonBoolean.valueOf(outcome.full()))
+                .append("ended", new BsonString(outcome.endedAt().toString()));
+    }
+
+    static BsonDocument finding(Finding finding) {
+        return Json.object("level", label(finding.level()), "what", finding.what(), "fix", finding.fix());
+    }
+
+    static BsonDocument settings(Settings settings) {
+        // spotless:off
+        return Json.object(
+                "store", settings.store(),
+                "endpoint", settings.store().endpoint(),
+                "schedule", Objects.requireNonNullElse(settings.schedule(), "off"),
+                "retainSeconds", settings.retain().toSeconds());
+        // spotless:on
+    }
+
+    static String label(Enum<?> value) {
+        return Ascii.toLowerCase(value.name());
+    }
+
+    private static BsonDocument operation(Running running) {
+        Operation operation = running.operation();
+        // spotless:off
+        return Json.object(
+                "id", operation.id(),
+                "kind", operation.kind().label(),
+                "groups", running.parts().stream().map(StatusJson::part).toList(),
+                "startedAt", operation.startedAt(),
+                "startedBy", operation.startedBy(),
+                "doing", running.doing());
+        // spotless:on
+    }
+
+    private static BsonDocument part(Running.Part part) {
+        // spotless:off
+        return Json.object(
+                "name", part.group(),
+                "holder", part.holder().host(),
+                "token", part.holder().token(),
+                "bytesDone", part.progress().bytesDone(),
+                "bytesTotal", part.progress().bytesTotal(),
+                "state", label(part.state()),
+                "doing", part.progress().note());
+        // spotless:on
+    }
+
+    private static BsonDocument group(GroupStatus group, Status status, Attention attention) {
+        Holder holder = group.logHolder();
+        // spotless:off
+        return Json.object(
+                "name", group.name(),
+                "level", label(attention.levelOf(group)),
+                "members", group.members(),
+                "missingAgents", group.missingAgents(),
+                "log", holder == null ? null : Json.object("holder", holder.host(), "token", holder.token()),
+                "storedThrough", group.storedThrough().orElse(null),
+                "lagSeconds", group.lag(status.at()).map(Duration::toSeconds).orElse(null));
+        // spotless:on
+    }
+}

@@ -1,0 +1,160 @@
+package cutline.cli;
+
+import com.google.common.collect.Lists;
+import cutline.archive.Span;
+import cutline.base.Units;
+import cutline.control.Holder;
+import cutline.control.Settings;
+import cutline.monitor.Attention;
+import cutline.monitor.Finding;
+import cutline.monitor.GroupStatus;
+import cutline.monitor.Running;
+import cutline.monitor.Status;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link Status} for a terminal 80 columns wide: what needs attention, a summary, and then the groups. */
+final class StatusScreen {
+    private static final int WIDTH = 80;
+    private static final int MOST_TABLE_ROWS = 12;
+
+    private final Status status;
+    private final Attention attention;
+
+    StatusScreen(Status status) {
+        this.status = status;
+        this.attention = new Attention(status);
+    }
+
+    /** Many groups become a grid, so that they fit on one screen. */
+    String brief() {
+        return heading() + (status.groups().size() > MOST_TABLE_ROWS ? grid() : table());
+    }
+
+    String full() {
+        return heading() + table();
+    }
+
+    static String lines(List<Finding> findings) {
+        return findings.stream()
+                .map(finding -> mark(finding.level()) + " " + Columns.printable(finding.what()) + "\n"
+                        + (finding.fix().isEmpty() ? "" : "   " + Columns.printable(finding.fix()) + "\n"))
+                .collect(Collectors.joining());
+    }
+
+    static String describe(Settings settings) {
+        return settings.store().describe() + ", kept " + Units.span(settings.retain()) + ", schedule "
+                + Objects.requireNonNullElse(settings.schedule(), "off");
+    }
+
+    private static String mark(Finding.Level level) {
+        return switch (level) {
+            case PROBLEM -> "!!";
+            case WARNING -> " !";
+            case GOOD -> "ok";
+        };
+    }
+
+    private String heading() {
+        Columns summary = new Columns();
+        Running running = status.running();
+        if (running != null) {
+            summary.row(
+                    "Running",
+                    running.operation().kind().label() + " "
+                            + running.operation().id() + " for "
+                            + since(running.operation().startedAt()));
+            summary.row("", running.doing() + amounts(running.bytesDone(), running.bytesTotal()));
+        }
+        summary.row("Restorable", restorable());
+        status.stored()
+                .lastGoodBackup()
+                .ifPresent(backup -> summary.row("Last backup", backup.id() + ", " + since(backup.endedAt()) + " ago"));
+        if (status.settings() != null) {
+            summary.row("Store", describe(status.settings()));
+        }
+        List<Finding> findings = attention.findings();
+        return (findings.isEmpty() ? "Nothing needs attention.\n" : lines(findings)) + "\n" + summary + "\n";
+    }
+
+    private String restorable() {
+        List<Span> spans = status.stored().restorable();
+        if (spans.isEmpty()) {
+            return status.stored().error() == null ? "nothing" : "unknown";
+        }
+        Span newest = spans.getLast();
+        return Times.wholeSeconds(newest) + " (" + since(newest.to().instant()) + " ago)"
+                + (spans.size() > 1 ? ", +" + (spans.size() - 1) + " earlier" : "");
+    }
+
+    private String table() {
+        Columns table = new Columns().row("", "GROUP", "AGENTS", "LAG", "HOLDER", "TOKEN", "WORK");
+        for (GroupStatus group : status.groups()) {
+            Optional<Running.Part> part = partOf(group);
+            Holder holder = part.map(Running.Part::holder).orElse(group.logHolder());
+            table.row(
+                    mark(attention.levelOf(group)),
+                    group.name(),
+                    group.agents().size() + "/" + group.members().size(),
+                    lag(group),
+                    holder == null ? null : holder.host(),
+                    holder == null ? null : holder.token(),
+                    part.map(StatusScreen::work).orElse(holder == null ? null : "log"));
+        }
+        return table.toString();
+    }
+
+    private String grid() {
+        Columns cells = new Columns();
+        for (GroupStatus group : status.groups()) {
+            Finding.Level level = attention.levelOf(group);
+            String figure = status.running() == null
+                    ? lag(group)
+                    : partOf(group).map(StatusScreen::share).orElse(null);
+            cells.row((level == Finding.Level.GOOD ? "  " : mark(level)) + group.name(), figure);
+        }
+        List<String> lines = cells.lines();
+        int across = Math.max(1, (WIDTH + 1) / (lines.getFirst().length() + 1));
+        return (status.running() == null ? "Each group's log lag" : "Each group's progress")
+                + " ('cutline status --all' shows holders and agents):\n"
+                + Lists.partition(lines, across).stream()
+                        .map(row -> String.join(" ", row).stripTrailing() + "\n")
+                        .collect(Collectors.joining());
+    }
+
+    private static String work(Running.Part part) {
+        long total = part.progress().bytesTotal();
+        String note =
+                part.state() == Running.State.WORKING ? " " + part.progress().note() : "";
+        return share(part) + (total == 0 ? "" : " of " + Units.bytes(total)) + note;
+    }
+
+    private static String share(Running.Part part) {
+        long total = part.progress().bytesTotal();
+        if (part.state() != Running.State.WORKING || total == 0) {
+            return StatusJson.label(part.state());
+        }
+        return Math.min(100, 100 * part.progress().bytesDone() / total) + "%";
+    }
+
+    private static String amounts(long done, long total) {
+        return total == 0 ? "" : ", " + Units.bytes(done) + " of " + Units.bytes(total);
+    }
+
+    private Optional<Running.Part> partOf(GroupStatus group) {
+        return Optional.ofNullable(status.running()).flatMap(running -> running.partOf(group.name()));
+    }
+
+    private @Nullable String lag(GroupStatus group) {
+        return group.lag(status.at()).map(Units::span).orElse(null);
+    }
+
+    private String since(Instant instant) {
+        return Units.span(Duration.between(instant, status.at()));
+    }
+}

@@ -1,0 +1,63 @@
+package cutline.cli;
+
+import cutline.mongo.Cluster;
+import cutline.store.ObjectStore;
+import cutline.store.StoreAddress;
+import cutline.store.Stores;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Mixed into a command, this finds its store: the one named by {@code --from}, or else the cluster's own. */
+public final class StoreOption {
+    static final String ENDPOINT_HELP = "The store's server, if it is not Amazon S3.";
+
+    @Mixin
+    ClusterOption cluster;
+
+    @Option(names = "--from", paramLabel = "s3://BUCKET/PREFIX", description = "This store, not the cluster's own.")
+    @Nullable
+    String url;
+
+    @Option(names = "--endpoint", paramLabel = "URL", description = ENDPOINT_HELP)
+    @Nullable
+    String endpoint;
+
+    static StoreAddress parse(String url, @Nullable String endpoint) {
+        try {
+            return StoreAddress.parse(url, endpoint);
+        } catch (IllegalArgumentException wrong) {
+            throw new WrongUsage(String.valueOf(wrong.getMessage()));
+        }
+    }
+
+    /** The {@code --cluster} option, which this mixin includes. */
+    public ClusterOption cluster() {
+        return cluster;
+    }
+
+    /** Empty without {@code --from}. */
+    public Optional<StoreAddress> from() {
+        if (url == null && endpoint != null) {
+            throw new WrongUsage("--endpoint goes with --from; the cluster already knows its own store's endpoint");
+        }
+        return Optional.ofNullable(url).map(given -> parse(given, endpoint));
+    }
+
+    /** With {@code --from} this needs no cluster. */
+    public StoreAddress address() {
+        return from().orElseGet(() -> {
+            if (!cluster.isGiven()) {
+                throw new WrongUsage("which store? Give --from s3://BUCKET/PREFIX, or --cluster mongodb://MONGOS:PORT");
+            }
+            try (Cluster connected = cluster.connect()) {
+                return connected.control().requireSettings().store();
+            }
+        });
+    }
+
+    public ObjectStore open() {
+        return Stores.open(address());
+    }
+}

@@ -1,0 +1,192 @@
+package cutline.monitor;
+
+import static cutline.monitor.Finding.problem;
+import static cutline.monitor.Finding.some;
+import static cutline.monitor.Finding.warning;
+
+import cutline.archive.Span;
+import cutline.base.ClusterTime;
+import cutline.base.Units;
+import cutline.control.AgentInfo;
+import cutline.control.DirtyMark;
+import cutline.control.Result;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** What in a {@link Status} needs a person. Each kind of trouble is one finding, however many groups have it. */
+public final class Attention {
+    /** An idle group writes a no-op only every 10 s, so a smaller lag means nothing. */
+    private static final Duration LAGGING = Duration.ofSeconds(30);
+
+    private static final Duration SLOW_CUT = Duration.ofSeconds(3);
+    private static final List<String> HEALTHY_STATES = List.of("PRIMARY", "SECONDARY");
+
+    private final Status status;
+    private final List<Finding> findings = new ArrayList<>();
+
+    public Attention(Status status) {
+        this.status = status;
+        checkSetUp();
+        checkLastOperation();
+        checkCoverage();
+        checkLag();
+        checkCut();
+        checkAgents();
+        checkPastGaps();
+        findings.sort(Comparator.comparing(Finding::level));
+    }
+
+    /** Worst first. */
+    public List<Finding> findings() {
+        return findings;
+    }
+
+    public Finding.Level levelOf(GroupStatus group) {
+        if (isUncovered(group) || isLagging(group) || group.agents().isEmpty()) {
+            return Finding.Level.PROBLEM;
+        }
+        boolean ailing =
+                !group.missingAgents().isEmpty() || group.agents().stream().anyMatch(Attention::isAiling);
+        return ailing || holdsUpCut(group) ? Finding.Level.WARNING : Finding.Level.GOOD;
+    }
+
+    private void checkSetUp() {
+        if (status.settings() == null) {
+            findings.add(problem("This cluster has no store.", "Run 'cutline init --store s3://BUCKET/PREFIX'."));
+        } else if (status.stored().error() != null) {
+            findings.add(problem(
+                    "The store cannot be read, so what is restorable is unknown: "
+                            + status.stored().error(),
+                    "Check the store and this shell's AWS credentials."));
+        } else if (!status.expectsLog() && status.running() == null) {
+            findings.add(warning("Nothing can be restored yet.", "Run 'cutline backup'."));
+        }
+    }
+
+    private void checkLastOperation() {
+        DirtyMark dirty = status.dirty();
+        if (dirty != null && status.running() == null) {
+            findings.add(problem(
+                    "Restore " + dirty.operation() + " left the data in a mixed state: " + dirty.description(),
+                    "Run 'cutline restore' again; backups are refused until one finishes."));
+        }
+        Result last = status.lastResult();
+        if (last != null && !last.done()) {
+            findings.add(warning(
+                    "The last " + last.kind().label() + " failed: " + last.reason(),
+                    "See 'cutline events " + last.id() + "'."));
+        }
+    }
+
+    private void checkCoverage() {
+        List<String> uncovered = names(
+                this::isUncovered,
+                group -> group.name() + " (" + group.gapReason().orElse("never copied") + ")");
+        if (!uncovered.isEmpty()) {
+            findings.add(problem(
+                    "New writes cannot be restored until there is a new image of " + some(uncovered) + ".",
+                    "Agents start that backup themselves; if none runs, see 'cutline events'."));
+        }
+    }
+
+    private void checkLag() {
+        List<String> laggards = status.groups().stream()
+                .filter(this::isLagging)
+                .sorted(Comparator.comparing(this::lag).reversed())
+                .map(group -> group.name() + " (" + Units.span(lag(group))
+                        + (group.logHolder() == null ? ", no holder)" : ")"))
+                .toList();
+        if (!laggards.isEmpty()) {
+            findings.add(problem(
+                    "Restorable time is held back by " + some(laggards) + ".",
+                    "Check the group's majority, agents and open transactions."));
+        }
+    }
+
+    private void checkCut() {
+        List<String> awaited = names(this::holdsUpCut, group -> group.name() + " (" + Units.span(lag(group)) + ")");
+        if (!awaited.isEmpty()) {
+            findings.add(warning(
+                    "The running operation waits for the log of " + some(awaited) + ".",
+                    "It goes on once a majority there has caught up."));
+        }
+    }
+
+    private void checkAgents() {
+        List<String> deserted = names(group -> group.agents().isEmpty(), GroupStatus::name);
+        if (!deserted.isEmpty()) {
+            findings.add(problem(
+                    "No agent at all is running for " + some(deserted) + ".",
+                    "Run 'cutline agent --node mongodb://HOST:PORT' beside each mongod."));
+        }
+        List<String> missing = status.groups().stream()
+                .filter(group -> !group.agents().isEmpty())
+                .flatMap(group -> group.missingAgents().stream().map(host -> host + " (" + group.name() + ")"))
+                .toList();
+        if (!missing.isEmpty()) {
+            findings.add(warning("No agent beside " + some(missing) + ".", "Start it, or read its log."));
+        }
+        List<String> ailing = status.groups().stream()
+                .flatMap(group -> group.agents().stream())
+                .filter(Attention::isAiling)
+                .map(agent -> agent.host() + " (" + agent.group().name() + ", " + ailment(agent) + ")")
+                .toList();
+        if (!ailing.isEmpty()) {
+            findings.add(warning("Members that cannot take work: " + some(ailing) + ".", "See rs.status() there."));
+        }
+    }
+
+    /** A restore leaves a gap by design, so only the ones that a broken log left are reported, and for a day. */
+    private void checkPastGaps() {
+        List<Span> spans = status.stored().restorable();
+        List<String> gaps = new ArrayList<>();
+        for (int i = spans.size() - 1; i > 0; i--) {
+            ClusterTime from = spans.get(i - 1).to();
+            ClusterTime to = spans.get(i).from();
+            boolean recent = Duration.between(to.instant(), status.at()).toDays() == 0;
+            if (recent && status.groups().stream().anyMatch(group -> group.brokeBetween(from, to))) {
+                gaps.add(from.instant() + " to " + to.instant());
+            }
+        }
+        if (!gaps.isEmpty()) {
+            findings.add(
+                    warning("A gap in the log: " + some(gaps) + ".", "'cutline doctor' checks each oplog's size."));
+        }
+    }
+
+    private boolean isUncovered(GroupStatus group) {
+        return status.expectsLog() && !group.isCovered();
+    }
+
+    private boolean isLagging(GroupStatus group) {
+        return group.isCovered() && lag(group).compareTo(LAGGING) > 0;
+    }
+
+    private boolean holdsUpCut(GroupStatus group) {
+        ClusterTime cut =
+                status.running() == null ? null : status.running().operation().cut();
+        return cut != null
+                && cut.instant().plus(SLOW_CUT).isBefore(status.at())
+                && group.storedThrough().filter(cut::isAfter).isPresent();
+    }
+
+    private Duration lag(GroupStatus group) {
+        return group.lag(status.at()).orElse(Duration.ZERO);
+    }
+
+    private static boolean isAiling(AgentInfo agent) {
+        return !HEALTHY_STATES.contains(agent.memberState()) || agent.lag().compareTo(LAGGING) > 0;
+    }
+
+    private static String ailment(AgentInfo agent) {
+        return HEALTHY_STATES.contains(agent.memberState()) ? Units.span(agent.lag()) + " behind" : agent.memberState();
+    }
+
+    private List<String> names(Predicate<GroupStatus> which, Function<GroupStatus, String> name) {
+        return status.groups().stream().filter(which).map(name).toList();
+    }
+}

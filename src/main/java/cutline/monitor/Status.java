@@ -1,0 +1,43 @@
+package cutline.monitor;
+
+import cutline.archive.Outcome;
+import cutline.archive.Span;
+import cutline.control.DirtyMark;
+import cutline.control.Result;
+import cutline.control.Settings;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the control tables and the store say of a cluster.
+ *
+ * @param at from the database's clock
+ * @param settings null before {@code init}
+ * @param lastResult of the operation that ended last
+ */
+public record Status(
+        Instant at,
+        @Nullable Settings settings,
+        Stored stored,
+        List<GroupStatus> groups,
+        @Nullable Running running,
+        @Nullable DirtyMark dirty,
+        @Nullable Result lastResult) {
+
+    /** Both lists are oldest first. They are empty, and {@code error} says why, if the store could not be read. */
+    public record Stored(
+            List<Span> restorable,
+            List<Outcome> backups,
+            @Nullable String error) {
+        public Optional<Outcome> lastGoodBackup() {
+            return backups.reversed().stream().filter(Outcome::isDone).findFirst();
+        }
+    }
+
+    /** Whether every group should have an image and a log by now. */
+    boolean expectsLog() {
+        return stored.lastGoodBackup().isPresent() || !stored.restorable().isEmpty();
+    }
+}

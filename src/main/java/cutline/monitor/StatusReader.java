@@ -1,0 +1,118 @@
+package cutline.monitor;
+
+import com.google.common.base.Throwables;
+import cutline.archive.Archive;
+import cutline.archive.ArchiveView;
+import cutline.archive.Coverage;
+import cutline.archive.GroupView;
+import cutline.base.Clock;
+import cutline.control.AgentInfo;
+import cutline.control.Control;
+import cutline.control.Holder;
+import cutline.control.Lease;
+import cutline.control.Leases;
+import cutline.control.Operation;
+import cutline.control.Row;
+import cutline.control.Rows;
+import cutline.control.Settings;
+import cutline.mongo.Cluster;
+import cutline.store.StoreAddress;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a {@link Status}. A store that is down does not hide the rest. */
+public record StatusReader(Cluster cluster, Function<StoreAddress, Archive> archives, Clock clock) {
+    private static final int STORE_PATIENCE_SECONDS = 8;
+
+    private record Reading(Status.Stored stored, List<Coverage> groups) {
+        static Reading nothing(@Nullable String error) {
+            return new Reading(new Status.Stored(List.of(), List.of(), error), List.of());
+        }
+    }
+
+    public Status read() {
+        Control control = cluster.control();
+        Optional<Row<Settings>> settings = control.settings().get(Rows.ONLY);
+        Reading store = settings.map(row -> readStore(row.value().store())).orElse(Reading.nothing(null));
+        List<Topology.ReplicaSet> sets = Topology.of(cluster);
+        List<AgentInfo> agents = liveAgents(control);
+        Optional<Operation> operation = control.operations().running();
+        List<Row<Lease>> leases = control.leases().all();
+        Instant at = settings.map(Row::readAt).orElseGet(clock::now);
+        return new Status(
+                at,
+                settings.map(Row::value).orElse(null),
+                store.stored(),
+                sets.stream()
+                        .map(set -> group(set, agents, leases, store.groups()))
+                        .toList(),
+                operation.map(running -> Running.of(running, leases)).orElse(null),
+                control.dirtyMark().value(Rows.ONLY).orElse(null),
+                control.operations().results().list().stream()
+                        .max(Comparator.comparing(Row::writtenAt))
+                        .map(Row::value)
+                        .orElse(null));
+    }
+
+    private Reading readStore(StoreAddress address) {
+        try {
+            ArchiveView view = CompletableFuture.supplyAsync(
+                            () -> archives.apply(address).view(),
+                            Thread.ofPlatform().daemon()::start)
+                    .orTimeout(STORE_PATIENCE_SECONDS, TimeUnit.SECONDS)
+                    .join();
+            return new Reading(
+                    new Status.Stored(view.window().spans(), view.ledger().backups(), null),
+                    view.groups().stream().map(GroupView::coverage).toList());
+        } catch (CompletionException e) {
+            Throwable cause = Throwables.getCausalChain(e).get(1);
+            return Reading.nothing(
+                    cause instanceof TimeoutException
+                            ? address.describe() + " did not answer in " + STORE_PATIENCE_SECONDS + " s"
+                            : String.valueOf(cause.getMessage()));
+        }
+    }
+
+    private static List<AgentInfo> liveAgents(Control control) {
+        return control.agents().list().stream()
+                .filter(row -> row.age().compareTo(AgentInfo.MISSING_AFTER) <= 0)
+                .map(Row::value)
+                .toList();
+    }
+
+    private static GroupStatus group(
+            Topology.ReplicaSet set, List<AgentInfo> allAgents, List<Row<Lease>> leases, List<Coverage> stored) {
+        String name = set.name();
+        List<AgentInfo> agents = allAgents.stream()
+                .filter(agent -> agent.group().name().equals(name))
+                .toList();
+        List<String> members = Stream.concat(
+                        set.members().stream(), agents.stream().map(AgentInfo::host))
+                .distinct()
+                .toList();
+        // The ledger lists groups in the order they came, so of two sets with one name the later is today's.
+        Optional<Coverage> coverage = stored.reversed().stream()
+                .filter(group -> group.group().name().equals(name))
+                .findFirst();
+        return new GroupStatus(name, members, agents, logHolder(name, leases).orElse(null), coverage.orElse(null));
+    }
+
+    private static Optional<Holder> logHolder(String group, List<Row<Lease>> leases) {
+        return leases.stream()
+                .filter(row -> !Leases.isFree(row))
+                .map(Row::value)
+                .filter(lease ->
+                        lease.job().equals(Lease.LOG) && lease.group().name().equals(group))
+                .flatMap(lease -> Optional.ofNullable(lease.active()).stream())
+                .findAny();
+    }
+}

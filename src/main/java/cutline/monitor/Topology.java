@@ -1,0 +1,50 @@
+package cutline.monitor;
+
+import com.google.common.base.Splitter;
+import cutline.mongo.Cluster;
+import cutline.mongo.Server;
+import cutline.mongo.Shard;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.bson.BsonArray;
+import org.bson.BsonDocument;
+
+/** The replica sets that a cluster has now, whether or not any agent stands beside them. */
+public final class Topology {
+    private Topology() {}
+
+    /** {@code seeds} is {@code name/host:port,host:port}. Hidden members are not in it. */
+    public record ReplicaSet(String seeds) {
+        public String name() {
+            return seeds.substring(0, seeds.indexOf('/'));
+        }
+
+        public List<String> members() {
+            return Splitter.on(',').splitToList(seeds.substring(seeds.indexOf('/') + 1));
+        }
+    }
+
+    /** The leading group comes first. */
+    public static List<ReplicaSet> of(Cluster cluster) {
+        ReplicaSet leading = leading(cluster);
+        Stream<ReplicaSet> shards = cluster.shards().stream()
+                .map(Shard::seeds)
+                .sorted(GroupStatus.NAME_ORDER)
+                .map(ReplicaSet::new)
+                .filter(shard -> !shard.name().equals(leading.name()));
+        return Stream.concat(Stream.of(leading), shards).toList();
+    }
+
+    private static ReplicaSet leading(Cluster cluster) {
+        BsonDocument hello = cluster.config().run(Server.ADMIN, Server.command("hello"));
+        if (!hello.containsKey("setName")) {
+            BsonDocument map = cluster.config().run(Server.ADMIN, Server.command("getShardMap"));
+            return new ReplicaSet(map.getDocument("map").getString("config").getValue());
+        }
+        return new ReplicaSet(Stream.of("hosts", "passives")
+                .flatMap(field -> hello.getArray(field, new BsonArray()).stream())
+                .map(host -> host.asString().getValue())
+                .collect(Collectors.joining(",", hello.getString("setName").getValue() + "/", "")));
+    }
+}
