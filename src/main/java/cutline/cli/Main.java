@@ -28,6 +28,7 @@ import picocli.CommandLine.ScopeType;
             // Looking into the past
 
             // Looking after the store
+            KeyCommand.class,
 
             // Watching
             StatusCommand.class,

@@ -1,0 +1,46 @@
+package cutline.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StoreAddressTest {
+    @ParameterizedTest
+    @ValueSource(strings = {"s3://backups/Prod/eu", "S3://backups/Prod/eu/", " s3:///backups//Prod/eu//\n"})
+    void readsAnAddressAsPeopleTypeIt(String url) {
+        assertThat(StoreAddress.parse(url, " ")).isEqualTo(new StoreAddress("backups", "Prod/eu", null));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "HTTP://Store:9000/, http://store:9000",
+        "localhost:9000, http://localhost:9000",
+        "127.0.0.1:9000, http://127.0.0.1:9000",
+        "s3.example.com, https://s3.example.com"
+    })
+    void readsAnEndpointAsPeopleTypeIt(String typed, String endpoint) {
+        assertThat(StoreAddress.parse("s3://backups", typed)).isEqualTo(new StoreAddress("backups", "", endpoint));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "/srv/backups, , store serve",
+        "s3://, , s3://BUCKET/PREFIX",
+        "s3://host:9000/backups, , --endpoint",
+        "s3://id:hunter2@backups, , credentials",
+        "s3://backups/../other, , '..'",
+        "s3://backups, http://id:hunter2@host, credentials",
+        "s3://backups, http://host/backups, no path",
+        "s3://backups, ftp://host, http://HOST:PORT",
+        "s3://backups, http://host:99999, http://HOST:PORT"
+    })
+    void namesWhatIsWrong(String url, String endpoint, String advice) {
+        assertThatThrownBy(() -> StoreAddress.parse(url, endpoint))
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageContaining(advice)
+                .hasMessageNotContaining("hunter2");
+    }
+}
