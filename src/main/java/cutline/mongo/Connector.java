@@ -39,7 +39,7 @@ public final class Connector implements AutoCloseable {
 
     /** Whatever the URI names: routers, or a replica set. */
     public Server asGiven() {
-        return server("", cluster -> {});
+        return server("", _ -> {});
     }
 
     /** One process, whatever its state. */
