@@ -89,4 +89,9 @@ public record CatalogEntry(String db, String name, UUID uuid, BsonDocument optio
     public boolean isCapped() {
         return options.getBoolean("capped", BsonBoolean.FALSE).getValue();
     }
+
+    /** The server is filling it, and will rename or drop it. */
+    public boolean isTemporary() {
+        return options.getBoolean("temp", BsonBoolean.FALSE).getValue();
+    }
 }

@@ -1,0 +1,60 @@
+package cutline.past;
+
+import cutline.base.Failure;
+import cutline.fold.CatalogEntry;
+import cutline.past.CollectionAt.Chunk;
+import cutline.past.CollectionAt.Part;
+import cutline.past.CollectionAt.Sharding;
+import cutline.past.Home.Named;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.bson.BsonBoolean;
+import org.bson.BsonDocument;
+
+/** Puts one collection's description together from the config group and the shards that own it. */
+record Assembly(Routing routing, Function<String, GroupCatalog> catalogs) {
+    CollectionAt describe(Named named, String primaryShard) {
+        BsonDocument tracked = named.tracked();
+        List<Chunk> chunks = tracked == null ? List.of() : routing.chunks(tracked);
+        List<String> owners = tracked == null
+                ? List.of(primaryShard)
+                : chunks.stream().map(Chunk::shard).distinct().toList();
+        Sharding sharding = tracked == null || isUnsplittable(tracked)
+                ? null
+                : new Sharding(tracked, chunks, routing.zones(tracked));
+        List<CatalogEntry> entries = new ArrayList<>();
+        List<Part> parts = new ArrayList<>();
+        for (String shard : owners) {
+            entries.add(entryOn(shard, named, sharding == null));
+            parts.add(new Part(shard, entries.getLast().uuid()));
+        }
+        BsonDocument options = entries.getFirst().options().clone();
+        options.remove("temp");
+        return new CollectionAt(named.db(), named.name(), options, commonIndexes(entries), sharding, parts);
+    }
+
+    /** A collection on one shard can get a new UUID there (convertToCapped does it) before the config group hears. */
+    private CatalogEntry entryOn(String shard, Named named, boolean onOneShard) {
+        GroupCatalog catalog = catalogs.apply(shard);
+        return catalog.entry(named.uuid())
+                .or(() -> catalog.entry(named.namespace()).filter(_ -> onOneShard))
+                .orElseThrow(() -> new Failure("shard " + shard + " owned part of " + named.namespace()
+                        + " at that time, but had no collection with its UUID " + named.uuid()));
+    }
+
+    /** Shards finish a build one by one, and a unique index may fail on the last of them. */
+    private static List<BsonDocument> commonIndexes(List<CatalogEntry> entries) {
+        return entries.getFirst().indexes().stream()
+                .filter(spec -> entries.stream()
+                        .allMatch(entry -> entry.indexes().stream()
+                                .map(CatalogEntry::indexName)
+                                .anyMatch(CatalogEntry.indexName(spec)::equals)))
+                .toList();
+    }
+
+    /** The config group lists an unsharded collection once it has been moved or unsharded. */
+    private static boolean isUnsplittable(BsonDocument tracked) {
+        return tracked.getBoolean("unsplittable", BsonBoolean.FALSE).getValue();
+    }
+}

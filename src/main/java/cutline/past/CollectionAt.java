@@ -1,0 +1,70 @@
+package cutline.past;
+
+import cutline.oplog.Namespaces;
+import java.util.List;
+import java.util.UUID;
+import org.bson.BsonBoolean;
+import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One collection as its users saw it at one time, across all shards.
+ *
+ * @param name for a time series, the name of its buckets collection
+ * @param options as {@code listCollections} shows them for {@code name}
+ * @param indexes those that every part had finished, {@code _id_} included; a clustered index is an option instead
+ * @param sharding null unless it has a shard key
+ * @param parts the groups that own its documents; exactly one if it has no shard key, not always the primary shard
+ */
+public record CollectionAt(
+        String db,
+        String name,
+        BsonDocument options,
+        List<BsonDocument> indexes,
+        @Nullable Sharding sharding,
+        List<Part> parts) {
+
+    /** What one shard holds of a collection. Keys in that group start with {@code uuid}. */
+    public record Part(String shard, UUID uuid) {}
+
+    /**
+     * @param config its document in {@code config.collections}
+     * @param chunks in order, covering every key
+     */
+    public record Sharding(BsonDocument config, List<Chunk> chunks, List<Zone> zones) {
+        /** For a time series, in terms of its buckets. */
+        public BsonDocument key() {
+            return config.getDocument("key");
+        }
+
+        public boolean unique() {
+            return config.getBoolean("unique", BsonBoolean.FALSE).getValue();
+        }
+    }
+
+    public record Chunk(BsonDocument min, BsonDocument max, String shard) {}
+
+    public record Zone(BsonDocument min, BsonDocument max, String name) {}
+
+    public String namespace() {
+        return db + "." + name;
+    }
+
+    /** Every part has the same one. */
+    public UUID uuid() {
+        return parts.getFirst().uuid();
+    }
+
+    public boolean isTimeSeries() {
+        return name.startsWith(Namespaces.BUCKETS_PREFIX);
+    }
+
+    /** The name that applications use, which for a time series is that of its view. */
+    public String visibleName() {
+        return isTimeSeries() ? name.substring(Namespaces.BUCKETS_PREFIX.length()) : name;
+    }
+
+    public boolean isCapped() {
+        return options.getBoolean("capped", BsonBoolean.FALSE).getValue();
+    }
+}

@@ -1,0 +1,44 @@
+package cutline.past;
+
+import cutline.bson.RawDocument;
+import cutline.fold.CatalogEntry;
+import cutline.run.Cursor;
+import cutline.run.KeyRange;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import org.bson.BsonDocument;
+
+/** The collections that one group had at one time, and a way to read the small ones that describe the cluster. */
+final class GroupCatalog {
+    private final GroupAt group;
+    private final Map<String, CatalogEntry> byNamespace = new HashMap<>();
+
+    GroupCatalog(GroupAt group) {
+        this.group = group;
+        group.catalog().forEach(entry -> byNamespace.put(entry.namespace().intern(), entry));
+    }
+
+    Collection<CatalogEntry> entries() {
+        return group.catalog();
+    }
+
+    Optional<CatalogEntry> entry(UUID uuid) {
+        return group.collection(uuid);
+    }
+
+    Optional<CatalogEntry> entry(String namespace) {
+        return Optional.ofNullable(byNamespace.get(namespace));
+    }
+
+    /** Empty if there is no such collection. */
+    Cursor<BsonDocument> scan(String namespace) {
+        return entry(namespace)
+                .map(entry -> group.documents(KeyRange.of(entry.uuid())))
+                .orElseGet(() -> Cursor.of(List.of()))
+                .map(folded -> RawDocument.of(folded.bytes()).decode());
+    }
+}
