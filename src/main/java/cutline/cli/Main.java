@@ -21,6 +21,7 @@ import picocli.CommandLine.ScopeType;
         sortOptions = false,
         subcommands = {
             // Setting up and backing up
+            InitCommand.class,
             WaitCommand.class,
 
             // Restoring
@@ -34,6 +35,7 @@ import picocli.CommandLine.ScopeType;
             StatusCommand.class,
             ListCommand.class,
             EventsCommand.class,
+            DoctorCommand.class,
 
             // The directory server
             StoreCommand.class,

@@ -1,9 +1,14 @@
 package cutline.monitor;
 
 import com.google.common.base.Splitter;
+import com.mongodb.MongoException;
+import cutline.archive.Group;
+import cutline.base.Failure;
 import cutline.mongo.Cluster;
+import cutline.mongo.Member;
 import cutline.mongo.Server;
 import cutline.mongo.Shard;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -34,6 +39,24 @@ public final class Topology {
                 .map(ReplicaSet::new)
                 .filter(shard -> !shard.name().equals(leading.name()));
         return Stream.concat(Stream.of(leading), shards).toList();
+    }
+
+    /** What identifies a cluster. Only the leading group's own members know its id. */
+    public static Group leadingGroup(Cluster cluster) {
+        List<String> members = leading(cluster).members();
+        List<String> errors = new ArrayList<>();
+        for (String host : members) {
+            try {
+                return new Member(cluster.connector(), host)
+                        .locate()
+                        .orElseThrow()
+                        .group();
+            } catch (MongoException e) {
+                errors.add(e.getMessage());
+            }
+        }
+        throw new Failure("cannot ask any of " + members + " which cluster this is; run this from a machine that"
+                + " reaches the config group (" + errors.getFirst() + ")");
     }
 
     private static ReplicaSet leading(Cluster cluster) {

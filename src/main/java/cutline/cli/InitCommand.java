@@ -1,0 +1,187 @@
+package cutline.cli;
+
+import com.google.common.base.Ascii;
+import cutline.archive.Archive;
+import cutline.base.Refused;
+import cutline.base.Schedule;
+import cutline.control.Control;
+import cutline.control.Row;
+import cutline.control.Rows;
+import cutline.control.Settings;
+import cutline.mongo.Cluster;
+import cutline.mongo.Server;
+import cutline.monitor.MongoVersions;
+import cutline.monitor.Topology;
+import cutline.store.ObjectStore;
+import cutline.store.StoreAddress;
+import cutline.store.StoreCheck;
+import cutline.store.Stores;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+import java.util.Objects;
+import java.util.Optional;
+import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "init",
+        description = {"Check a store and save the cluster's settings.", "Run again, it changes only what you name."},
+        footer = {
+            "%nExamples:",
+            "  cutline init --store s3://backups/prod",
+            "  cutline init --store s3://backups/prod --endpoint http://minio:9000",
+            "  cutline init --schedule '*/30 * * * *' --retain 14d"
+        })
+final class InitCommand implements Runnable {
+    private static final Duration USUAL_RETENTION = Duration.ofDays(7);
+    private static final Duration LONGEST_RETENTION = Duration.ofDays(3650);
+
+    @Option(names = "--store", paramLabel = "s3://BUCKET/PREFIX", description = "Where the backups go.")
+    @Nullable
+    String url;
+
+    @Option(names = "--endpoint", paramLabel = "URL", description = StoreOption.ENDPOINT_HELP)
+    @Nullable
+    String endpoint;
+
+    @Option(
+            names = "--schedule",
+            paramLabel = "CRON|off",
+            description = "When to back up, in UTC. Default: hourly, starting now.")
+    @Nullable
+    String schedule;
+
+    @Option(names = "--retain", paramLabel = "SPAN", description = "How far back a restore can go. Default: 7d.")
+    @Nullable
+    Duration retain;
+
+    @Mixin
+    ClusterOption cluster;
+
+    @Mixin
+    Output output;
+
+    @Override
+    public void run() {
+        checkOptions();
+        try (Cluster connected = cluster.connect()) {
+            String version = MongoVersions.of(connected.config());
+            if (!MongoVersions.isTested(version)) {
+                throw new Refused("MongoDB " + version + " may log changes in ways that this release of Cutline would"
+                        + " misread. " + MongoVersions.advice());
+            }
+            Settings saved = Failovers.outlast(() -> save(connected));
+            output.result(
+                    StatusJson.settings(saved), "Saved: " + StatusScreen.describe(saved) + "\n" + nextStep(saved));
+        }
+    }
+
+    private void checkOptions() {
+        if (url != null) {
+            StoreOption.parse(url, endpoint);
+        }
+        if (schedule != null) {
+            cron(schedule);
+        }
+        if (retain != null && retain.compareTo(LONGEST_RETENTION) > 0) {
+            throw new WrongUsage("--retain may be at most " + LONGEST_RETENTION.toDays() + "d");
+        }
+    }
+
+    private Settings save(Cluster connected) {
+        Control control = connected.control();
+        while (true) {
+            Optional<Row<Settings>> current = control.settings().get(Rows.ONLY);
+            StoreAddress store = store(current.map(row -> row.value().store()));
+            current.ifPresent(row -> checkMove(control, row.value().store(), store));
+            claim(connected, store);
+            Instant now = clockOf(connected);
+            Settings wanted = changed(current.map(Row::value).orElseGet(() -> defaults(store, now)), store, now);
+            Optional<Row<Settings>> written = current.isEmpty()
+                    ? control.settings().insert(Rows.ONLY, wanted)
+                    : control.settings().replace(current.get(), wanted);
+            if (written.isPresent()) {
+                control.bulletin().ring("settings");
+                return written.get().value();
+            }
+        }
+    }
+
+    private StoreAddress store(Optional<StoreAddress> current) {
+        String wanted = Optional.ofNullable(url)
+                .or(() -> current.map(StoreAddress::toString))
+                .orElseThrow(() -> new WrongUsage("this cluster has no store yet; give --store s3://BUCKET/PREFIX"));
+        StoreAddress parsed = StoreOption.parse(wanted, endpoint);
+        return current.filter(same -> endpoint == null && same.toString().equals(parsed.toString()))
+                .orElse(parsed);
+    }
+
+    private void checkMove(Control control, StoreAddress from, StoreAddress to) {
+        if (from.equals(to)) {
+            return;
+        }
+        control.operations().running().ifPresent(operation -> {
+            throw new Refused("the store cannot change while " + operation.describe() + " is running");
+        });
+        output.note("Leaving " + from.describe() + " as it is; 'cutline restore --from' can still read it.");
+    }
+
+    /** Marks the store as this cluster's, or is refused because it is another's. */
+    private static void claim(Cluster connected, StoreAddress address) {
+        try (ObjectStore store = Stores.open(address)) {
+            StoreCheck.requireConditionalWrites(store);
+            new Archive(store).ledger().register(Topology.leadingGroup(connected));
+        }
+    }
+
+    /** Ticks are judged by the database's clock, which this machine's may not match. */
+    private static Instant clockOf(Cluster connected) {
+        BsonDocument hello = connected.config().run(Server.ADMIN, Server.command("hello"));
+        return Instant.ofEpochMilli(hello.getDateTime("localTime").getValue());
+    }
+
+    /** On this minute of every hour, with this hour's backup already due. */
+    private static Settings defaults(StoreAddress store, Instant now) {
+        Instant minute = now.truncatedTo(ChronoUnit.MINUTES);
+        String hourly = minute.atZone(ZoneOffset.UTC).getMinute() + " * * * *";
+        return new Settings(store, hourly, USUAL_RETENTION, false, minute.minus(Duration.ofHours(1)));
+    }
+
+    /** A new schedule counts from now, so that it owes no backup for the past. */
+    private Settings changed(Settings old, StoreAddress store, Instant now) {
+        String cron = schedule == null ? old.schedule() : cron(schedule);
+        return new Settings(
+                store,
+                cron,
+                Objects.requireNonNullElse(retain, old.retain()),
+                old.keepLog(),
+                Objects.equals(cron, old.schedule()) ? old.lastTick() : now);
+    }
+
+    private static @Nullable String cron(String typed) {
+        try {
+            return Ascii.equalsIgnoreCase(typed.strip(), "off")
+                    ? null
+                    : Schedule.parse(typed).toString();
+        } catch (IllegalArgumentException wrong) {
+            throw new WrongUsage(String.valueOf(wrong.getMessage()));
+        }
+    }
+
+    private static String nextStep(Settings saved) {
+        if (saved.schedule() == null) {
+            return "No backups are scheduled; 'cutline backup' takes one.";
+        }
+        Instant now = Instant.now();
+        Instant next = Schedule.parse(saved.schedule())
+                .next(Objects.requireNonNullElse(saved.lastTick(), now))
+                .orElseThrow();
+        return "The agents start the next backup " + (next.isAfter(now) ? "at " + next : "now")
+                + "; see 'cutline status'.";
+    }
+}

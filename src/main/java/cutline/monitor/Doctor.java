@@ -1,0 +1,168 @@
+package cutline.monitor;
+
+import static cutline.monitor.Finding.good;
+import static cutline.monitor.Finding.problem;
+import static cutline.monitor.Finding.some;
+import static cutline.monitor.Finding.warning;
+
+import cutline.archive.Archive;
+import cutline.base.Clock;
+import cutline.base.Failure;
+import cutline.base.Parallel;
+import cutline.base.Units;
+import cutline.control.AgentInfo;
+import cutline.mongo.Cluster;
+import cutline.monitor.MemberExam.Denied;
+import cutline.monitor.MemberExam.Seen;
+import cutline.monitor.MemberExam.Unreachable;
+import cutline.store.StoreAddress;
+import cutline.store.StoreCheck;
+import cutline.store.StoreUnavailable;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/** Looks for what would spoil a later backup or restore, on every member and in the store. */
+public record Doctor(Cluster cluster, Function<StoreAddress, Archive> archives, Clock clock) {
+    /** Long enough for a person to mend a store outage before the log gets a gap. */
+    private static final Duration WANTED_WINDOW = Duration.ofHours(2);
+    /** MongoDB will not build an index with less free. */
+    private static final long INDEX_BUILD_BYTES = 500L << 20;
+
+    private static final int MEMBERS_AT_ONCE = 32;
+
+    /** Worst first. */
+    public List<Finding> examine() {
+        Status status = new StatusReader(cluster, archives, clock).read();
+        List<Finding> findings = new ArrayList<>(new Attention(status).findings());
+        if (status.settings() != null && status.stored().error() == null) {
+            findings.add(store(status.settings().store()));
+        }
+        findings.addAll(agents(status));
+        findings.addAll(members(examineMembers(status)));
+        findings.sort(Comparator.comparing(Finding::level));
+        return findings;
+    }
+
+    static List<Finding> members(List<MemberExam> exams) {
+        List<Finding> findings = new ArrayList<>();
+        List<String> unreachable =
+                only(Unreachable.class, exams).stream().map(Unreachable::host).toList();
+        if (!unreachable.isEmpty()) {
+            findings.add(warning(
+                    "Could not examine " + some(unreachable) + ".",
+                    "Start them, or run the doctor from a machine that reaches every member."));
+        }
+        List<String> denied = only(Denied.class, exams).stream()
+                .map(member -> member.host() + " (" + member.lacks() + ")")
+                .toList();
+        if (!denied.isEmpty()) {
+            findings.add(problem(
+                    "This user could not do an agent's work on " + some(denied) + ".",
+                    "Create the agents' user on every shard as well as through mongos, and run the doctor as it."));
+        }
+        List<Seen> seen = only(Seen.class, exams);
+        if (!seen.isEmpty()) {
+            findings.add(good("Roles: this user can read the oplog and state of " + seen.size() + " members."));
+            findings.addAll(List.of(versions(seen), oplogs(seen), disks(seen)));
+        }
+        return findings;
+    }
+
+    private List<MemberExam> examineMembers(Status status) {
+        List<Map.Entry<String, String>> members = status.groups().stream()
+                .flatMap(group -> group.members().stream().map(host -> Map.entry(group.name(), host)))
+                .toList();
+        return Parallel.map(
+                MEMBERS_AT_ONCE,
+                members,
+                member -> MemberExam.of(
+                        member.getKey(), member.getValue(), cluster.connector().direct(member.getValue())));
+    }
+
+    private Finding store(StoreAddress address) {
+        try {
+            StoreCheck.requireConditionalWrites(archives.apply(address).store());
+            return good("Store: " + address.describe() + " writes, reads, lists, deletes and honours If-None-Match.");
+        } catch (Failure | StoreUnavailable e) {
+            return problem(
+                    "The store failed its check: " + e.getMessage(), "Mend it, or choose another with 'cutline init'.");
+        }
+    }
+
+    private static List<Finding> agents(Status status) {
+        List<AgentInfo> agents = status.groups().stream()
+                .flatMap(group -> group.agents().stream())
+                .toList();
+        List<String> releases =
+                agents.stream().map(AgentInfo::version).distinct().sorted().toList();
+        if (releases.size() > 1) {
+            return List.of(warning(
+                    "Agents run different releases: " + some(releases) + ".",
+                    "Finish the upgrade, one agent at a time."));
+        }
+        boolean complete =
+                status.groups().stream().allMatch(group -> group.missingAgents().isEmpty());
+        return complete ? List.of(good("Agents: one beside each of the " + agents.size() + " members.")) : List.of();
+    }
+
+    private static Finding versions(List<Seen> members) {
+        List<String> untested = members.stream()
+                .filter(member -> !MongoVersions.isTested(member.version()))
+                .map(member -> member.host() + " (" + member.version() + ")")
+                .toList();
+        return untested.isEmpty()
+                ? good("MongoDB: "
+                        + some(members.stream().map(Seen::version).distinct().toList()) + ", a tested release.")
+                : problem("An untested MongoDB runs on " + some(untested) + ".", MongoVersions.advice());
+    }
+
+    private static Finding oplogs(List<Seen> members) {
+        List<Seen> shortestFirst = members.stream()
+                .sorted(Comparator.comparing(member -> member.oplog().window()))
+                .toList();
+        List<String> tooShort = shortestFirst.stream()
+                .filter(member -> member.oplog().window().compareTo(WANTED_WINDOW) < 0)
+                .map(Doctor::describeOplog)
+                .toList();
+        if (tooShort.isEmpty()) {
+            return good("Oplogs: the shortest is on " + describeOplog(shortestFirst.getFirst()) + ".");
+        }
+        long fastest = members.stream()
+                .mapToLong(member -> member.oplog().bytesPerSecond())
+                .max()
+                .orElseThrow();
+        long megabytes = Math.ceilDiv(fastest * WANTED_WINDOW.toSeconds(), 1 << 20);
+        return warning(
+                "A short outage would leave a gap, as the oplog is small on " + some(tooShort) + ".",
+                "For " + Units.span(WANTED_WINDOW) + ", run there: db.adminCommand({replSetResizeOplog: 1, size: "
+                        + megabytes + "})");
+    }
+
+    private static String describeOplog(Seen member) {
+        return member.host() + " (" + member.group() + ", "
+                + Units.span(member.oplog().window()) + " at "
+                + Units.bytes(member.oplog().bytesPerSecond()) + "/s)";
+    }
+
+    /** A restore by loading builds a second copy of the data before it drops the first. */
+    private static Finding disks(List<Seen> members) {
+        List<String> tight = members.stream()
+                .filter(member -> member.freeBytes() < member.dataBytes() + INDEX_BUILD_BYTES)
+                .map(member -> member.host() + " (" + Units.bytes(member.freeBytes()) + " free, needs "
+                        + Units.bytes(member.dataBytes() + INDEX_BUILD_BYTES) + ")")
+                .toList();
+        return tight.isEmpty()
+                ? good("Disks: every member has room for a second copy of its data, which a restore needs.")
+                : warning(
+                        "No room for a whole restore on " + some(tight) + ".",
+                        "Add disk, or plan on --method rewind, --only, or a restore into another cluster.");
+    }
+
+    private static <T> List<T> only(Class<T> kind, List<MemberExam> exams) {
+        return exams.stream().filter(kind::isInstance).map(kind::cast).toList();
+    }
+}

@@ -1,0 +1,72 @@
+package cutline.monitor;
+
+import com.mongodb.MongoCommandException;
+import com.mongodb.MongoException;
+import com.mongodb.MongoSecurityException;
+import cutline.mongo.Server;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.bson.BsonArray;
+import org.bson.BsonBoolean;
+import org.bson.BsonDocument;
+import org.bson.BsonValue;
+
+/** What the doctor learns from one {@code mongod}. */
+sealed interface MemberExam {
+    String host();
+
+    record Unreachable(String host) implements MemberExam {}
+
+    record Denied(String host, String lacks) implements MemberExam {}
+
+    /** {@code dataBytes} is on disk, with indexes and without the oplog. */
+    record Seen(String host, String group, String version, OplogSize oplog, long dataBytes, long freeBytes)
+            implements MemberExam {}
+
+    static MemberExam of(String group, String host, Server member) {
+        try {
+            String version = MongoVersions.of(member);
+            List<String> lacking = lackingActions(member);
+            if (!lacking.isEmpty()) {
+                return new Denied(host, "lacks " + String.join(" ", lacking));
+            }
+            BsonDocument disk = member.run(Server.ADMIN, Server.command("dbStats"));
+            long free = disk.getNumber("fsTotalSize").longValue()
+                    - disk.getNumber("fsUsedSize").longValue();
+            return new Seen(host, group, version, OplogSize.of(member), dataBytes(member), free);
+        } catch (MongoSecurityException e) {
+            return new Denied(host, "cannot log in");
+        } catch (MongoCommandException e) {
+            return e.getErrorCodeName().equals("Unauthorized")
+                    ? new Denied(host, "not authorized")
+                    : new Unreachable(host);
+        } catch (MongoException e) {
+            return new Unreachable(host);
+        }
+    }
+
+    private static List<String> lackingActions(Server member) {
+        BsonDocument who = member.run(
+                        Server.ADMIN, Server.command("connectionStatus").append("showPrivileges", BsonBoolean.TRUE))
+                .getDocument("authInfo");
+        Set<String> granted = who.getArray("authenticatedUserPrivileges", new BsonArray()).stream()
+                .flatMap(privilege -> privilege.asDocument().getArray("actions").stream())
+                .map(action -> action.asString().getValue())
+                .collect(Collectors.toSet());
+        if (who.getArray("authenticatedUsers").isEmpty() || granted.contains("anyAction")) {
+            return List.of();
+        }
+        List<String> needed =
+                List.of("find", "listCollections", "appendOplogNote", "replSetGetStatus", "replSetGetConfig");
+        return needed.stream().filter(action -> !granted.contains(action)).toList();
+    }
+
+    private static long dataBytes(Server member) {
+        return member.run(Server.ADMIN, Server.command("listDatabases")).getArray("databases").stream()
+                .map(BsonValue::asDocument)
+                .filter(database -> !database.getString("name").getValue().equals("local"))
+                .mapToLong(database -> database.getNumber("sizeOnDisk").longValue())
+                .sum();
+    }
+}
