@@ -3,10 +3,10 @@ package cutline.cli;
 import com.google.common.base.Ascii;
 import cutline.archive.Archive;
 import cutline.base.Refused;
-import cutline.base.Schedule;
 import cutline.control.Control;
 import cutline.control.Row;
 import cutline.control.Rows;
+import cutline.control.Schedule;
 import cutline.control.Settings;
 import cutline.mongo.Cluster;
 import cutline.mongo.Server;
@@ -165,9 +165,7 @@ final class InitCommand implements Runnable {
 
     private static @Nullable String cron(String typed) {
         try {
-            return Ascii.equalsIgnoreCase(typed.strip(), "off")
-                    ? null
-                    : Schedule.parse(typed).toString();
+            return Ascii.equalsIgnoreCase(typed.strip(), "off") ? null : new Schedule(typed).toString();
         } catch (IllegalArgumentException wrong) {
             throw new WrongUsage(String.valueOf(wrong.getMessage()));
         }
@@ -178,8 +176,8 @@ final class InitCommand implements Runnable {
             return "No backups are scheduled; 'cutline backup' takes one.";
         }
         Instant now = Instant.now();
-        Instant next = Schedule.parse(saved.schedule())
-                .next(Objects.requireNonNullElse(saved.lastTick(), now))
+        Instant next = new Schedule(saved.schedule())
+                .firstAfter(Objects.requireNonNullElse(saved.lastTick(), now))
                 .orElseThrow();
         return "The agents start the next backup " + (next.isAfter(now) ? "at " + next : "now")
                 + "; see 'cutline status'.";

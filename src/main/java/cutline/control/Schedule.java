@@ -4,32 +4,60 @@ import com.cronutils.model.CronType;
 import com.cronutils.model.definition.CronDefinitionBuilder;
 import com.cronutils.model.time.ExecutionTime;
 import com.cronutils.parser.CronParser;
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
-/** A cron expression in UTC: five fields, or six with seconds first. */
+/** When backups start: a cron line of five fields, or six with seconds first. It is read in UTC by every agent. */
 public final class Schedule {
     public static final String HOURLY = "0 * * * *";
-    private static final int FIELDS_WITH_SECONDS = 6;
+    private static final int UNIX_FIELDS = 5;
+    private static final Map<String, String> NAMED =
+            Map.of("hourly", HOURLY, "daily", "0 0 * * *", "weekly", "0 0 * * 0");
 
-    private final ExecutionTime times;
+    private final String cron;
+    private final ExecutionTime ticks;
 
-    /** Throws {@link IllegalArgumentException} if it is not one. */
-    public Schedule(String expression) {
-        long fields = Splitter.on(CharMatcher.whitespace())
-                .omitEmptyStrings()
-                .splitToStream(expression)
-                .count();
-        CronType type = fields == FIELDS_WITH_SECONDS ? CronType.SPRING53 : CronType.UNIX;
-        this.times = ExecutionTime.forCron(
-                new CronParser(CronDefinitionBuilder.instanceDefinitionFor(type)).parse(expression));
+    /** Throws {@link IllegalArgumentException} with the cause. */
+    public Schedule(String text) {
+        String lower = Ascii.toLowerCase(text.strip());
+        String line = NAMED.getOrDefault(CharMatcher.is('@').trimLeadingFrom(lower), lower);
+        List<String> fields =
+                Splitter.on(CharMatcher.whitespace()).omitEmptyStrings().splitToList(line);
+        if (fields.size() != UNIX_FIELDS && fields.size() != UNIX_FIELDS + 1) {
+            throw new IllegalArgumentException(
+                    "'" + text + "' is not a schedule; give five cron fields in quotes, like '" + HOURLY
+                            + "', or six with seconds first");
+        }
+        cron = String.join(" ", fields);
+        ticks = ticks(cron, fields.size() == UNIX_FIELDS ? CronType.UNIX : CronType.SPRING53);
+        if (firstAfter(Instant.EPOCH).isEmpty()) {
+            throw new IllegalArgumentException("the schedule '" + text + "' names a day that never comes");
+        }
     }
 
     public Optional<Instant> firstAfter(Instant instant) {
-        return times.nextExecution(instant.atZone(ZoneOffset.UTC)).map(ZonedDateTime::toInstant);
+        return ticks.nextExecution(instant.atZone(ZoneOffset.UTC)).map(ZonedDateTime::toInstant);
+    }
+
+    private static ExecutionTime ticks(String cron, CronType dialect) {
+        try {
+            return ExecutionTime.forCron(
+                    new CronParser(CronDefinitionBuilder.instanceDefinitionFor(dialect)).parse(cron));
+        } catch (IllegalArgumentException wrong) {
+            throw new IllegalArgumentException("'" + cron + "' is not a schedule: " + wrong.getMessage(), wrong);
+        }
+    }
+
+    /** The cron line, which the constructor reads back. */
+    @Override
+    public String toString() {
+        return cron;
     }
 }
