@@ -1,0 +1,87 @@
+package cutline.image;
+
+import cutline.chain.ChainWriter;
+import cutline.job.Hold;
+import cutline.mongo.Server;
+import cutline.run.RunBytes;
+import cutline.run.RunReader;
+import cutline.run.RunRef;
+import java.util.List;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import org.bson.BsonDocument;
+import org.bson.BsonValue;
+
+/** What the workers of one holder's turn share. */
+final class Copying {
+    final Scanner scanner;
+    final Pace pace;
+    final Hold hold;
+    final Committed committed;
+    final RunReader reader;
+    private final ChainWriter<ImageState, Chunk> writer;
+    private final List<BsonValue> incarnation;
+    private final Lock bulkyWork = new ReentrantLock(true);
+    private volatile long bytesTotal;
+
+    Copying(Scanner scanner, Pace pace, ChainWriter<ImageState, Chunk> writer, Committed committed, RunReader reader) {
+        this.scanner = scanner;
+        this.pace = pace;
+        this.hold = scanner.patience().hold();
+        this.writer = writer;
+        this.committed = committed;
+        this.reader = reader;
+        this.incarnation = incarnation();
+    }
+
+    Server server() {
+        return scanner.snapshots().server();
+    }
+
+    void expect(long bytes) {
+        bytesTotal = bytes;
+        report();
+    }
+
+    void commit(List<RunBytes> runs, List<IdRange> ranges) {
+        List<RunRef> stored = runs.stream().map(writer::put).toList();
+        Chunk chunk = new Chunk(stored, scanner.snapshots().newest(), ranges);
+        writer.commit(
+                writer.state(),
+                List.of(chunk),
+                stored.stream().map(RunRef::object).toList());
+        committed.add(chunk);
+        report();
+    }
+
+    /** Huge documents are copied many times over on their way into a run, so the heap has room for one at a time. */
+    void alone(Runnable work) {
+        bulkyWork.lock();
+        try {
+            work.run();
+        } finally {
+            bulkyWork.unlock();
+        }
+    }
+
+    /**
+     * Call before claiming that a scan in storage order saw everything. Replaying the oplog after a restart or a
+     * rollback, or syncing anew, can give documents other record ids.
+     */
+    void requireSameRecordIds() {
+        if (!incarnation().equals(incarnation)) {
+            throw new IllegalStateException("the member restarted or rolled back during the copy");
+        }
+    }
+
+    private List<BsonValue> incarnation() {
+        BsonDocument repl =
+                server().run(Server.ADMIN, Server.command("serverStatus")).getDocument("repl");
+        return List.of(repl.getDocument("topologyVersion").getObjectId("processId"), repl.getInt32("rbid"));
+    }
+
+    private void report() {
+        long done = committed.rawBytes();
+        hold.report(done, Math.max(done, bytesTotal));
+    }
+}

@@ -1,0 +1,112 @@
+package cutline.image;
+
+import com.mongodb.MongoCommandException;
+import cutline.mongo.RawCursor;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.bson.BsonArray;
+import org.bson.BsonBinary;
+import org.bson.BsonDocument;
+import org.bson.BsonInt32;
+import org.bson.BsonString;
+import org.bson.RawBsonDocument;
+
+/** Samples a collection's {@code _id}s, to cut it into ranges and to see whether reading those would be fast. */
+final class IdOrder {
+    private static final int SAMPLES_PER_RANGE = 8;
+    private static final int MOST_SAMPLES = 16_384;
+    /** The server reads the whole collection for a sample of more than a twentieth. */
+    private static final int LEAST_DOCUMENTS_PER_SAMPLE = 25;
+
+    private static final int PROBES = 8;
+    private static final int KEYS_PER_PROBE = 256;
+    /** Neighbours in the index whose documents are further apart than this are unlikely to share a read from disk. */
+    private static final long NEAR_BYTES = 256 << 10;
+    /** A jump costs about as much as reading this many bytes in order. */
+    private static final long JUMP_COST_BYTES = 32 << 10;
+
+    private static final List<Integer> RENAMED_OR_DROPPED = List.of(Snapshots.NAMESPACE_NOT_FOUND, 175, 361);
+
+    private final Scanner scanner;
+    private final Source source;
+    private final Size size;
+    private final int wantedRanges;
+    private final List<byte[]> sample;
+
+    IdOrder(Scanner scanner, Source source, Size size, long rangeBytes) {
+        this.scanner = scanner;
+        this.source = source;
+        this.size = size;
+        this.wantedRanges = Math.clamp(Math.ceilDiv(size.bytes(), rangeBytes), 1, MOST_SAMPLES / SAMPLES_PER_RANGE);
+        this.sample =
+                sample(Math.clamp(size.documents() / LEAST_DOCUMENTS_PER_SAMPLE, 1, wantedRanges * SAMPLES_PER_RANGE));
+    }
+
+    /** Whether jumping about in storage would cost an index scan less than its documents do. */
+    boolean followsStorage() {
+        long keys = 0;
+        long jumps = 0;
+        for (byte[] start : evenly(PROBES + 1)) {
+            BsonDocument query = RecordRange.idsOnly(IdWalk.byId()).append("min", new RawBsonDocument(start));
+            long[] recordIds = scanner.peek(source, query, KEYS_PER_PROBE).stream()
+                    .mapToLong(RecordRange::recordIdOf)
+                    .toArray();
+            keys += recordIds.length;
+            jumps += jumps(recordIds, size.documentBytes());
+        }
+        return jumps * JUMP_COST_BYTES < keys * size.documentBytes();
+    }
+
+    /** Ranges that cover every {@code _id}, whatever the sample was. */
+    List<IdRange> ranges() {
+        List<IdRange> ranges = new ArrayList<>();
+        byte[] from = null;
+        for (byte[] to : evenly(wantedRanges)) {
+            ranges.add(new IdRange(source.uuid(), ranges.size(), from, to, false));
+            from = to;
+        }
+        ranges.add(new IdRange(source.uuid(), ranges.size(), from, null, false));
+        return ranges;
+    }
+
+    /** How many separate stretches of storage hold these records, less one. */
+    static long jumps(long[] recordIds, long documentBytes) {
+        long[] sorted = Arrays.stream(recordIds).sorted().toArray();
+        return IntStream.range(1, sorted.length)
+                .filter(i -> (sorted[i] - sorted[i - 1] - 1) * documentBytes > NEAR_BYTES)
+                .count();
+    }
+
+    /** The points that cut the sample into at most {@code parts}. */
+    private List<byte[]> evenly(int parts) {
+        int step = Math.max(1, sample.size() / parts);
+        List<byte[]> points = new ArrayList<>();
+        for (int i = step - 1; i < sample.size() && points.size() < parts - 1; i += step) {
+            points.add(sample.get(i));
+        }
+        return points;
+    }
+
+    /** Bounds in index order. Only a name can be sampled, so a renamed collection gives none. */
+    private List<byte[]> sample(int count) {
+        BsonArray pipeline =
+                BsonArray.parse("[{$sample: {size: " + count + "}}, {$project: {_id: 1}}, {$sort: {_id: 1}}]");
+        BsonDocument aggregate = new BsonDocument("aggregate", new BsonString(source.name()))
+                .append("collectionUUID", new BsonBinary(source.uuid()))
+                .append("pipeline", pipeline)
+                .append("cursor", new BsonDocument("batchSize", new BsonInt32(count + 1)));
+        return scanner.patience().hold().waiting(() -> {
+            List<byte[]> ids = new ArrayList<>();
+            try (RawCursor cursor = scanner.snapshots().server().open(source.db(), aggregate)) {
+                cursor.forEach(ids::add);
+            } catch (MongoCommandException e) {
+                if (!RENAMED_OR_DROPPED.contains(e.getCode())) {
+                    throw e;
+                }
+            }
+            return ids;
+        });
+    }
+}

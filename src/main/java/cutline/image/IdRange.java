@@ -1,0 +1,31 @@
+package cutline.image;
+
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is left of one of a collection's {@code _id} ranges. It means the same on every member. Each bound is the BSON
+ * of {@code {_id: value}}, and only the server compares them, as it alone knows the collation.
+ *
+ * @param number tells a collection's ranges apart; a later record of a range replaces an earlier one
+ * @param from included
+ * @param to not included
+ */
+public record IdRange(UUID collection, int number, byte @Nullable [] from, byte @Nullable [] to, boolean copied) {
+    static IdRange whole(UUID collection) {
+        return new IdRange(collection, 0, null, null, false);
+    }
+
+    /** Says that a collection which was not cut into ranges needs no more copying. */
+    static IdRange allCopied(UUID collection) {
+        return whole(collection).asCopied();
+    }
+
+    IdRange asCopied() {
+        return new IdRange(collection, number, null, null, true);
+    }
+
+    IdRange within(byte @Nullable [] newFrom, byte @Nullable [] newTo) {
+        return new IdRange(collection, number, newFrom, newTo, false);
+    }
+}

@@ -1,0 +1,89 @@
+package cutline.image;
+
+import cutline.bson.Field;
+import cutline.bson.RawDocument;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.List;
+import org.bson.BsonDocument;
+import org.bson.BsonInt32;
+import org.bson.RawBsonDocument;
+
+/**
+ * Walks a range of the {@code _id} index. It uses index bounds and never a filter: {@code $gt} stays within one type,
+ * and even {@code $ne} loses a document whose {@code _id} is MaxKey.
+ */
+final class IdWalk implements Walk {
+    private static final BsonInt32 ONE = new BsonInt32(1);
+
+    private IdRange left;
+    private boolean opened;
+    private boolean seekingLast;
+    private boolean startsAtCopied;
+
+    IdWalk(IdRange range) {
+        this.left = range;
+    }
+
+    /** The fields of a {@code find} in index order. */
+    static BsonDocument byId() {
+        return new BsonDocument("hint", new BsonDocument("_id", ONE));
+    }
+
+    /** The BSON of {@code {_id: value}}, with the value's bytes untouched. */
+    static byte[] boundAt(byte[] document) {
+        Field id = RawDocument.of(document).require("_id");
+        int fieldBytes = id.end() - id.start();
+        int length = Integer.BYTES + fieldBytes + 1;
+        return ByteBuffer.allocate(length)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .putInt(length)
+                .put(document, id.start(), fieldBytes)
+                .array();
+    }
+
+    IdRange left() {
+        return left;
+    }
+
+    @Override
+    public BsonDocument query() {
+        BsonDocument query = byId();
+        // A range with no end could chase inserts for ever. If one cursor was not enough, the last document ends it.
+        seekingLast = opened && left.to() == null;
+        opened = true;
+        if (seekingLast) {
+            return query.append("sort", new BsonDocument("_id", new BsonInt32(-1)))
+                    .append("limit", ONE);
+        }
+        if (left.from() != null) {
+            query.append("min", new RawBsonDocument(left.from()));
+        }
+        if (left.to() != null) {
+            query.append("max", new RawBsonDocument(left.to()));
+        }
+        return query;
+    }
+
+    @Override
+    public List<byte[]> advance(List<byte[]> batch, BsonDocument reply, boolean cursorHasMore) {
+        if (seekingLast) {
+            left = batch.isEmpty() ? left.asCopied() : left.within(left.from(), boundAt(batch.getFirst()));
+            return batch;
+        }
+        boolean repeats = startsAtCopied && !batch.isEmpty() && Arrays.equals(boundAt(batch.getFirst()), left.from());
+        if (!cursorHasMore) {
+            left = left.asCopied();
+        } else if (!batch.isEmpty()) {
+            left = left.within(boundAt(batch.getLast()), left.to());
+            startsAtCopied = true;
+        }
+        return repeats ? batch.subList(1, batch.size()) : batch;
+    }
+
+    @Override
+    public boolean isDone() {
+        return left.copied();
+    }
+}

@@ -1,0 +1,148 @@
+package cutline.image;
+
+import com.google.common.collect.Streams;
+import cutline.archive.Archive;
+import cutline.archive.Base;
+import cutline.archive.Manifest;
+import cutline.base.Clock;
+import cutline.base.ClusterTime;
+import cutline.base.Parallel;
+import cutline.chain.Chain;
+import cutline.chain.ChainWriter;
+import cutline.fold.CatalogEntry;
+import cutline.job.Hold;
+import cutline.job.Site;
+import cutline.mongo.Member;
+import cutline.run.Cursor;
+import cutline.run.Key;
+import cutline.run.KeyRange;
+import cutline.run.RunReader;
+import cutline.run.RunRef;
+import cutline.run.RunWriter;
+import cutline.run.Sorter;
+import cutline.run.Version;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Copies one group's collections from the holder's own member, continuing from whatever earlier holders committed.
+ *
+ * <p>The catalog, read at one time, fixes what is copied. A document needs an image only if it lives unbroken from
+ * that time until the image's last read: for any other, the log has an insert or a delete.
+ */
+public final class ImageCopy {
+    private static final int CATALOG_RUN_BYTES = 8 << 20;
+
+    private final Member member;
+    private final Hold hold;
+    private final Clock clock;
+    private final ImageRequest request;
+    private final Patience patience;
+    private final RunReader reader;
+    private final ChainWriter<ImageState, Chunk> writer;
+
+    private ImageCopy(
+            Member member,
+            Hold hold,
+            Clock clock,
+            ImageRequest request,
+            RunReader reader,
+            ChainWriter<ImageState, Chunk> writer) {
+        this.member = member;
+        this.hold = hold;
+        this.clock = clock;
+        this.request = request;
+        this.patience = new Patience(member, hold);
+        this.reader = reader;
+        this.writer = writer;
+    }
+
+    public static Chain<ImageState, Chunk> chain(Archive archive, String backup, String group) {
+        return new Chain<>(archive.store(), Archive.imageFolder(backup, group), ImageState.EMPTY, Chunk.class);
+    }
+
+    /** Takes the image chain over and returns once the image is whole, which it may be already. */
+    public static Base run(Site site, Archive archive, Hold hold, ImageRequest request) {
+        String group = site.group().id();
+        Chain<ImageState, Chunk> chain = chain(archive, request.backup(), group);
+        ChainWriter<ImageState, Chunk> writer = hold.takeOver(chain);
+        Base finished = writer.state().base();
+        if (finished != null && finished.epoch() == request.epoch()) {
+            return finished;
+        }
+        ImageCopy copy =
+                new ImageCopy(site.member(), hold, site.clock(), request, new RunReader(archive.store()), writer);
+        Release release = Release.of(site.member().server());
+        if (writer.state().epoch() != request.epoch()) {
+            copy.storeCatalog();
+        }
+        Committed committed = Committed.read(chain, writer.tail(), hold::progressed);
+        return copy.finish(group, committed, copy.copyCollections(committed, release));
+    }
+
+    private void storeCatalog() {
+        hold.note("reading the catalog");
+        Snapshots snapshots = new Snapshots(member.server(), request.notBefore());
+        patience.get(snapshots::now);
+        try (Sorter sorter = new Sorter(CATALOG_RUN_BYTES)) {
+            ClusterTime from = snapshots.listCatalog((entry, time) -> {
+                Source.of(entry);
+                sorter.add(new Version(entry.key(), time, 0, Version.Kind.IMAGE, entry.toBytes()));
+                hold.progressed();
+            });
+            List<RunRef> runs = new ArrayList<>();
+            try (Cursor<Version> sorted = sorter.sorted()) {
+                RunWriter.cut(sorted, CATALOG_RUN_BYTES).forEachRemaining(run -> runs.add(writer.put(run)));
+            }
+            writer.commit(
+                    new ImageState(request.epoch(), from, writer.tail().index() + 1, null),
+                    List.of(new Chunk(runs, from, List.of())),
+                    runs.stream().map(RunRef::object).toList());
+        }
+    }
+
+    /** Returns the time of the last read. */
+    private ClusterTime copyCollections(Committed committed, Release release) {
+        Snapshots snapshots = new Snapshots(member.server(), committed.time());
+        Pace pace =
+                new Pace(request.bytesPerSecond(), clock, () -> member.status().lag());
+        Copying copying =
+                new Copying(new Scanner(snapshots, patience, release, clock), pace, writer, committed, reader);
+        List<List<Part>> tasks = new Planner(copying).plan(sources(committed));
+        hold.note("copying");
+        Parallel.forEach(pace.workers(), tasks, task -> copy(copying, task));
+        return snapshots.newest();
+    }
+
+    private List<Source> sources(Committed committed) {
+        try (Cursor<Version> entries = reader.scan(committed.runsOf(Key.CATALOG), KeyRange.of(Key.CATALOG))) {
+            return Streams.stream(entries)
+                    .map(entry -> Source.of(CatalogEntry.fromBytes(entry.body())))
+                    .toList();
+        }
+    }
+
+    private static void copy(Copying copying, List<Part> task) {
+        Chunker chunker = new Chunker(copying);
+        for (Part part : task) {
+            if (part.size().documentBytes() > Pace.MOST_BATCH_BYTES) {
+                copying.alone(() -> part.copy(copying, chunker));
+            } else {
+                part.copy(copying, chunker);
+            }
+        }
+        chunker.flush();
+    }
+
+    private Base finish(String group, Committed committed, ClusterTime time) {
+        List<RunRef> runs = committed.runs();
+        String manifest = writer.put(Manifest.FORM.encode(new Manifest(runs)));
+        ImageState state = writer.state();
+        long storedBytes = runs.stream().mapToLong(RunRef::storedBytes).sum();
+        Base base = new Base(group, state.epoch(), state.from(), time, manifest, committed.rawBytes(), storedBytes);
+        writer.commit(
+                new ImageState(state.epoch(), state.from(), state.firstLink(), base), List.of(), List.of(manifest));
+        hold.report(base.rawBytes(), base.rawBytes());
+        return base;
+    }
+}

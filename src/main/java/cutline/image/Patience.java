@@ -1,0 +1,55 @@
+package cutline.image;
+
+import com.mongodb.MongoException;
+import cutline.job.Hold;
+import cutline.mongo.Member;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/** Repeats a read that the member turned down for a passing reason, as a takeover would cost far more. */
+record Patience(Member member, Hold hold) {
+    private static final int TIME_LIMIT = 50;
+    /** Not found, cursor not found, capped position lost, plan killed, snapshot too old or unavailable, stale config. */
+    private static final Set<Integer> PASSING = Set.of(Snapshots.NAMESPACE_NOT_FOUND, 43, 136, 175, 239, 246, 13388);
+
+    private static final int TRIES = 50;
+    private static final Duration BETWEEN_TRIES = Duration.ofMillis(100);
+
+    <T> T get(Supplier<T> read) {
+        return getUnless(() -> false, read).orElseThrow();
+    }
+
+    /** Empty if the read missed its collection and {@code dropped} confirms that. */
+    <T> Optional<T> getUnless(BooleanSupplier dropped, Supplier<T> read) {
+        int failures = 0;
+        while (true) {
+            try {
+                T result = read.get();
+                hold.progressed();
+                return Optional.of(result);
+            } catch (MongoException e) {
+                if (e.getCode() == Snapshots.NAMESPACE_NOT_FOUND && get(dropped::getAsBoolean)) {
+                    return Optional.empty();
+                }
+                if (e.getCode() == TIME_LIMIT) {
+                    keepWaiting(e);
+                } else if (PASSING.contains(e.getCode()) && ++failures < TRIES) {
+                    hold.pause(BETWEEN_TRIES);
+                } else {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    /** A peer would wait just as long for a prepared transaction or a slow majority, but not for this member. */
+    private void keepWaiting(MongoException timedOut) {
+        if (Pace.trailsMajority(member.status())) {
+            throw timedOut;
+        }
+        hold.progressed();
+    }
+}

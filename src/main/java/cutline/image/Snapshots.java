@@ -1,0 +1,135 @@
+package cutline.image;
+
+import com.mongodb.MongoException;
+import cutline.base.ClusterTime;
+import cutline.fold.CatalogEntry;
+import cutline.mongo.RawCursor;
+import cutline.mongo.Server;
+import cutline.oplog.Namespaces;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.bson.BsonArray;
+import org.bson.BsonBinary;
+import org.bson.BsonDocument;
+import org.bson.BsonInt32;
+import org.bson.BsonString;
+import org.bson.RawBsonDocument;
+import org.jspecify.annotations.Nullable;
+
+/** Majority-committed reads of one member, none earlier than a floor. It remembers the latest time that any used. */
+final class Snapshots {
+    /** A read that is held up fails this soon, so that the holder can tell a waiting member from a dead one. */
+    private static final BsonInt32 MAX_TIME_MS = new BsonInt32(3000);
+
+    private static final BsonInt32 CATALOG_MAX_TIME_MS = new BsonInt32(20_000);
+    private static final BsonArray LIST_CATALOG = BsonArray.parse("[{$listCatalog: {}}]");
+    private static final String AT_CLUSTER_TIME = "atClusterTime";
+    static final int NAMESPACE_NOT_FOUND = 26;
+
+    private final Server server;
+    private final ClusterTime floor;
+    private final AtomicReference<ClusterTime> newest;
+    private @Nullable Set<UUID> lastListed;
+
+    Snapshots(Server server, ClusterTime floor) {
+        this.server = server;
+        this.floor = floor;
+        this.newest = new AtomicReference<>(floor);
+    }
+
+    Server server() {
+        return server;
+    }
+
+    ClusterTime newest() {
+        return newest.get();
+    }
+
+    /** The member's majority point. */
+    ClusterTime now() {
+        BsonDocument find = new BsonDocument("find", new BsonString("system.version"))
+                .append("limit", new BsonInt32(1))
+                .append("projection", new BsonDocument("_id", new BsonInt32(1)));
+        try (RawCursor cursor = server.open(Server.ADMIN, bounded(find, "snapshot"))) {
+            return timeOf(cursor);
+        }
+    }
+
+    /** Opens {@code query} on the collection, under whatever name it has now. Ask {@link #timeOf} before using it. */
+    RawCursor open(Source source, BsonDocument query) {
+        return server.open(source.db(), bounded(find(source, query), "snapshot"));
+    }
+
+    /** The same, but each document may come from any majority point during the call. */
+    RawCursor openUntimed(Source source, BsonDocument query) {
+        return server.open(source.db(), bounded(find(source, query), "majority"));
+    }
+
+    /** The time of a cursor that has just been opened. */
+    ClusterTime timeOf(RawCursor cursor) {
+        if (!cursor.reply().containsKey(AT_CLUSTER_TIME)) {
+            // This is how the server answers for a collection that it did not find: no error and no documents.
+            throw new MongoException(NAMESPACE_NOT_FOUND, "a snapshot read found no collection");
+        }
+        ClusterTime time = ClusterTime.of(cursor.reply().getTimestamp(AT_CLUSTER_TIME));
+        if (time.isBefore(floor)) {
+            throw new IllegalStateException("the member read at " + time + ", before " + floor);
+        }
+        newest.accumulateAndGet(time, ClusterTime::max);
+        return time;
+    }
+
+    /** Visits every backed-up collection, with the time at which the catalog was read. Returns that time. */
+    ClusterTime listCatalog(CatalogVisitor visitor) {
+        BsonDocument aggregate =
+                Server.command("aggregate").append("pipeline", LIST_CATALOG).append("cursor", new BsonDocument());
+        try (RawCursor cursor =
+                server.open(Server.ADMIN, bounded(aggregate, "snapshot").append("maxTimeMS", CATALOG_MAX_TIME_MS))) {
+            ClusterTime time = timeOf(cursor);
+            cursor.forEach(bytes -> visit(new RawBsonDocument(bytes), entry -> visitor.accept(entry, time)));
+            return time;
+        }
+    }
+
+    /**
+     * Whether a majority has dropped the collection, at or before {@link #newest}. A read may also miss a collection
+     * that is being renamed, or whose drop will be rolled back.
+     */
+    synchronized boolean isDropped(Source source) {
+        if (lastListed == null || lastListed.contains(source.uuid())) {
+            Set<UUID> listed = new HashSet<>();
+            listCatalog((entry, _) -> listed.add(entry.uuid()));
+            lastListed = listed;
+        }
+        return !lastListed.contains(source.uuid());
+    }
+
+    private static void visit(BsonDocument listed, Consumer<CatalogEntry> visitor) {
+        if (CatalogEntry.isCollection(listed)
+                && Namespaces.isBackedUp(
+                        listed.getString("db").getValue(),
+                        listed.getString("name").getValue())) {
+            visitor.accept(CatalogEntry.fromListCatalog(listed));
+        }
+    }
+
+    private static BsonDocument find(Source source, BsonDocument query) {
+        BsonDocument find = new BsonDocument("find", new BsonBinary(source.uuid()));
+        find.putAll(query);
+        return find;
+    }
+
+    private BsonDocument bounded(BsonDocument command, String level) {
+        return command.append("maxTimeMS", MAX_TIME_MS)
+                .append(
+                        "readConcern",
+                        new BsonDocument("level", new BsonString(level)).append("afterClusterTime", floor.bson()));
+    }
+
+    interface CatalogVisitor {
+        void accept(CatalogEntry entry, ClusterTime time);
+    }
+}

@@ -1,0 +1,128 @@
+package cutline.image;
+
+import cutline.base.ClusterTime;
+import cutline.bson.RawDocument;
+import cutline.bson.SortKey;
+import cutline.mongo.RawCursor;
+import cutline.run.Key;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.bson.BsonArray;
+import org.bson.BsonBinary;
+import org.bson.BsonDocument;
+import org.bson.BsonInt32;
+import org.bson.BsonString;
+import org.bson.BsonValue;
+import org.bson.RawBsonDocument;
+
+/**
+ * Reads a capped collection exactly on MongoDB 7.0, which refuses to do so at a snapshot.
+ *
+ * <p>A majority read sees each document as it was at some time between the majority points before and after the read.
+ * If the oplog shows no update of the document in between, it is dated at the earlier point: an insert or delete in
+ * between comes later in the fold, and overrides it. A document that was updated is read again, alone, until it holds
+ * still.
+ */
+record UntimedScan(Scanner scanner, Source source) {
+    private record Dated(byte[] document, ClusterTime time) {}
+
+    private record Reading(
+            List<byte[]> batch, BsonDocument reply, boolean more, ClusterTime time, Predicate<Key> updated) {}
+
+    void scan(Walk walk, BatchSize batchSize, Scanner.Sink sink) {
+        while (!walk.isDone()) {
+            Optional<List<Dated>> piece = scanner.attempt(source, () -> readPiece(walk, batchSize));
+            if (piece.isEmpty()) {
+                return;
+            }
+            piece.get().forEach(dated -> sink.accept(List.of(dated.document()), dated.time()));
+        }
+    }
+
+    private List<Dated> readPiece(Walk walk, BatchSize batchSize) {
+        BsonDocument query = walk.query();
+        query.putAll(batchSize.option(walk));
+        Reading reading = read(query);
+        List<Dated> piece = new ArrayList<>();
+        for (byte[] document : reading.batch()) {
+            if (reading.updated().test(keyOf(document))) {
+                readAlone(document).ifPresent(piece::add);
+            } else {
+                piece.add(new Dated(document, reading.time()));
+            }
+        }
+        batchSize.learn(
+                reading.batch().size(),
+                reading.batch().stream().mapToLong(bytes -> bytes.length).sum());
+        walk.advance(reading.batch(), reading.reply(), reading.more());
+        return piece;
+    }
+
+    private Optional<Dated> readAlone(byte[] document) {
+        Key key = keyOf(document);
+        while (true) {
+            Reading reading = read(IdWalk.byId()
+                    .append("min", new RawBsonDocument(IdWalk.boundAt(document)))
+                    .append("limit", new BsonInt32(1)));
+            if (!reading.updated().test(key)) {
+                return reading.batch().stream()
+                        .filter(found -> keyOf(found).equals(key))
+                        .findAny()
+                        .map(found -> new Dated(found, reading.time()));
+            }
+            scanner.patience().hold().progressed();
+        }
+    }
+
+    private Reading read(BsonDocument query) {
+        Snapshots snapshots = scanner.snapshots();
+        ClusterTime before = snapshots.now();
+        try (RawCursor cursor = snapshots.openUntimed(source, query)) {
+            Predicate<Key> updated = updatedBetween(before, snapshots.now());
+            return new Reading(cursor.batch(), cursor.reply(), cursor.hasMore(), before, updated);
+        }
+    }
+
+    private Predicate<Key> updatedBetween(ClusterTime after, ClusterTime through) {
+        Set<Key> updated = new HashSet<>();
+        try (RawCursor cursor = scanner.snapshots().server().open("local", findUpdates(after, through))) {
+            cursor.forEach(bytes -> {
+                BsonDocument entry = new RawBsonDocument(bytes);
+                List<BsonDocument> updates = entry.containsKey("o2") ? List.of(entry) : batched(entry);
+                updates.forEach(update ->
+                        updated.add(Key.of(source.uuid(), SortKey.ofId(RawDocument.of(update.getDocument("o2"))))));
+            });
+        }
+        return updated::contains;
+    }
+
+    /** Another collection's update may be among these, which costs no more than a second read. */
+    private static List<BsonDocument> batched(BsonDocument entry) {
+        return entry.getDocument("o").getArray("applyOps").stream()
+                .map(BsonValue::asDocument)
+                .filter(operation -> operation.getString("op").getValue().equals("u"))
+                .toList();
+    }
+
+    private BsonDocument findUpdates(ClusterTime after, ClusterTime through) {
+        BsonDocument update = new BsonDocument("op", new BsonString("u")).append("ui", new BsonBinary(source.uuid()));
+        BsonDocument inBatch = new BsonDocument("o.applyOps", new BsonDocument("$elemMatch", update));
+        BsonDocument filter = new BsonDocument(
+                        "ts", new BsonDocument("$gt", after.bson()).append("$lte", through.bson()))
+                .append("$or", new BsonArray(List.of(update, inBatch)));
+        return new BsonDocument("find", new BsonString("oplog.rs"))
+                .append("filter", filter)
+                .append(
+                        "readConcern",
+                        new BsonDocument("level", new BsonString("majority"))
+                                .append("afterClusterTime", through.bson()));
+    }
+
+    private Key keyOf(byte[] document) {
+        return Key.of(source.uuid(), SortKey.ofId(document));
+    }
+}
