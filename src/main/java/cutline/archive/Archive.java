@@ -16,16 +16,21 @@ public record Archive(ObjectStore store) {
 
     /** Each link commits the runs of one slice. */
     public Chain<LogState, RunRef> log(String group) {
-        return new Chain<>(store, "groups/" + group + "/log", LogState.EMPTY, RunRef.class);
+        return new Chain<>(store, groupFolder(group) + "/log", LogState.EMPTY, RunRef.class);
     }
 
     public Chain<Layers, RunRef> layers(String group) {
-        return new Chain<>(store, "groups/" + group + "/layers", Layers.EMPTY, RunRef.class);
+        return new Chain<>(store, groupFolder(group) + "/layers", Layers.EMPTY, RunRef.class);
     }
 
     /** The folder of the chain on which a group copies its image for a backup. */
     public static String imageFolder(String backup, String group) {
-        return "backups/" + backup + "/" + group;
+        return groupFolder(group) + "/images/" + backup;
+    }
+
+    /** All of a group's chains are in here, so that one listing shows its garbage. */
+    public static String groupFolder(String group) {
+        return "groups/" + group;
     }
 
     public Optional<Outcome> outcome(String backup) {
@@ -58,6 +63,10 @@ public record Archive(ObjectStore store) {
 
     public ArchiveView view() {
         return new ArchiveView(this, contents());
+    }
+
+    public GroupView group(Group group, LedgerState ledger) {
+        return new GroupView(this, group, ledger.backups());
     }
 
     private static String outcomeKey(String backup) {

@@ -14,12 +14,12 @@ public record Coverage(Group group, List<Epoch> epochs, List<Base> bases) {
                 .findAny();
     }
 
-    /** The newest base from which the log leads to {@code time}. */
+    /** The newest base from which the log leads to {@code time}. Of two with one time it is the later in the list. */
     public Optional<Base> baseFor(ClusterTime time) {
         return epochAt(time)
                 .flatMap(epoch -> basesIn(epoch).stream()
                         .filter(base -> !base.time().isAfter(time))
-                        .max(Comparator.comparing(Base::time)));
+                        .reduce((best, next) -> next.time().isBefore(best.time()) ? best : next));
     }
 
     public List<Base> basesIn(Epoch epoch) {

@@ -17,6 +17,8 @@ public final class GroupView {
     private final Group group;
     private final Layers layers;
     private final LogState log;
+    private final Link<Layers, RunRef> layersTail;
+    private final Link<LogState, RunRef> logTail;
     private final List<Base> bases;
     private final Supplier<List<RunRef>> unmergedSlices;
 
@@ -24,15 +26,16 @@ public final class GroupView {
         this.archive = archive;
         this.group = group;
         // Layers first, so that the log's tail is never behind them.
-        this.layers = archive.layers(group.id()).tail().state();
-        Link<LogState, RunRef> tail = archive.log(group.id()).tail();
-        this.log = tail.state();
+        this.layersTail = archive.layers(group.id()).tail();
+        this.layers = layersTail.state();
+        this.logTail = archive.log(group.id()).tail();
+        this.log = logTail.state();
         this.bases = Stream.concat(backups.stream().flatMap(backup -> backup.bases().stream()), layers.bases().stream())
                 .filter(base -> base.group().equals(group.id()))
                 .sorted(Comparator.comparing(Base::time))
                 .toList();
         this.unmergedSlices =
-                Suppliers.memoize(() -> archive.log(group.id()).between(layers.nextLogLink(), tail).stream()
+                Suppliers.memoize(() -> archive.log(group.id()).between(layers.nextLogLink(), logTail).stream()
                         .flatMap(link -> link.entries().stream())
                         .toList());
     }
@@ -49,13 +52,32 @@ public final class GroupView {
         return layers;
     }
 
-    /** Oldest first. */
+    public Link<Layers, RunRef> layersTail() {
+        return layersTail;
+    }
+
+    public Link<LogState, RunRef> logTail() {
+        return logTail;
+    }
+
+    /** Those whose log is still kept, oldest first. */
     public List<Base> bases() {
+        return bases.stream()
+                .filter(base -> !base.from().isBefore(layers.expired()))
+                .toList();
+    }
+
+    /** Every base that the ledger or the layers name. Of two with one time, compaction's comes last. */
+    public List<Base> storedBases() {
         return bases;
     }
 
+    public List<RunRef> unmergedSlices() {
+        return unmergedSlices.get();
+    }
+
     public Coverage coverage() {
-        return new Coverage(group, log.epochs(), bases);
+        return new Coverage(group, log.epochs(), bases());
     }
 
     public Sources sourcesAt(ClusterTime time) {
@@ -69,7 +91,9 @@ public final class GroupView {
     /** Whether every change after {@code after} and up to {@code through} is stored. */
     public boolean isLogWhole(ClusterTime after, ClusterTime through) {
         Optional<Epoch> epoch = coverage().epochAt(through);
-        return epoch.isPresent() && !epoch.get().start().isAfter(after);
+        return epoch.isPresent()
+                && !epoch.get().start().isAfter(after)
+                && !layers.expired().isAfter(after);
     }
 
     /** The runs that may hold a change with an effective time after {@code after} and up to {@code through}. */

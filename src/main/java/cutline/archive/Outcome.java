@@ -28,6 +28,10 @@ public record Outcome(
         return new Outcome(id, null, reason, endedAt, false, 0, 0, 0, List.of());
     }
 
+    public Outcome withBases(List<Base> kept) {
+        return new Outcome(id, time, reason, endedAt, full, bytesRead, bytesStored, logBytes, kept);
+    }
+
     public boolean isDone() {
         return time != null;
     }

@@ -18,17 +18,22 @@ public final class Chain<S extends Record, E extends Record> {
     /** The token of the last seal, which no holder can pass. */
     public static final long CLOSED = Long.MAX_VALUE;
 
+    public static final String LINKS = "/links/";
+    public static final String SLOTS = "/slots/";
+
     static final int SLOTS_AHEAD = 8;
     private static final byte[] PLUG = new byte[0];
 
     private final ObjectStore store;
+    private final String folder;
     private final String slotPrefix;
     private final Sequence<Link<S, E>> links;
     private final Link<S, E> beforeFirst;
 
     public Chain(ObjectStore store, String folder, S initialState, Class<E> entryType) {
         this.store = store;
-        this.slotPrefix = folder + "/slots/";
+        this.folder = folder;
+        this.slotPrefix = folder + SLOTS;
         this.links = new Sequence<>(
                 store, folder + "/links", StoredForm.ofGeneric(Link.class, initialState.getClass(), entryType));
         this.beforeFirst = new Link<>(-1, 0, "", true, 0, 0, List.of(), initialState, List.of());
@@ -82,6 +87,25 @@ public final class Chain<S extends Record, E extends Record> {
             }
             return index;
         });
+    }
+
+    /** The one field that can be read from a link of any chain. */
+    public record LinkKind(boolean seal) {}
+
+    /** False if there is no such link any more. */
+    public static boolean isSeal(ObjectStore store, String linkKey) {
+        return StoredForm.of(LinkKind.class)
+                .get(store, linkKey)
+                .filter(LinkKind::seal)
+                .isPresent();
+    }
+
+    public String folder() {
+        return folder;
+    }
+
+    public String linkKey(long index) {
+        return links.key(index);
     }
 
     /** The prefix of every slot's key. */

@@ -29,6 +29,8 @@ import picocli.CommandLine.ScopeType;
             // Looking into the past
 
             // Looking after the store
+            DeleteCommand.class,
+            PruneCommand.class,
             KeyCommand.class,
 
             // Watching

@@ -2,6 +2,7 @@ package cutline.run;
 
 import cutline.base.ClusterTime;
 import java.util.Collection;
+import java.util.List;
 
 /**
  * Names a stored run, and says enough of it to plan a read without opening it.
@@ -28,6 +29,11 @@ public record RunRef(
 
     public static long rawBytes(Collection<RunRef> runs) {
         return runs.stream().mapToLong(RunRef::rawBytes).sum();
+    }
+
+    /** The most of {@code runs} whose key ranges cover one key. */
+    public static int overlap(List<RunRef> runs) {
+        return Lane.arrange(runs).size();
     }
 
     RunRef storedAs(String name, long length) {

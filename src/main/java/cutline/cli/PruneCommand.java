@@ -1,0 +1,89 @@
+package cutline.cli;
+
+import cutline.archive.Archive;
+import cutline.archive.ArchiveView;
+import cutline.archive.LedgerState;
+import cutline.archive.Outcome;
+import cutline.archive.Span;
+import cutline.base.Units;
+import cutline.control.Settings;
+import cutline.mongo.Cluster;
+import cutline.retention.Expiry;
+import cutline.retention.Removal;
+import cutline.store.ObjectStore;
+import cutline.store.Stores;
+import java.util.List;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "prune",
+        description = {
+            "Apply retention now, and remove what nothing needs.",
+            "The agents do this by themselves, after a grace period. This command gives none, so a `verify`, `export` or"
+                    + " `restore --from` that is reading the store may have to be run again."
+        },
+        footer = {"%nExamples:", "  cutline prune --dry-run", "  cutline prune"})
+final class PruneCommand implements Runnable {
+    @Option(names = "--dry-run", description = "Say what would happen, and change nothing.")
+    boolean dryRun;
+
+    @Mixin
+    ClusterOption cluster;
+
+    @Mixin
+    Output output;
+
+    @Override
+    public void run() {
+        Settings settings = settings();
+        try (ObjectStore opened = Stores.open(settings.store())) {
+            Archive archive = new Archive(opened);
+            Expiry expiry = new Expiry(archive, settings.retain());
+            LedgerState before = archive.contents();
+            LedgerState after = dryRun ? expiry.expired(before) : expiry.apply();
+            Removal removal = dryRun ? Removal.predict(archive, after) : Removal.ofGarbage(archive);
+            List<String> expired = ids(before).stream()
+                    .filter(id -> !ids(after).contains(id) && !after.undecided().contains(id))
+                    .toList();
+            report(expired, removal, new ArchiveView(archive, after).window().spans());
+        }
+    }
+
+    private void report(List<String> expired, Removal removal, List<Span> spans) {
+        String text = (dryRun ? "Would expire " : "Expired ") + expired.size()
+                + (expired.size() == 1 ? " backup" : " backups") + (dryRun ? " and free " : " and freed ")
+                + Units.bytes(removal.bytes()) + ".\n";
+        if (removal.laterBytes() > 0) {
+            text += "The agents will free " + Units.bytes(removal.laterBytes()) + " more.\n";
+        }
+        output.result(
+                Json.object(
+                        "dryRun",
+                        dryRun,
+                        "expired",
+                        expired,
+                        "bytesFreed",
+                        removal.bytes(),
+                        "bytesLater",
+                        removal.laterBytes(),
+                        "restorable",
+                        StatusJson.spans(spans)),
+                text + "Still restorable: "
+                        + (spans.isEmpty()
+                                ? "nothing"
+                                : spans.stream().map(Times::wholeSeconds).collect(Collectors.joining("; "))));
+    }
+
+    private Settings settings() {
+        try (Cluster connected = cluster.connect()) {
+            return connected.control().requireSettings();
+        }
+    }
+
+    private static List<String> ids(LedgerState ledger) {
+        return ledger.backups().stream().map(Outcome::id).toList();
+    }
+}

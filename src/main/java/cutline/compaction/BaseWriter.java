@@ -1,0 +1,115 @@
+package cutline.compaction;
+
+import cutline.archive.Archive;
+import cutline.archive.Base;
+import cutline.archive.Group;
+import cutline.archive.GroupView;
+import cutline.archive.LedgerState;
+import cutline.archive.Sources;
+import cutline.base.ClusterTime;
+import cutline.base.Failure;
+import cutline.compaction.LayersWriter.Written;
+import cutline.past.GroupAt;
+import cutline.retention.Needs;
+import cutline.run.RunReader;
+import cutline.run.RunRef;
+import cutline.run.Version;
+import cutline.run.Version.Kind;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Folds a base and the log after it into a new base, and lets go of the bases and layers that have expired. */
+public final class BaseWriter {
+    private final Archive archive;
+    private final Group group;
+    private final LayersWriter writer;
+    private final RunReader reader;
+    private final long pieceBytes;
+    private final Map<Base, BaseRule> rules = new HashMap<>();
+    private @Nullable Rewrite rewrite;
+
+    private record Plan(Base source, ClusterTime time) {}
+
+    public BaseWriter(Archive archive, Group group, LayersWriter writer, long pieceBytes) {
+        this.archive = archive;
+        this.group = group;
+        this.writer = writer;
+        this.reader = new RunReader(archive.store());
+        this.pieceBytes = pieceBytes;
+    }
+
+    /** Writes one piece of the base that is due. False if none is. */
+    public boolean step() {
+        LedgerState ledger = archive.contents();
+        GroupView view = archive.group(group, ledger);
+        Needs needs = Needs.of(view, ledger.floor());
+        writer.commit(needs::trim, List.of());
+        rules.keySet().retainAll(needs.bases());
+        Optional<Plan> plan = needs.bases().stream()
+                .flatMap(base -> planAfter(base, view).stream())
+                .findFirst();
+        if (plan.isEmpty()) {
+            rewrite = null;
+            writer.commit(state -> state.withBaseDraft(null), List.of());
+            return false;
+        }
+        try {
+            writePiece(plan.get(), view);
+        } catch (Failure unreadable) {
+            // A layer may have been merged away since the rewrite began. The next try looks its sources up again.
+            rewrite = null;
+            throw unreadable;
+        }
+        return true;
+    }
+
+    /** Nothing is due if a later base already serves that time, or if the log does not lead to it. */
+    private Optional<Plan> planAfter(Base base, GroupView view) {
+        return rules.computeIfAbsent(base, _ -> BaseRule.of(base, view.runsOf(base.manifest())))
+                .nextTime(view.layers().layers())
+                .filter(time -> view.coverage().baseFor(time).equals(Optional.of(base)))
+                .map(time -> new Plan(base, time));
+    }
+
+    private void writePiece(Plan plan, GroupView view) {
+        Rewrite current = rewriteOf(plan, view);
+        Written written = current.writePiece(writer);
+        if (current.isDone()) {
+            rewrite = null;
+            Base base = new Base(
+                    group.id(),
+                    plan.source().epoch(),
+                    plan.time(),
+                    plan.time(),
+                    written.manifest(),
+                    RunRef.rawBytes(written.runs()),
+                    RunRef.storedBytes(written.runs()));
+            writer.commit(state -> state.withBase(base), written.objects());
+        } else {
+            writer.commit(state -> state.withBaseDraft(current.draft(written)), written.objects());
+        }
+    }
+
+    private Rewrite rewriteOf(Plan plan, GroupView view) {
+        List<String> inputs = List.of(plan.source().manifest());
+        if (rewrite == null || !rewrite.isOf(inputs, plan.time())) {
+            Sources sources = view.sourcesAt(plan.time());
+            GroupAt state = new GroupAt(reader, sources);
+            Rewrite.Source source = new Rewrite.Source(
+                    inputs,
+                    plan.time(),
+                    Stream.concat(sources.baseRuns().stream(), sources.logRuns().stream())
+                            .toList(),
+                    range -> state.documents(range)
+                            .map(each ->
+                                    new Version(each.key(), plan.time(), each.position(), Kind.IMAGE, each.bytes())));
+            rewrite =
+                    new Rewrite(archive.store(), reader, source, writer.state().baseDraft(), pieceBytes);
+        }
+        return rewrite;
+    }
+}

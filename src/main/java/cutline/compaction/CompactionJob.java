@@ -1,0 +1,107 @@
+package cutline.compaction;
+
+import cutline.archive.Archive;
+import cutline.archive.Pin;
+import cutline.base.Failure;
+import cutline.base.Parallel;
+import cutline.control.Row;
+import cutline.control.Settings;
+import cutline.job.Hold;
+import cutline.job.Job;
+import cutline.job.Site;
+import cutline.retention.Retention;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/**
+ * A group's standing duty to keep its part of the store in shape. Layers, bases and retention each have a thread, so that
+ * a base that takes hours holds up neither of the others.
+ */
+public final class CompactionJob implements Job {
+    /** The most work that a change of holder can cost. */
+    static final long PIECE_BYTES = 256 << 20;
+
+    private final Site site;
+    private final Settings initial;
+    private final Archive archive;
+
+    public CompactionJob(Site site, Settings settings) {
+        this.site = site;
+        this.initial = settings;
+        this.archive = site.archive(settings.store());
+    }
+
+    @Override
+    public void run(Hold hold) {
+        String group = site.group().id();
+        LayersWriter writer = new LayersWriter(hold.takeOver(archive.layers(group)), hold::progressed);
+        LayerMerger merger = new LayerMerger(archive, group, writer, PIECE_BYTES);
+        BaseWriter bases = new BaseWriter(archive, site.group(), writer, PIECE_BYTES);
+        Retention retention = new Retention(archive, site.group());
+        List<Runnable> loops = List.of(
+                () -> repeat(hold, "merge the log", () -> mergeLog(merger), () -> tiers().small()),
+                () -> repeat(hold, "write a new image", bases::step, () -> tiers().small()),
+                () -> repeat(hold, "remove old objects", () -> retain(retention), () -> tiers().grace()));
+        Parallel.forEach(loops.size(), loops, Runnable::run);
+    }
+
+    private boolean mergeLog(LayerMerger merger) {
+        boolean moreSlices = merger.absorbSlices(tiers());
+        return merger.mergeLayers(tiers()) || moreSlices;
+    }
+
+    private boolean retain(Retention retention) {
+        if (site.group().leads()) {
+            dropAbandonedPins();
+        }
+        retention.round(retain());
+        return false;
+    }
+
+    /** A restore that could not reach the store as it ended has left its pin there. */
+    private void dropAbandonedPins() {
+        for (Pin pin : archive.ledger().read().pins()) {
+            if (site.control().operations().result(pin.operation()).isPresent()) {
+                archive.ledger().unpin(pin.operation());
+            }
+        }
+    }
+
+    /** Takes steps while they find work, and rests in between. Damage that stops one loop must not stop the others. */
+    private void repeat(Hold hold, String task, BooleanSupplier step, Supplier<Duration> rest) {
+        while (true) {
+            try {
+                if (!hold.waiting(step::getAsBoolean)) {
+                    rest(hold, rest);
+                }
+            } catch (Failure failure) {
+                hold.post("cannot " + task + ": " + failure.getMessage());
+                rest(hold, () -> tiers().medium());
+            }
+        }
+    }
+
+    /** In short pauses, so that a new {@code --retain} or the loss of the lease takes effect soon. */
+    private void rest(Hold hold, Supplier<Duration> length) {
+        Duration start = site.clock().uptime();
+        while (site.clock().since(start).compareTo(length.get()) < 0) {
+            hold.pause(Duration.ofSeconds(1));
+        }
+    }
+
+    private Tiers tiers() {
+        return Tiers.of(retain());
+    }
+
+    /** Settings for another store say nothing about how long this one's history is kept. */
+    private Duration retain() {
+        return Optional.ofNullable(site.board().get().settings())
+                .map(Row::value)
+                .filter(settings -> settings.store().equals(initial.store()))
+                .orElse(initial)
+                .retain();
+    }
+}

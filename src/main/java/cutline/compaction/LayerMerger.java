@@ -1,0 +1,148 @@
+package cutline.compaction;
+
+import cutline.archive.Archive;
+import cutline.archive.Layer;
+import cutline.archive.LogState;
+import cutline.archive.Manifest;
+import cutline.base.ClusterTime;
+import cutline.chain.Chain;
+import cutline.chain.Link;
+import cutline.compaction.LayersWriter.Written;
+import cutline.compaction.Tiers.Batch;
+import cutline.run.KeyRange;
+import cutline.run.RunReader;
+import cutline.run.RunRef;
+import cutline.run.Version;
+import cutline.store.ObjectStore;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** Merges log slices into small layers, and those into larger ones. It drops no version: every second stays readable. */
+public final class LayerMerger {
+    private static final int MAX_LINKS_IN_A_LAYER = 32;
+
+    private final ObjectStore store;
+    private final Chain<LogState, RunRef> log;
+    private final LayersWriter writer;
+    private final RunReader reader;
+    private final long pieceBytes;
+    private @Nullable Rewrite rewrite;
+
+    public LayerMerger(Archive archive, String group, LayersWriter writer, long pieceBytes) {
+        this.store = archive.store();
+        this.log = archive.log(group);
+        this.writer = writer;
+        this.reader = new RunReader(store);
+        this.pieceBytes = pieceBytes;
+    }
+
+    /** Merges the oldest unmerged slices into one layer. True if more are waiting. */
+    public boolean absorbSlices(Tiers tiers) {
+        long first = writer.state().nextLogLink();
+        Link<LogState, RunRef> tail = log.tail();
+        if (tail.index() < first) {
+            return false;
+        }
+        long last = first + MAX_LINKS_IN_A_LAYER - 1;
+        List<Link<LogState, RunRef>> waiting = log.between(first, tail.index() <= last ? tail : log.link(last));
+        long endSecond =
+                waiting.getFirst().state().settled().seconds() + tiers.medium().toSeconds();
+        List<Link<LogState, RunRef>> links = waiting.stream()
+                .takeWhile(link -> link.state().settled().seconds() <= endSecond)
+                .toList();
+        absorb(links.stream().flatMap(link -> link.entries().stream()).toList(), links.getLast());
+        return links.getLast().index() < tail.index();
+    }
+
+    /** Writes one piece of the merge that is due. False if none is. */
+    public boolean mergeLayers(Tiers tiers) {
+        Optional<Batch> due = tiers.due(writer.state());
+        if (due.isEmpty()) {
+            rewrite = null;
+            writer.commit(state -> state.withLayerDraft(null), List.of());
+        } else if (due.get().inputs().size() == 1) {
+            Layer only = due.get().inputs().getFirst();
+            Layer promoted = new Layer(
+                    due.get().tier(),
+                    only.oldest(),
+                    only.newest(),
+                    only.manifest(),
+                    only.rawBytes(),
+                    only.storedBytes(),
+                    only.growth());
+            writer.commit(state -> state.replacing(List.of(only), promoted), List.of());
+        } else {
+            mergePiece(due.get());
+        }
+        return due.isPresent();
+    }
+
+    private void absorb(List<RunRef> slices, Link<LogState, RunRef> last) {
+        long next = last.index() + 1;
+        ClusterTime settled = last.state().settled();
+        if (slices.isEmpty()) {
+            writer.commit(state -> state.absorbing(next, settled, List.of()), List.of());
+            return;
+        }
+        AtomicLong growth = new AtomicLong();
+        Written written =
+                writer.write(List.of(), reader.scan(slices, KeyRange.ALL).map(version -> {
+                    growth.addAndGet(growthBy(version));
+                    return version;
+                }));
+        Layer layer = layer(0, written, growth.get());
+        writer.commit(state -> state.absorbing(next, settled, List.of(layer)), written.objects());
+    }
+
+    private void mergePiece(Batch batch) {
+        Rewrite current = rewriteOf(batch.inputs());
+        Written written = current.writePiece(writer);
+        if (current.isDone()) {
+            rewrite = null;
+            Layer merged = layer(
+                    batch.tier(),
+                    written,
+                    batch.inputs().stream().mapToLong(Layer::growth).sum());
+            writer.commit(state -> state.replacing(batch.inputs(), merged), written.objects());
+        } else {
+            writer.commit(state -> state.withLayerDraft(current.draft(written)), written.objects());
+        }
+    }
+
+    private Rewrite rewriteOf(List<Layer> inputs) {
+        List<String> manifests = inputs.stream().map(Layer::manifest).toList();
+        ClusterTime newest = inputs.stream().map(Layer::newest).reduce(ClusterTime.MIN, ClusterTime::max);
+        if (rewrite == null || !rewrite.isOf(manifests, newest)) {
+            List<RunRef> runs = store
+                    .each(manifests, key -> Manifest.FORM.require(store, key).runs())
+                    .stream()
+                    .flatMap(List::stream)
+                    .toList();
+            Rewrite.Source source = new Rewrite.Source(manifests, newest, runs, range -> reader.scan(runs, range));
+            rewrite = new Rewrite(store, reader, source, writer.state().layerDraft(), pieceBytes);
+        }
+        return rewrite;
+    }
+
+    private static int growthBy(Version version) {
+        return switch (version.kind()) {
+            case INSERT -> 1;
+            case DELETE -> -1;
+            default -> 0;
+        };
+    }
+
+    private static Layer layer(int tier, Written written, long growth) {
+        List<RunRef> runs = written.runs();
+        return new Layer(
+                tier,
+                runs.stream().map(RunRef::oldest).reduce(ClusterTime.MAX, ClusterTime::min),
+                runs.stream().map(RunRef::newest).reduce(ClusterTime.MIN, ClusterTime::max),
+                written.manifest(),
+                RunRef.rawBytes(runs),
+                RunRef.storedBytes(runs),
+                growth);
+    }
+}

@@ -1,0 +1,68 @@
+package cutline.compaction;
+
+import cutline.archive.Draft;
+import cutline.archive.Manifest;
+import cutline.base.ClusterTime;
+import cutline.compaction.LayersWriter.Written;
+import cutline.run.Cursor;
+import cutline.run.KeyRange;
+import cutline.run.RunReader;
+import cutline.run.RunRef;
+import cutline.run.Version;
+import cutline.store.ObjectStore;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Writes one long sorted stream a key range at a time, so that a successor loses at most one piece. */
+final class Rewrite {
+    /** Each piece opens every run that overlaps it, so it has to take a fair amount from each. */
+    private static final int PIECE_SHARES = 256;
+
+    private final Source source;
+    private final Deque<KeyRange> pieces;
+    private List<RunRef> runs;
+
+    /** {@code inputs} and {@code time} identify what {@code versions} makes of {@code runs}. */
+    record Source(
+            List<String> inputs, ClusterTime time, List<RunRef> runs, Function<KeyRange, Cursor<Version>> versions) {}
+
+    /** Continues {@code saved} if that is a draft of the same source. */
+    Rewrite(ObjectStore store, RunReader reader, Source source, @Nullable Draft saved, long pieceBytes) {
+        this.source = source;
+        KeyRange rest = KeyRange.ALL;
+        runs = List.of();
+        if (saved != null && isOf(saved.inputs(), saved.time())) {
+            rest = new KeyRange(saved.next(), null);
+            runs = Manifest.FORM.require(store, saved.manifest()).runs();
+        }
+        long bytes = Math.max(pieceBytes, pieceBytes / PIECE_SHARES * RunRef.overlap(source.runs()));
+        pieces = new ArrayDeque<>(rest.cutAt(reader.splitPoints(source.runs(), rest, bytes)));
+    }
+
+    boolean isOf(List<String> inputs, ClusterTime time) {
+        return source.inputs().equals(inputs) && source.time().equals(time);
+    }
+
+    /** The caller commits the result: as a {@link #draft}, or as the finished thing once this {@link #isDone}. */
+    Written writePiece(LayersWriter writer) {
+        Written written = writer.write(runs, source.versions().apply(pieces.element()));
+        pieces.remove();
+        runs = written.runs();
+        return written;
+    }
+
+    boolean isDone() {
+        return pieces.isEmpty();
+    }
+
+    Draft draft(Written written) {
+        return new Draft(
+                source.inputs(),
+                source.time(),
+                written.manifest(),
+                pieces.element().from());
+    }
+}

@@ -1,0 +1,101 @@
+package cutline.retention;
+
+import cutline.archive.Archive;
+import cutline.archive.ArchiveView;
+import cutline.archive.Base;
+import cutline.archive.GroupView;
+import cutline.archive.Layers;
+import cutline.archive.LedgerState;
+import cutline.archive.Outcome;
+import cutline.archive.Pin;
+import cutline.base.ClusterTime;
+import cutline.base.Fenced;
+import cutline.chain.Chain;
+import cutline.run.RunRef;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+
+/** Records what is no longer kept. It deletes nothing, and anyone may run it at any time. */
+public record Expiry(Archive archive, Duration retain) {
+    /** Raises the floor, and takes the backups and images that nothing above it needs out of the ledger. */
+    public LedgerState apply() {
+        return archive.ledger().update(this::expired);
+    }
+
+    /** What {@link #apply} would make of {@code ledger}. */
+    public LedgerState expired(LedgerState ledger) {
+        ArchiveView view = new ArchiveView(archive, ledger);
+        ClusterTime floor = ledger.floor().max(highestFloor(view));
+        return withoutBases(ledger.withFloor(floor), unneededBases(view, floor));
+    }
+
+    /**
+     * Empties the layers of a group whose log stopped before the floor, which is a shard that has been removed. It has no
+     * compactor to do this, and one that comes back finds itself fenced and starts again.
+     */
+    public void retire(GroupView group) {
+        Chain<Layers, RunRef> chain = archive.layers(group.group().id());
+        Layers empty =
+                Layers.allExpired(group.logTail().index() + 1, group.log().settled());
+        if (!group.layers().equals(empty)) {
+            long token = group.layersTail().token() + 1;
+            try {
+                chain.takeOver(token, "retention " + UUID.randomUUID()).commit(empty, List.of(), List.of());
+            } catch (Fenced alive) {
+                // Someone else is looking after it.
+            }
+        }
+    }
+
+    /** The floor is never above a done backup, so no shard of today's cluster has a log that ends below it. */
+    public static boolean isGone(GroupView group, ClusterTime floor) {
+        return !group.log().epochs().isEmpty() && group.log().settled().isBefore(floor);
+    }
+
+    static Set<Base> unneededBases(ArchiveView view, ClusterTime floor) {
+        return view.groups().stream()
+                .flatMap(group -> Needs.of(group, floor).unneededBases().stream())
+                .collect(Collectors.toSet());
+    }
+
+    /** A backup from before the floor stays listed for as long as one of its images is in use. */
+    static LedgerState withoutBases(LedgerState ledger, Set<Base> unneeded) {
+        ClusterTime floor = ledger.floor();
+        return ledger.withBackups(ledger.backups().stream()
+                        .map(backup -> backup.withBases(backup.bases().stream()
+                                .filter(base -> !unneeded.contains(base))
+                                .toList()))
+                        .filter(backup ->
+                                !backup.bases().isEmpty() || !endOf(backup).isBefore(floor))
+                        .toList())
+                .withDirty(ledger.dirty().stream()
+                        .filter(span -> span.until().isAfter(floor))
+                        .toList());
+    }
+
+    private static ClusterTime endOf(Outcome backup) {
+        return Objects.requireNonNullElse(backup.time(), ClusterTime.endOfSecond(backup.endedAt()));
+    }
+
+    /** The present is the end of the leading group's log, so no agent's wrong clock can make history expire. */
+    private ClusterTime highestFloor(ArchiveView view) {
+        Optional<ClusterTime> lastGood = view.ledger().backups().stream()
+                .map(Outcome::time)
+                .filter(Objects::nonNull)
+                .max(Comparator.naturalOrder());
+        Optional<GroupView> leader =
+                view.groups().stream().filter(group -> group.group().leads()).findAny();
+        if (lastGood.isEmpty() || leader.isEmpty()) {
+            return ClusterTime.MIN;
+        }
+        ClusterTime byAge =
+                ClusterTime.of(Math.max(0, leader.get().log().settled().seconds() - retain.toSeconds()), 0);
+        return view.ledger().pins().stream().map(Pin::time).reduce(byAge.min(lastGood.get()), ClusterTime::min);
+    }
+}

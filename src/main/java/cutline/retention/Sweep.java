@@ -1,0 +1,148 @@
+package cutline.retention;
+
+import com.google.common.collect.Lists;
+import cutline.archive.Archive;
+import cutline.archive.Base;
+import cutline.archive.Group;
+import cutline.archive.GroupView;
+import cutline.archive.Layers;
+import cutline.archive.LedgerState;
+import cutline.archive.Outcome;
+import cutline.chain.Chain;
+import cutline.run.RunRef;
+import cutline.store.ObjectStore;
+import cutline.store.ObjectStore.Listed;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Finds one group's garbage: what is in its folder, less what is named. The listing comes first. An object in it was
+ * reserved before it was written, so a chain's tail read afterwards either reserves it, leads to it, or has let it go
+ * for good. That needs no lease, and also catches what failed backups and stale holders left behind. Seals, plugs and
+ * tails are never garbage.
+ */
+public final class Sweep {
+    private static final int MANIFESTS_AT_ONCE = 8;
+
+    private final Archive archive;
+    private final ObjectStore store;
+    private final Group group;
+    /** Remembered so that each is read only once. */
+    private final Set<String> seals = new HashSet<>();
+
+    public Sweep(Archive archive, Group group) {
+        this.archive = archive;
+        this.store = archive.store();
+        this.group = group;
+    }
+
+    public Garbage find() {
+        return find(archive::contents, GroupView::layers);
+    }
+
+    /** What would be garbage if the ledger were {@code ledger} and the group's compactor had followed. Never delete it. */
+    public List<Listed> predict(LedgerState ledger) {
+        return find(() -> ledger, view -> Needs.of(view, ledger.floor()).trim(view.layers()))
+                .objects();
+    }
+
+    private Garbage find(Supplier<LedgerState> contents, Function<GroupView, Layers> layers) {
+        NavigableMap<String, Listed> unnamed = new TreeMap<>();
+        store.list(Archive.groupFolder(group.id()) + "/").forEach(object -> unnamed.put(object.key(), object));
+        List<Listed> garbage = new ArrayList<>();
+        List<String> chains = new ArrayList<>(List.of(
+                archive.log(group.id()).folder(), archive.layers(group.id()).folder()));
+        List<String> images = imageBackups(unnamed);
+        chains.forEach(folder -> dropPermanent(unnamed, folder));
+        images.forEach(backup -> dropPermanent(unnamed, Archive.imageFolder(backup, group.id())));
+
+        // Outcomes before the ledger, so that a backup that ends in between is seen as running.
+        chains.addAll(endedImages(images, unnamed));
+        LedgerState ledger = contents.get();
+        GroupView view = archive.group(group, ledger);
+        dropNamed(unnamed, view, layers.apply(view), ledger);
+        for (String folder : chains) {
+            garbage.addAll(under(unnamed, folder + Chain.SLOTS).values());
+            garbage.addAll(withoutSeals(under(unnamed, folder + Chain.LINKS)));
+        }
+        return new Garbage(garbage, archive.ledger().read().pins());
+    }
+
+    private List<String> imageBackups(NavigableMap<String, Listed> objects) {
+        String prefix = Archive.imageFolder("", group.id());
+        return under(objects, prefix).keySet().stream()
+                .map(key -> key.substring(prefix.length()).split("/", 2)[0])
+                .distinct()
+                .toList();
+    }
+
+    private void dropPermanent(NavigableMap<String, Listed> objects, String chain) {
+        under(objects, chain + Chain.SLOTS).values().removeIf(slot -> slot.size() == 0);
+        SortedMap<String, Listed> links = under(objects, chain + Chain.LINKS);
+        links.pollFirstEntry();
+        links.keySet().removeIf(seals::contains);
+    }
+
+    private List<String> endedImages(List<String> backups, NavigableMap<String, Listed> objects) {
+        List<String> withObjects = backups.stream()
+                .filter(backup -> !under(objects, Archive.imageFolder(backup, group.id()) + "/")
+                        .isEmpty())
+                .toList();
+        return store.each(withObjects, archive::outcome).stream()
+                .flatMap(Optional::stream)
+                .map(outcome -> Archive.imageFolder(outcome.id(), group.id()))
+                .toList();
+    }
+
+    private void dropNamed(NavigableMap<String, Listed> objects, GroupView view, Layers layers, LedgerState ledger) {
+        Chain<?, ?> log = archive.log(group.id());
+        // Links are numbered downwards, so those from nextLogLink on come first.
+        objects.subMap(log.folder() + Chain.LINKS, true, log.linkKey(layers.nextLogLink()), true)
+                .clear();
+        view.logTail().reserved().forEach(slot -> objects.remove(log.slotKey(slot)));
+        view.layersTail()
+                .reserved()
+                .forEach(slot -> objects.remove(archive.layers(group.id()).slotKey(slot)));
+        view.unmergedSlices().forEach(run -> objects.remove(run.object()));
+
+        List<String> manifests = new ArrayList<>(layers.manifests());
+        ledger.backups().stream()
+                .map(Outcome::bases)
+                .flatMap(List::stream)
+                .filter(base -> base.group().equals(group.id()))
+                .map(Base::manifest)
+                .forEach(manifests::add);
+        manifests.forEach(objects::remove);
+        for (List<String> some : Lists.partition(manifests, MANIFESTS_AT_ONCE)) {
+            store.each(some, view::runsOf).stream()
+                    .flatMap(List::stream)
+                    .map(RunRef::object)
+                    .forEach(objects::remove);
+        }
+    }
+
+    private List<Listed> withoutSeals(SortedMap<String, Listed> links) {
+        List<String> keys = List.copyOf(links.keySet());
+        List<Boolean> areSeals = store.each(keys, key -> Chain.isSeal(store, key));
+        for (int i = 0; i < keys.size(); i++) {
+            if (areSeals.get(i)) {
+                seals.add(keys.get(i));
+            }
+        }
+        return links.values().stream()
+                .filter(link -> !seals.contains(link.key()))
+                .toList();
+    }
+
+    private static SortedMap<String, Listed> under(NavigableMap<String, Listed> objects, String prefix) {
+        return objects.subMap(prefix, prefix + Character.MAX_VALUE);
+    }
+}
