@@ -14,6 +14,8 @@
     <aws.version>2.59.7</aws.version>
     <mongodb.version>5.15.0</mongodb.version>
     <argLine>--enable-native-access=ALL-UNNAMED -Xmx3g</argLine>
+    <it.forks>1</it.forks>
+    <it.tags>!soak</it.tags>
   </properties>
 
   <dependencies>
@@ -195,6 +197,17 @@
           <systemPropertyVariables>
             <maven.home>${maven.home}</maven.home>
           </systemPropertyVariables>
+          <forkCount>${it.forks}</forkCount>
+          <!-- A JVM for each class, so that nothing one class started can outlive it. -->
+          <reuseForks>false</reuseForks>
+          <groups>${it.tags}</groups>
+          <!-- The keys of the local stores, in place of any real ones. -->
+          <environmentVariables>
+            <AWS_ACCESS_KEY_ID>cutline-test</AWS_ACCESS_KEY_ID>
+            <AWS_SECRET_ACCESS_KEY>cutline-test-secret</AWS_SECRET_ACCESS_KEY>
+            <AWS_REGION>us-east-1</AWS_REGION>
+            <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
+          </environmentVariables>
         </configuration>
         <executions>
           <execution>

@@ -43,9 +43,11 @@ need_program() {
 # need_mongodb [VERSION]
 need_mongodb() {
   local version=${1:-$MONGODB_VERSION}
-  local bin=.tools/mongodb-$version/bin
+  local bin=.tools/mongodb-$version/bin packages=("mongodb=$version")
+  # The benchmark runs mongodump and mongorestore from here.
+  if [[ $version == "$MONGODB_VERSION" ]]; then packages+=(mongo-tools); fi
   [[ -x $root/$bin/mongod && -x $root/$bin/mongos ]] ||
-    install_tool "mongodb-$version" "MongoDB $version (mongod and mongos in $bin)" "mongodb=$version"
+    install_tool "mongodb-$version" "MongoDB $version (mongod and mongos in $bin)" "${packages[@]}"
 }
 
 maven() {

@@ -1,5 +1,7 @@
 package cutline.cli;
 
+import cutline.lab.LabCommand;
+import cutline.lab.SandboxCommand;
 import cutline.lab.server.StoreCommand;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
@@ -43,6 +45,8 @@ import picocli.CommandLine.ScopeType;
             StoreCommand.class,
 
             // Trying it out
+            SandboxCommand.class,
+            LabCommand.class,
 
             // Help
             CompletionCommand.class,

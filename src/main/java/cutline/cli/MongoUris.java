@@ -7,12 +7,12 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Reads MongoDB addresses. A bare {@code HOST:PORT} is taken as {@code mongodb://HOST:PORT}. */
-final class MongoUris {
+public final class MongoUris {
     private static final Pattern SCHEME = Pattern.compile("([A-Za-z+]+)://");
 
     private MongoUris() {}
 
-    static ConnectionString parse(String option, String text) {
+    public static ConnectionString parse(String option, String text) {
         String uri = text.strip();
         Matcher scheme = SCHEME.matcher(uri);
         uri = scheme.lookingAt() ? Ascii.toLowerCase(scheme.group()) + uri.substring(scheme.end()) : "mongodb://" + uri;

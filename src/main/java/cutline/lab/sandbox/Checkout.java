@@ -19,8 +19,9 @@ public final class Checkout {
         return Path.of(URI.create(code)).resolve("../..").normalize();
     }
 
+    /** CUTLINE_LAUNCHER names another build's {@code bin/cutline}, so that today's benchmark can time an old commit. */
     public static Path launcher() {
-        return root().resolve("bin/cutline");
+        return root().resolve(System.getenv().getOrDefault("CUTLINE_LAUNCHER", "bin/cutline"));
     }
 
     public static Path mongoProgram(String version, String name) {

@@ -1,0 +1,26 @@
+package cutline.lab;
+
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoClients;
+import cutline.cli.MongoUris;
+import cutline.cli.WrongUsage;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** {@code --cluster}, for commands that are ordinary clients of MongoDB. */
+final class ClientOption {
+    @Option(
+            names = "--cluster",
+            paramLabel = "URI",
+            defaultValue = "${env:CUTLINE_CLUSTER}",
+            description = "A mongos or a replica set. Default: CUTLINE_CLUSTER.")
+    @Nullable
+    String uri;
+
+    MongoClient connect() {
+        if (uri == null || uri.isBlank()) {
+            throw new WrongUsage("name the cluster with --cluster URI or CUTLINE_CLUSTER");
+        }
+        return MongoClients.create(MongoUris.parse("--cluster", uri));
+    }
+}

@@ -1,0 +1,29 @@
+package cutline.lab;
+
+import cutline.cli.Converters;
+import cutline.lab.bench.Shape;
+import cutline.lab.load.Tollmere;
+import picocli.CommandLine.Option;
+
+/** The options that name a data set. */
+final class DataOptions {
+    @Option(
+            names = "--size",
+            paramLabel = "SIZE",
+            converter = Converters.Size.class,
+            description = "Of the BSON. Default: 200MB.")
+    long bytes = 200_000_000;
+
+    @Option(
+            names = "--shape",
+            paramLabel = "SHAPE",
+            description = "One of: ${COMPLETION-CANDIDATES}. Default: reference.")
+    Shape shape = Shape.REFERENCE;
+
+    @Option(names = "--seed", paramLabel = "N", description = "Default: 1.")
+    long seed = 1;
+
+    Tollmere data() {
+        return shape.data(seed, bytes);
+    }
+}

@@ -1,0 +1,11 @@
+package cutline.lab.bench;
+
+import java.nio.file.Path;
+
+/** A backup tool under test. */
+public interface Contender {
+    String name();
+
+    /** Starts a cluster in {@code folder}, takes the job's steps that this tool can, and stops everything. */
+    void run(Job job, Path folder, Scoreboard board);
+}

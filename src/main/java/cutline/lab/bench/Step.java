@@ -1,0 +1,41 @@
+package cutline.lab.bench;
+
+import com.google.common.base.Ascii;
+
+/** Something that is timed. */
+public enum Step {
+    /** A full backup of a cluster at rest. Always run, since the others need it. */
+    BACKUP(true),
+    /** The next backup, after the writes. */
+    HOURLY(false),
+    STATUS(false),
+    LIST(false),
+    GET(false),
+    HISTORY(false),
+    VERIFY(true),
+    /** Undoing a bad update of one shipment in a hundred. */
+    REWIND(false),
+    /** Undoing all the writes. */
+    REWIND_LOG(false),
+    /** Loading everything as it was at a second after the writes. */
+    RESTORE_TIME(true),
+    /** Loading everything from the full backup, with no log. */
+    RESTORE(true),
+    /** A full backup under steady writes, whose latency is compared with that before it. */
+    BACKUP_BUSY(true);
+
+    private final boolean movesAllData;
+
+    Step(boolean movesAllData) {
+        this.movesAllData = movesAllData;
+    }
+
+    boolean movesAllData() {
+        return movesAllData;
+    }
+
+    @Override
+    public String toString() {
+        return Ascii.toLowerCase(name()).replace('_', '-');
+    }
+}

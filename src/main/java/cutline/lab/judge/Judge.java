@@ -1,0 +1,86 @@
+package cutline.lab.judge;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.mongodb.MongoCommandException;
+import com.mongodb.client.ClientSession;
+import com.mongodb.client.MongoClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
+import org.bson.BsonDocument;
+import org.bson.BsonTimestamp;
+
+/**
+ * Says what "exactly T" means: a snapshot read through mongos at that cluster time. Take the snapshot within the
+ * cluster's snapshot history, and before any later drop or rename, after which mongos refuses to look back.
+ */
+public final class Judge {
+    private static final int SNAPSHOT_UNAVAILABLE = 246;
+    private static final Duration POLL = Duration.ofMillis(100);
+    private static final int MOST_SECONDS_AHEAD = 60;
+
+    private final MongoClient client;
+
+    /** A client of a mongos, or of a plain replica set. */
+    public Judge(MongoClient client) {
+        this.client = client;
+    }
+
+    /** A cluster time that follows every write acknowledged so far, those sent straight to a shard included. */
+    public BsonTimestamp time() {
+        try (ClientSession session = client.startSession()) {
+            client.getDatabase("config").getCollection("shards").find(session).first();
+            client.getDatabase("admin")
+                    .runCommand(session, BsonDocument.parse("{appendOplogNote: 1, data: {judge: 1}}"));
+            return session.getClusterTime().getTimestamp("clusterTime");
+        }
+    }
+
+    /** Waits for {@code time} to pass, if it is the end of this second or a little later. */
+    public Snapshot at(BsonTimestamp time) {
+        for (BsonTimestamp now = time(); now.compareTo(time) < 0; now = time()) {
+            if (Integer.toUnsignedLong(time.getTime()) - now.getTime() > MOST_SECONDS_AHEAD) {
+                throw new IllegalArgumentException("that time is in the future");
+            }
+            Uninterruptibles.sleepUninterruptibly(POLL);
+        }
+        return capture(time, Judge::digest);
+    }
+
+    /** MongoDB 7.0 has no snapshot reads of capped collections, so there they must be at rest. */
+    public Snapshot now() {
+        return capture(time(), (reader, entry) -> {
+            try {
+                return digest(reader, entry);
+            } catch (MongoCommandException e) {
+                if (entry.capped() && e.getCode() == SNAPSHOT_UNAVAILABLE) {
+                    return digest(reader.latest(), entry);
+                }
+                throw e;
+            }
+        });
+    }
+
+    /** How the cluster now differs from {@code expected}. Empty means equal. */
+    public List<String> compare(Snapshot expected) {
+        return expected.differencesTo(now());
+    }
+
+    private Snapshot capture(BsonTimestamp time, BiFunction<Reader, Catalog.Entry, Contents> digest) {
+        Reader reader = Reader.at(client, time);
+        Map<String, Contents> namespaces = new ConcurrentHashMap<>();
+        Catalog.read(reader).parallelStream()
+                .forEach(entry -> namespaces.put(entry.namespace(), digest.apply(reader, entry)));
+        return new Snapshot(time, namespaces);
+    }
+
+    private static Contents digest(Reader reader, Catalog.Entry entry) {
+        Digester digester = new Digester();
+        if (!entry.view()) {
+            reader.scan(entry.database(), entry.name(), digester::add);
+        }
+        return digester.finish(entry);
+    }
+}

@@ -1,0 +1,58 @@
+package cutline.lab.judge;
+
+import com.mongodb.ClientSessionOptions;
+import com.mongodb.client.ClientSession;
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoDatabase;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.bson.BsonDocument;
+import org.bson.BsonInt32;
+import org.bson.BsonString;
+import org.bson.BsonTimestamp;
+import org.bson.RawBsonDocument;
+
+/** Reads with one read concern, and hands over each document as the bytes that the server sent. */
+record Reader(MongoClient client, BsonDocument readConcern) {
+    static Reader at(MongoClient client, BsonTimestamp time) {
+        return new Reader(client, BsonDocument.parse("{level: 'snapshot'}").append("atClusterTime", time));
+    }
+
+    Reader latest() {
+        return new Reader(client, BsonDocument.parse("{level: 'majority'}"));
+    }
+
+    List<BsonDocument> all(String database, String command) {
+        List<BsonDocument> documents = new ArrayList<>();
+        read(database, BsonDocument.parse(command), documents::add);
+        return documents;
+    }
+
+    void scan(String database, String collection, Consumer<RawBsonDocument> each) {
+        BsonDocument find = new BsonDocument("find", new BsonString(collection))
+                .append("hint", new BsonDocument("$natural", new BsonInt32(1)));
+        read(database, find, each);
+    }
+
+    private void read(String databaseName, BsonDocument command, Consumer<RawBsonDocument> each) {
+        MongoDatabase database = client.getDatabase(databaseName);
+        try (ClientSession session = client.startSession(
+                ClientSessionOptions.builder().causallyConsistent(false).build())) {
+            BsonDocument request = command.append("readConcern", readConcern);
+            String batch = "firstBatch";
+            while (true) {
+                BsonDocument cursor = database.runCommand(session, request, RawBsonDocument.class)
+                        .getDocument("cursor");
+                cursor.getArray(batch).forEach(document -> each.accept((RawBsonDocument) document));
+                if (cursor.getInt64("id").getValue() == 0) {
+                    return;
+                }
+                String collection = cursor.getString("ns").getValue().substring(databaseName.length() + 1);
+                request =
+                        new BsonDocument("getMore", cursor.get("id")).append("collection", new BsonString(collection));
+                batch = "nextBatch";
+            }
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package cutline.lab.judge;
+
+import com.google.common.collect.Maps;
+import com.mongodb.MongoClientSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.bson.BsonTimestamp;
+import org.bson.RawBsonDocument;
+import org.bson.codecs.Codec;
+
+/** What a client would have read at one cluster time, by namespace. */
+public record Snapshot(BsonTimestamp time, Map<String, Contents> namespaces) {
+    static final String SHARD_KEY = "shard key";
+
+    /** One sentence for each way in which {@code actual} differs from this. Empty means equal. */
+    public List<String> differencesTo(Snapshot actual) {
+        return Differences.between(this, actual);
+    }
+
+    public Snapshot only(Predicate<String> namespace) {
+        return new Snapshot(time, Map.copyOf(Maps.filterKeys(namespaces, namespace::test)));
+    }
+
+    /** This, with {@code source}'s {@code from} under the name {@code to}: what a partial restore should give. */
+    public Snapshot with(String to, Snapshot source, String from) {
+        Map<String, Contents> changed = new HashMap<>(namespaces);
+        changed.compute(to, (_, _) -> source.namespaces.get(from));
+        return new Snapshot(time, changed);
+    }
+
+    /** For comparing a sharded cluster with a plain replica set. */
+    public Snapshot withoutShardKeys() {
+        return new Snapshot(
+                time,
+                Map.copyOf(Maps.transformValues(
+                        namespaces,
+                        contents -> new Contents(
+                                Maps.filterKeys(contents.facts(), name -> !name.equals(SHARD_KEY)),
+                                contents.count(),
+                                contents.bytes(),
+                                contents.digest(),
+                                contents.order(),
+                                contents.witnesses()))));
+    }
+
+    public long documents() {
+        return namespaces.values().stream().mapToLong(Contents::count).sum();
+    }
+
+    public long bytes() {
+        return namespaces.values().stream().mapToLong(Contents::bytes).sum();
+    }
+
+    public void save(Path file) throws IOException {
+        Files.write(file, Digester.bytesOf(new RawBsonDocument(this, codec())));
+    }
+
+    public static Snapshot load(Path file) throws IOException {
+        return new RawBsonDocument(Files.readAllBytes(file)).decode(codec());
+    }
+
+    private static Codec<Snapshot> codec() {
+        return MongoClientSettings.getDefaultCodecRegistry().get(Snapshot.class);
+    }
+
+    @Override
+    public String toString() {
+        return "%,d documents (%,d bytes) in %d collections and views at %d,%s"
+                .formatted(
+                        documents(),
+                        bytes(),
+                        namespaces.size(),
+                        time.getTime(),
+                        Integer.toUnsignedString(time.getInc()));
+    }
+}

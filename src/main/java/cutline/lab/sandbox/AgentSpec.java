@@ -1,0 +1,34 @@
+package cutline.lab.sandbox;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableMap;
+import java.util.List;
+import java.util.Map;
+
+/** How one agent is started, beyond what every agent of a sandbox gets. */
+public record AgentSpec(String nodeUri, Map<String, String> environment, List<String> arguments) {
+    public static AgentSpec of(String nodeUri) {
+        return new AgentSpec(nodeUri, Map.of(), List.of());
+    }
+
+    public static AgentSpec beside(Node member) {
+        return of(member.uri());
+    }
+
+    public AgentSpec with(String variable, String value) {
+        return new AgentSpec(
+                nodeUri,
+                ImmutableMap.<String, String>builder()
+                        .putAll(environment)
+                        .put(variable, value)
+                        .buildKeepingLast(),
+                arguments);
+    }
+
+    public AgentSpec withArguments(String... more) {
+        return new AgentSpec(
+                nodeUri,
+                environment,
+                ImmutableList.<String>builder().addAll(arguments).add(more).build());
+    }
+}

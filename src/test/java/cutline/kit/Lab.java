@@ -1,0 +1,99 @@
+package cutline.kit;
+
+import cutline.lab.sandbox.Checkout;
+import cutline.lab.sandbox.Cli;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Folders;
+import cutline.lab.sandbox.LocalCluster;
+import cutline.lab.sandbox.LocalStore;
+import cutline.lab.sandbox.Sandbox;
+import java.nio.file.Path;
+import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import org.junit.jupiter.api.extension.AfterAllCallback;
+import org.junit.jupiter.api.extension.AfterEachCallback;
+import org.junit.jupiter.api.extension.BeforeAllCallback;
+import org.junit.jupiter.api.extension.BeforeEachCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+
+/**
+ * Starts servers for a test class: {@code @RegisterExtension static final Lab LAB = new Lab();}. What a test starts
+ * ends with that test, and what {@code @BeforeAll} starts ends with the class. If anything fails, every process's log
+ * stays in {@code target/lab/CLASS}.
+ */
+public final class Lab implements BeforeAllCallback, BeforeEachCallback, AfterEachCallback, AfterAllCallback {
+    private final Deque<AutoCloseable> open = new ConcurrentLinkedDeque<>();
+    private Path folder;
+    private int sharedCount;
+    private boolean failed;
+
+    public LocalCluster cluster(ClusterSpec spec) {
+        return closing(LocalCluster.start(spec, newFolder()));
+    }
+
+    /** Cluster, store and agents. It has not been through {@code init}. */
+    public Sandbox sandbox(ClusterSpec spec) {
+        return closing(Sandbox.start(spec, newFolder()));
+    }
+
+    public Sandbox sandboxWithoutAgents(ClusterSpec spec) {
+        return closing(Sandbox.startWithoutAgents(spec, newFolder()));
+    }
+
+    public LocalStore store() {
+        LocalStore store = closing(new LocalStore(newFolder()));
+        store.start();
+        return store;
+    }
+
+    /** The real command, with the local stores' credentials and no cluster. */
+    public Cli cli() {
+        return Cli.of(Checkout.launcher(), LocalStore.CREDENTIALS, newFolder());
+    }
+
+    public Path newFolder() {
+        return Folders.createTemporary(folder, "");
+    }
+
+    /** Closes {@code resource} when its test or class ends, newest first. */
+    public <T extends AutoCloseable> T closing(T resource) {
+        open.push(resource);
+        return resource;
+    }
+
+    @Override
+    public void beforeAll(ExtensionContext context) {
+        folder = Checkout.root()
+                .resolve("target/lab")
+                .resolve(context.getRequiredTestClass().getSimpleName());
+        Folders.delete(folder);
+    }
+
+    @Override
+    public void beforeEach(ExtensionContext context) {
+        sharedCount = open.size();
+    }
+
+    @Override
+    public void afterEach(ExtensionContext context) throws Exception {
+        closeDownTo(sharedCount, context);
+    }
+
+    @Override
+    public void afterAll(ExtensionContext context) throws Exception {
+        closeDownTo(0, context);
+        if (!failed) {
+            Folders.delete(folder);
+        }
+    }
+
+    private void closeDownTo(int count, ExtensionContext context) throws Exception {
+        if (context.getExecutionException().isPresent()) {
+            failed = true;
+            System.err.println(context.getDisplayName() + " failed. The servers' logs are in " + folder);
+        }
+        while (open.size() > count) {
+            open.pop().close();
+        }
+    }
+}

@@ -1,0 +1,5 @@
+/** What the integration tests share. */
+@NullMarked
+package cutline.kit;
+
+import org.jspecify.annotations.NullMarked;
