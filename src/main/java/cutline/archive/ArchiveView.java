@@ -64,7 +64,7 @@ public final class ArchiveView {
         if (time.isBefore(spans.getFirst().from())) {
             return "it is before the oldest time kept";
         }
-        if (ledger.dirty().stream().anyMatch(span -> time.isAfter(span.after()) && time.isBefore(span.until()))) {
+        if (ledger.dirty().stream().anyMatch(span -> span.contains(time))) {
             return "a restore was changing the cluster then";
         }
         return time.isAfter(spans.getLast().to()) ? "the stored log does not reach it" : "it is in a gap in the log";

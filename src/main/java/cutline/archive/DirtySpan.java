@@ -6,4 +6,8 @@ import cutline.base.ClusterTime;
  * The cluster was in a mixed state at every time strictly between {@code after} and {@code until}, because a restore was
  * changing it. {@code until} is {@link ClusterTime#MAX} while that lasts.
  */
-public record DirtySpan(String operation, ClusterTime after, ClusterTime until) {}
+public record DirtySpan(String operation, ClusterTime after, ClusterTime until) {
+    public boolean contains(ClusterTime time) {
+        return time.isAfter(after) && time.isBefore(until);
+    }
+}

@@ -22,7 +22,7 @@ public final class GroupView {
     private final List<Base> bases;
     private final Supplier<List<RunRef>> unmergedSlices;
 
-    GroupView(Archive archive, Group group, List<Outcome> backups) {
+    public GroupView(Archive archive, Group group, List<Outcome> backups) {
         this.archive = archive;
         this.group = group;
         // Layers first, so that the log's tail is never behind them.

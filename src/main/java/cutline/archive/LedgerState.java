@@ -27,6 +27,10 @@ public record LedgerState(
         return groups.stream().filter(Group::leads).findAny();
     }
 
+    public Optional<Outcome> lastDone() {
+        return backups.reversed().stream().filter(Outcome::isDone).findFirst();
+    }
+
     public LedgerState withGroups(List<Group> value) {
         return new LedgerState(value, floor, pins, undecided, backups, dirty);
     }

@@ -1,5 +1,6 @@
 package cutline.control;
 
+import cutline.store.StoreAddress;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +9,10 @@ import org.jspecify.annotations.Nullable;
 public record Board(
         @Nullable Row<Settings> settings, @Nullable Operation operation, List<Row<Lease>> leases) {
     public static final Board EMPTY = new Board(null, null, List.of());
+
+    public Optional<StoreAddress> store() {
+        return Optional.ofNullable(settings).map(row -> row.value().store());
+    }
 
     public Optional<Row<Lease>> lease(String job) {
         return leases.stream().filter(row -> row.value().job().equals(job)).findAny();

@@ -35,6 +35,10 @@ public record Lease(
         DONE
     }
 
+    public boolean isHeld() {
+        return state == State.HELD;
+    }
+
     public boolean isStanding() {
         return job.equals(LOG) || job.equals(COMPACTION);
     }

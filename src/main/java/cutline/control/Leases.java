@@ -19,7 +19,7 @@ public final class Leases {
     }
 
     public static boolean hasExpired(Row<Lease> row) {
-        return row.value().state() == Lease.State.HELD && row.age().compareTo(TERM) > 0;
+        return row.value().isHeld() && row.age().compareTo(TERM) > 0;
     }
 
     public static boolean isFree(Row<Lease> row) {
@@ -59,7 +59,7 @@ public final class Leases {
         while (true) {
             Row<Lease> row = current.orElseThrow(() -> new Fenced("the job has ended", 0));
             Holder claimed = row.value().claimed();
-            if (!claimed.equals(mine.claimed()) || row.value().state() != Lease.State.HELD) {
+            if (!claimed.equals(mine.claimed()) || !row.value().isHeld()) {
                 throw new Fenced("the lease has passed on, at token " + claimed.token(), claimed.token());
             }
             Optional<Row<Lease>> written = rows.replace(row, change.apply(row.value()));

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What {@code init} saves. It holds no secret.
  *
- * @param schedule a cron expression in UTC that {@link Schedule} accepts, or null for none
+ * @param schedule a cron expression in UTC, or null for none
  * @param keepLog false until the first backup starts
  * @param lastTick ticks up to this one are not due; null counts from when this row was written
  */

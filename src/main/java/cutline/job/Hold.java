@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,7 @@ public final class Hold {
     private volatile long bytesDone;
     private volatile long bytesTotal;
     private volatile String note = "";
-    private volatile @Nullable Fenced lost;
+    private final AtomicReference<@Nullable Fenced> lost = new AtomicReference<>();
 
     public Hold(Control control, Clock clock, Row<Lease> claimed) {
         this.control = control;
@@ -78,7 +79,7 @@ public final class Hold {
 
     /** Says that the job is alive. It makes no call, and throws {@link Fenced} if the lease is known to be lost. */
     public void progressed() {
-        Fenced fenced = lost;
+        Fenced fenced = lost.get();
         if (fenced != null) {
             throw fenced;
         }
@@ -160,8 +161,9 @@ public final class Hold {
         return waiters.get() > 0 ? Duration.ZERO : clock.since(lastProgress);
     }
 
-    void lose(Fenced fenced) {
-        lost = fenced;
+    /** False if it was lost already. */
+    boolean lose(Fenced fenced) {
+        return lost.compareAndSet(null, fenced);
     }
 
     void write(UnaryOperator<Lease> change) {

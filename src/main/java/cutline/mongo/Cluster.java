@@ -43,7 +43,7 @@ public final class Cluster implements AutoCloseable {
                 }
                 return new Cluster(connector, connector.asGiven(), true);
             }
-            return new Member(connector, hello.getString("me").getValue())
+            return Member.at(connector, hello.getString("me").getValue())
                     .locate()
                     .orElseThrow(() -> new Refused("this shard is in no cluster yet; give the address of a mongos"))
                     .cluster();

@@ -2,15 +2,24 @@ package cutline.mongo;
 
 import com.mongodb.client.model.Filters;
 import cutline.archive.Group;
+import cutline.base.ClusterTime;
 import java.time.Duration;
+import java.time.Instant;
+import org.bson.BsonArray;
+import org.bson.BsonInt32;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
 
-/** One {@code mongod}, reached directly. */
-public record Member(Connector connector, String address) {
+/**
+ * One {@code mongod}, reached directly.
+ *
+ * @param address how this process reaches it, which may be localhost
+ * @param host its name in its group's configuration
+ */
+public record Member(Connector connector, String address, String host) {
     private static final Duration PROBE = Duration.ofSeconds(2);
 
     /** Where a member belongs. {@code seeds} reaches its own group's primary. */
@@ -20,12 +29,28 @@ public record Member(Connector connector, String address) {
         }
     }
 
+    public static Member at(Connector connector, String address) {
+        return new Member(connector, address, new Member(connector, address, address).status().host());
+    }
+
     public Server server() {
         return connector.direct(address);
     }
 
     public MemberStatus status() {
         return MemberStatus.parse(server().run(Server.ADMIN, Server.command("replSetGetStatus"), PROBE));
+    }
+
+    /** The time between its oldest and newest oplog entries. */
+    public Duration oplogWindow() {
+        return Duration.between(oplogEnd(1), oplogEnd(-1));
+    }
+
+    private Instant oplogEnd(int direction) {
+        BsonDocument find = BsonDocument.parse("{find: 'oplog.rs', projection: {ts: 1}, limit: 1, singleBatch: true}")
+                .append("sort", new BsonDocument("$natural", new BsonInt32(direction)));
+        BsonArray batch = server().run("local", find, PROBE).getDocument("cursor").getArray("firstBatch");
+        return batch.isEmpty() ? Instant.EPOCH : ClusterTime.of(batch.getFirst().asDocument().getTimestamp("ts")).instant();
     }
 
     /** Empty for a shard that has not been added to a cluster. */

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A member's view of itself and its group.
@@ -14,10 +15,11 @@ import org.bson.BsonValue;
  * @param applied its newest write
  * @param committed the newest write that it knows a majority to hold
  * @param newest the newest write on any member that it can reach
+ * @param majorityApplied the newest write on a majority of the members; null if it cannot reach that many
  * @param peers the other members that hold data
  */
 public record MemberStatus(
-        String host, String state, ClusterTime applied, ClusterTime committed, ClusterTime newest, List<String> peers) {
+        String host, String state, ClusterTime applied, ClusterTime committed, ClusterTime newest, @Nullable ClusterTime majorityApplied, List<String> peers) {
     static MemberStatus parse(BsonDocument status) {
         List<BsonDocument> members =
                 status.getArray("members").stream().map(BsonValue::asDocument).toList();
@@ -26,15 +28,19 @@ public record MemberStatus(
                 .findAny()
                 .orElseThrow();
         BsonDocument optimes = status.getDocument("optimes");
+        List<ClusterTime> reachable = members.stream()
+                .filter(member -> member.getNumber("health").intValue() == 1)
+                .map(member -> timeOf(member, "optime"))
+                .sorted(Comparator.reverseOrder())
+                .toList();
+        int majority = status.getNumber("majorityVoteCount").intValue();
         return new MemberStatus(
                 self.getString("name").getValue(),
                 self.getString("stateStr").getValue(),
                 timeOf(optimes, "appliedOpTime"),
                 timeOf(optimes, "lastCommittedOpTime"),
-                members.stream()
-                        .map(member -> timeOf(member, "optime"))
-                        .max(Comparator.naturalOrder())
-                        .orElseThrow(),
+                reachable.getFirst(),
+                reachable.size() < majority ? null : reachable.get(majority - 1),
                 members.stream()
                         .filter(member -> !member.containsKey("self")
                                 && !member.getString("stateStr").getValue().equals("ARBITER"))
@@ -53,6 +59,11 @@ public record MemberStatus(
 
     public Duration lag() {
         return between(applied, newest);
+    }
+
+    /** How much better a peer could do. When the majority itself lags, no member is behind it. */
+    public Duration behindMajority() {
+        return between(applied, majorityApplied == null ? applied : majorityApplied);
     }
 
     /** How far the group's majority is behind its newest write. */

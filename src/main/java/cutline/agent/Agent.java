@@ -1,0 +1,124 @@
+package cutline.agent;
+
+import com.mongodb.ConnectionString;
+import com.mongodb.MongoCommandException;
+import com.mongodb.MongoException;
+import com.mongodb.MongoSecurityException;
+import cutline.archive.Archive;
+import cutline.base.Clock;
+import cutline.base.SystemClock;
+import cutline.base.Refused;
+import cutline.mongo.Connector;
+import cutline.mongo.Member;
+import cutline.store.StoreAddress;
+import cutline.store.Stores;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import com.google.common.util.concurrent.Uninterruptibles;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One agent, beside one member. It waits for its member, and for {@code init}, for as long as they take. */
+public final class Agent implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Agent.class);
+    private static final Duration RETRY = Duration.ofMillis(500);
+    private static final Duration TIME_TO_HAND_OVER = Duration.ofSeconds(8);
+    private static final int COMMAND_NOT_FOUND = 59;
+    private static final int NO_REPLICATION_ENABLED = 76;
+
+    private final ConnectionString node;
+    private final Path stateDir;
+    private final String version;
+    private final Clock clock = new SystemClock();
+    private final Map<StoreAddress, Archive> archives = new ConcurrentHashMap<>();
+    private final CountDownLatch stopped = new CountDownLatch(1);
+    private volatile @Nullable Thread thread;
+    private volatile @Nullable Posting posting;
+    private String waitingFor = "";
+
+    public Agent(ConnectionString node, Path stateDir, String version) {
+        this.node = node;
+        this.stateDir = stateDir;
+        this.version = version;
+    }
+
+    /** Returns once {@link #close} is called. */
+    public void run() {
+        thread = Thread.currentThread();
+        try (Connector connector = new Connector(node)) {
+            while (true) {
+                Optional<Posting> found = findGroup(connector);
+                if (found.isPresent()) {
+                    serve(found.get());
+                }
+                clock.sleep(RETRY);
+            }
+        } catch (InterruptedException | CancellationException e) {
+            LOG.info("stopped");
+        } finally {
+            stopped.countDown();
+        }
+    }
+
+    /** Empty until the agent knows its group. */
+    public Optional<AgentState> state() {
+        return Optional.ofNullable(posting).map(Posting::state);
+    }
+
+    /** Releases every lease, so that peers take over at once. */
+    @Override
+    public void close() {
+        Thread running = thread;
+        if (running != null) {
+            running.interrupt();
+            Uninterruptibles.awaitUninterruptibly(stopped, TIME_TO_HAND_OVER);
+        }
+    }
+
+    private void serve(Posting found) throws InterruptedException {
+        posting = found;
+        try (found) {
+            found.serve(version);
+        } finally {
+            posting = null;
+        }
+    }
+
+    private Optional<Posting> findGroup(Connector connector) {
+        try {
+            Member member = Member.at(connector, node.getHosts().getFirst());
+            Optional<Member.Place> place = member.locate();
+            if (place.isEmpty()) {
+                waitFor("this shard to be added to a cluster");
+            }
+            return place.map(found -> {
+                LOG.info("standing beside {} in {}", member.host(), found.group().name());
+                return new Posting(member, found, this::archive, stateDir, clock);
+            });
+        } catch (MongoException e) {
+            if (e.getCode() == COMMAND_NOT_FOUND || e.getCode() == NO_REPLICATION_ENABLED) {
+                throw new Refused(node.getHosts().getFirst() + " is not a replica set member; an agent stands beside"
+                        + " each mongod of a shard or of the config group, and not beside a mongos");
+            }
+            waitFor("the member: " + e.getMessage());
+            return Optional.empty();
+        }
+    }
+
+    private void waitFor(String what) {
+        if (!what.equals(waitingFor)) {
+            LOG.warn("waiting for {}", what);
+            waitingFor = what;
+        }
+    }
+
+    private Archive archive(StoreAddress address) {
+        return archives.computeIfAbsent(address, _ -> new Archive(Stores.open(address)));
+    }
+}

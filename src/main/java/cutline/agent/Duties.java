@@ -1,0 +1,51 @@
+package cutline.agent;
+
+import cutline.archive.Archive;
+import cutline.backup.BackupJob;
+import cutline.backup.MongoSource;
+import cutline.control.Board;
+import cutline.control.Lease;
+import cutline.control.Operation;
+import cutline.control.Settings;
+import cutline.job.Job;
+import cutline.job.Site;
+import cutline.log.LogJob;
+import cutline.store.StoreAddress;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The jobs that a group should be running, given what the control tables say. */
+record Duties(Site site, BooleanSupplier inCluster) {
+    /**
+     * @param store a standing job starts afresh when this changes
+     * @param readsMember whether the job must move to a peer when the agent's member is unfit
+     */
+    record Duty(String job, @Nullable StoreAddress store, boolean readsMember) {}
+
+    Map<Duty, Supplier<Job>> on(Board board) {
+        Map<Duty, Supplier<Job>> duties = new HashMap<>();
+        Settings settings = board.settings() == null ? null : board.settings().value();
+        if (settings != null && settings.keepLog()) {
+            duties.put(new Duty(Lease.LOG, settings.store(), true), () -> new LogJob(site, archive(settings), inCluster));
+        }
+        Operation operation = board.operation();
+        if (operation == null || !inCluster.getAsBoolean()) {
+            return duties;
+        }
+        if (operation.kind() == Operation.Kind.BACKUP && settings != null) {
+            duties.put(new Duty(operation.id(), null, true), () -> backup(operation, archive(settings)));
+        }
+        return duties;
+    }
+
+    private Job backup(Operation operation, Archive archive) {
+        return new BackupJob(operation, new MongoSource(site, archive), site.control(), archive, site.clock());
+    }
+
+    private Archive archive(Settings settings) {
+        return site.archive(settings.store());
+    }
+}

@@ -1,0 +1,80 @@
+package cutline.agent;
+
+import com.mongodb.MongoException;
+import cutline.base.Clock;
+import cutline.mongo.Member;
+import cutline.mongo.MemberStatus;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Whether the agent's member is one that the group's work should be read from, and how soon it should offer. */
+final class Fitness {
+    private static final Duration TOO_FAR_BEHIND = Duration.ofSeconds(3);
+
+    /** A member's view of its peers is up to a heartbeat old, so one bad reading takes no work away. */
+    private static final Duration BENEFIT_OF_DOUBT = Duration.ofSeconds(2);
+
+    private static final Duration PRIMARY_WAITS = Duration.ofMillis(400);
+    private static final Duration WAIT_PER_SECOND_BEHIND = Duration.ofMillis(100);
+
+    private final Member member;
+    private final Clock clock;
+    private volatile @Nullable MemberStatus status;
+    private Duration lastFit;
+
+    Fitness(Member member, Clock clock) {
+        this.member = member;
+        this.clock = clock;
+        this.lastFit = clock.uptime();
+    }
+
+    /** True if the member has just come back, perhaps as part of another replica set. */
+    boolean probe() {
+        boolean wasAway = status == null;
+        try {
+            status = member.status();
+        } catch (MongoException e) {
+            status = null;
+        }
+        if (problem().isEmpty()) {
+            lastFit = clock.uptime();
+        }
+        return wasAway && status != null;
+    }
+
+    Optional<MemberStatus> status() {
+        return Optional.ofNullable(status);
+    }
+
+    Optional<String> problem() {
+        MemberStatus now = status;
+        if (now == null) {
+            return Optional.of("its member does not answer");
+        }
+        if (!now.isReadable()) {
+            return Optional.of("its member is in state " + now.state());
+        }
+        if (now.majorityApplied() == null) {
+            return Optional.of("its member cannot reach a majority of its group");
+        }
+        return now.behindMajority().compareTo(TOO_FAR_BEHIND) >= 0
+                ? Optional.of("its member is " + now.behindMajority().toSeconds() + " s behind its peers")
+                : Optional.empty();
+    }
+
+    Optional<String> lastingProblem() {
+        return problem().filter(_ -> clock.since(lastFit).compareTo(BENEFIT_OF_DOUBT) > 0);
+    }
+
+    /** Fresh secondaries go first, and the primary last. */
+    Duration waitBeforeClaiming() {
+        MemberStatus now = status;
+        if (now == null || now.peers().isEmpty()) {
+            return Duration.ZERO;
+        }
+        return now.isPrimary()
+                ? PRIMARY_WAITS
+                : WAIT_PER_SECOND_BEHIND.multipliedBy(now.behindMajority().toSeconds());
+    }
+}

@@ -1,0 +1,103 @@
+package cutline.agent;
+
+import com.mongodb.MongoException;
+import cutline.archive.Archive;
+import cutline.archive.Group;
+import cutline.backup.MajorityWatch;
+import cutline.backup.MajorityWatch.Watched;
+import cutline.base.Parallel;
+import cutline.control.AgentInfo;
+import cutline.control.Board;
+import cutline.control.Operation;
+import cutline.control.Row;
+import cutline.job.Site;
+import cutline.mongo.Cluster;
+import cutline.mongo.Server;
+import cutline.mongo.Shard;
+import cutline.store.StoreAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Probes groups on behalf of a running backup. The leading group's agents watch the shards. Every agent watches the
+ * leading group, whose own agents may be lost with it.
+ */
+final class Lookout {
+    private static final Duration PROBE = Duration.ofSeconds(2);
+
+    private final Site site;
+    private final BoardReader reader;
+    private final StateFolder state;
+    private final Map<String, MajorityWatch> watches = new HashMap<>();
+
+    Lookout(Site site, BoardReader reader, StateFolder state) {
+        this.site = site;
+        this.reader = reader;
+        this.state = state;
+    }
+
+    void look() {
+        Board board = reader.board();
+        Optional<StoreAddress> store = board.store().or(state::store);
+        Set<String> backups = new HashSet<>();
+        if (board.operation() != null && board.operation().kind() == Operation.Kind.BACKUP) {
+            backups.add(board.operation().id());
+        }
+        if (store.isPresent() && !reader.isInContact()) {
+            backups.addAll(site.archive(store.get()).contents().undecided());
+        }
+        watches.keySet().retainAll(backups);
+        if (store.isEmpty() || backups.isEmpty()) {
+            return;
+        }
+        Archive archive = site.archive(store.get());
+        List<Watched> groups = watched();
+        for (String backup : backups) {
+            watches.computeIfAbsent(backup, id -> new MajorityWatch(id, site.control(), archive, site.clock()))
+                    .look(groups);
+        }
+    }
+
+    private List<Watched> watched() {
+        Cluster cluster = site.cluster();
+        String leading = cluster.isSharded() ? "the config group" : site.group().name();
+        List<Watched> groups = new ArrayList<>();
+        groups.add(new Watched(leading, Optional.empty(), () -> trouble(cluster.config(), Group::leads)));
+        if (site.group().leads() && reader.isInContact()) {
+            for (Shard shard : cluster.shards()) {
+                Predicate<Group> isShard = group -> group.shard().equals(shard.name());
+                groups.add(new Watched(
+                        shard.setName(), Optional.of(shard.name()), () -> trouble(cluster.primaryOf(shard), isShard)));
+            }
+        }
+        return groups;
+    }
+
+    private Optional<String> trouble(Server primary, Predicate<Group> group) {
+        return missingPrimary(primary).or(() -> missingAgents(site.control().agents().list(), group));
+    }
+
+    private static Optional<String> missingPrimary(Server group) {
+        try {
+            if (group.run(Server.ADMIN, Server.command("hello"), PROBE).getBoolean("isWritablePrimary").getValue()) {
+                return Optional.empty();
+            }
+        } catch (MongoException e) {
+            return Optional.of("has no primary that answers");
+        }
+        return Optional.of("has no primary");
+    }
+
+    private static Optional<String> missingAgents(List<Row<AgentInfo>> agents, Predicate<Group> group) {
+        boolean alive = agents.stream()
+                .anyMatch(row -> group.test(row.value().group()) && row.age().compareTo(AgentInfo.MISSING_AFTER) < 0);
+        return alive ? Optional.empty() : Optional.of("has no running agent");
+    }
+}

@@ -1,0 +1,106 @@
+package cutline.agent;
+
+import cutline.agent.Duties.Duty;
+import cutline.base.Parallel;
+import cutline.control.Board;
+import cutline.control.Lease;
+import cutline.control.Leases;
+import cutline.control.Row;
+import cutline.job.Hold;
+import cutline.job.Job;
+import cutline.job.RunningTurn;
+import cutline.job.Site;
+import cutline.job.Turn;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/** Brings the turns that this agent runs into line with its group's duties. */
+final class Seats {
+    /** Lets an idle peer get there first. */
+    private static final Duration WAIT_PER_RUNNING_TURN = Duration.ofMillis(40);
+
+    private static final int RUN_ID_DIGITS = 8;
+
+    private final Site site;
+    private final Fitness fitness;
+    private final BoardReader reader;
+    private final Runnable wake;
+    private final Map<Duty, Seat> seats = new ConcurrentHashMap<>();
+
+    Seats(Site site, Fitness fitness, BoardReader reader, Runnable wake) {
+        this.site = site;
+        this.fitness = fitness;
+        this.reader = reader;
+        this.wake = wake;
+    }
+
+    /** True if a lease is free and this agent is waiting for its turn to claim it. */
+    boolean fill(Map<Duty, Supplier<Job>> duties) {
+        for (Duty duty : List.copyOf(seats.keySet())) {
+            if (!duties.containsKey(duty)) {
+                seats.remove(duty).turn().ifPresent(turn -> turn.stop("the job has ended"));
+            }
+        }
+        boolean waiting = false;
+        for (Map.Entry<Duty, Supplier<Job>> duty : duties.entrySet()) {
+            waiting |= fill(duty.getKey(), duty.getValue());
+        }
+        return waiting;
+    }
+
+    List<Lease> leases() {
+        return running().stream().map(turn -> turn.hold().lease()).toList();
+    }
+
+    boolean holds(String job) {
+        return leases().stream().anyMatch(lease -> lease.job().equals(job));
+    }
+
+    void handOver(String reason) {
+        List<RunningTurn> turns = running();
+        Parallel.forEach(turns.size() + 1, turns, turn -> turn.stop(reason));
+    }
+
+    private boolean fill(Duty duty, Supplier<Job> job) {
+        Seat seat = seats.computeIfAbsent(duty, _ -> new Seat(site.clock()));
+        seat.noteEnd();
+        Optional<RunningTurn> turn = seat.turn();
+        if (turn.isPresent()) {
+            fitness.lastingProblem().filter(_ -> duty.readsMember()).ifPresent(turn.get()::stop);
+            return false;
+        }
+        if (!isFree(reader.board(), duty) || fitness.problem().isPresent()) {
+            seat.noteTaken();
+            return false;
+        }
+        if (!seat.isItsTurn(fitness.waitBeforeClaiming().plus(WAIT_PER_RUNNING_TURN.multipliedBy(running().size())))) {
+            return true;
+        }
+        claim(duty, seat, job.get());
+        return false;
+    }
+
+    private boolean isFree(Board board, Duty duty) {
+        Optional<Row<Lease>> lease = board.lease(duty.job());
+        return reader.isInContact()
+                && lease.map(row -> Leases.hasExpired(row) ? reader.trustsExpiry() : Leases.isFree(row)).orElse(true);
+    }
+
+    private void claim(Duty duty, Seat seat, Job job) {
+        String run = UUID.randomUUID().toString().substring(0, RUN_ID_DIGITS);
+        reader.markStale();
+        site.control().leases().claim(duty.job(), site.group(), site.member().host(), run).ifPresent(claimed -> {
+            Hold hold = new Hold(site.control(), site.clock(), claimed);
+            seat.begin(RunningTurn.start(new Turn(job, hold), site.clock(), wake));
+        });
+    }
+
+    private List<RunningTurn> running() {
+        return seats.values().stream().flatMap(seat -> seat.turn().stream()).toList();
+    }
+}

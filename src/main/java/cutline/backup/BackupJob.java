@@ -1,0 +1,86 @@
+package cutline.backup;
+
+import cutline.archive.Archive;
+import cutline.archive.Base;
+import cutline.archive.Epoch;
+import cutline.archive.GroupView;
+import cutline.archive.LedgerState;
+import cutline.archive.Outcome;
+import cutline.base.Clock;
+import cutline.base.ClusterTime;
+import cutline.base.Failure;
+import cutline.base.Records;
+import cutline.control.Control;
+import cutline.control.Operation;
+import cutline.image.ImageRequest;
+import cutline.job.Hold;
+import cutline.job.Job;
+import cutline.job.Patience;
+import java.util.Optional;
+
+/** One group's part of a backup. The leading group's holder goes on to choose the cut and end the backup. */
+public record BackupJob(Operation operation, Source source, Control control, Archive archive, Clock clock)
+        implements Job {
+    @Override
+    public void run(Hold hold) {
+        Optional<Outcome> earlier = archive.outcome(operation.id());
+        if (earlier.isPresent()) {
+            new Ending(control, archive).end(earlier.get());
+        } else if (source.group().leads()) {
+            lead(hold);
+        } else {
+            doPart(hold);
+        }
+    }
+
+    @Override
+    public void fail(Hold hold, Failure failure) {
+        hold.renew();
+        String reason = source.group().name() + ": " + failure.getMessage();
+        new Ending(control, archive).end(Outcome.failed(operation.id(), reason, clock.now()));
+    }
+
+    private void lead(Hold hold) {
+        Backups.requireClean(control);
+        archive.begin(operation.id());
+        Optional<Outcome> outcome;
+        do {
+            doPart(hold);
+            outcome = new Cut(this, hold).attempt();
+        } while (outcome.isEmpty());
+        new Ending(control, archive).end(outcome.get());
+    }
+
+    private void doPart(Hold hold) {
+        BackupRequest request = Records.fromDocument(operation.request(), BackupRequest.class);
+        Epoch epoch = awaitLog(hold);
+        LedgerState ledger = archive.contents();
+        GroupView stored = new GroupView(archive, source.group(), ledger.backups());
+        ClusterTime fresh = source.freshTime();
+        if (request.full() || stored.coverage().basesIn(epoch).isEmpty()) {
+            // Retention keeps the log from the last good backup on, so a base that starts there cannot lose its own.
+            ClusterTime notBefore = ledger.lastDone().map(Outcome::time).orElse(ClusterTime.MIN).max(epoch.start());
+            hold.note("copying");
+            Base base = source.copy(
+                    new ImageRequest(operation.id(), epoch.number(), notBefore, request.bytesPerSecond()), hold);
+            hold.note("copied");
+            hold.save(new Part(base, fresh.max(base.time())));
+        } else {
+            hold.activate();
+            hold.note("nothing to copy");
+            hold.save(new Part(null, fresh));
+        }
+    }
+
+    /** The log must be running before any document is read. */
+    private Epoch awaitLog(Hold hold) {
+        Patience patience = new Patience(hold, clock);
+        while (true) {
+            Optional<Epoch> epoch = archive.log(source.group().id()).tail().state().openEpoch();
+            if (epoch.isPresent()) {
+                return epoch.get();
+            }
+            patience.pause("waiting for the log to start");
+        }
+    }
+}

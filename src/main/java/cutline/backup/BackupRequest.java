@@ -1,0 +1,7 @@
+package cutline.backup;
+
+/**
+ * @param full copy every group from the database; otherwise only those that have no image in their log's open epoch
+ * @param bytesPerSecond each group's limit on reading, or 0 for none
+ */
+public record BackupRequest(boolean full, long bytesPerSecond) {}

@@ -1,0 +1,43 @@
+package cutline.backup;
+
+import cutline.archive.Archive;
+import cutline.archive.Outcome;
+import cutline.base.Records;
+import cutline.base.Refused;
+import cutline.control.Control;
+import cutline.control.Operation;
+import cutline.control.Result;
+import cutline.control.Rows;
+import cutline.control.Settings;
+import java.time.Instant;
+
+/** Starts and cancels backups, for the command line and the agents' schedule alike. */
+public final class Backups {
+    private Backups() {}
+
+    public static Operation operation(String id, String startedBy, Instant now, BackupRequest request) {
+        return new Operation(id, Operation.Kind.BACKUP, startedBy, now, Records.toDocument(request), null);
+    }
+
+    /** Takes the lock, or throws {@link Refused}. It may be repeated with the same operation after any other error. */
+    public static void start(Control control, Operation backup) {
+        requireClean(control);
+        if (!control.requireSettings().keepLog()) {
+            control.settings().update(Rows.ONLY, Settings::keepingLog);
+        }
+        control.operations().start(backup);
+    }
+
+    /** The result is done if the backup finished first. */
+    public static Result cancel(Control control, Archive archive, String id, String cancelledBy, Instant now) {
+        archive.begin(id);
+        return new Ending(control, archive).end(Outcome.failed(id, "cancelled by " + cancelledBy, now));
+    }
+
+    static void requireClean(Control control) {
+        control.dirtyMark().value(Rows.ONLY).ifPresent(mark -> {
+            throw new Refused("restore " + mark.operation() + " has changed live data and has not finished ("
+                    + mark.description() + "); no backup is taken until a restore succeeds");
+        });
+    }
+}

@@ -1,0 +1,151 @@
+package cutline.backup;
+
+import cutline.archive.Archive;
+import cutline.archive.ArchiveView;
+import cutline.archive.Base;
+import cutline.archive.Coverage;
+import cutline.archive.Group;
+import cutline.archive.GroupView;
+import cutline.archive.LedgerState;
+import cutline.archive.LogState;
+import cutline.archive.Outcome;
+import cutline.archive.Window;
+import cutline.base.ClusterTime;
+import cutline.base.Failure;
+import cutline.control.Lease;
+import cutline.control.Row;
+import cutline.job.Hold;
+import cutline.job.Patience;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The leader's one try at choosing the backup's time, and at seeing every group's log stored through it. */
+final class Cut {
+    private final BackupJob job;
+    private final String id;
+    private final Archive archive;
+    private final Hold hold;
+    private final Map<String, LogState> logs = new HashMap<>();
+
+    Cut(BackupJob job, Hold hold) {
+        this.job = job;
+        this.id = job.operation().id();
+        this.archive = job.archive();
+        this.hold = hold;
+    }
+
+    /** The outcome to propose. Empty if a log broke or a shard came or went, so that a later cut is needed. */
+    Optional<Outcome> attempt() {
+        List<Row<Lease>> shardParts = awaitParts();
+        List<Lease> parts = Stream.concat(Stream.of(hold.lease()), shardParts.stream().map(Row::value))
+                .toList();
+        ClusterTime time = parts.stream().map(part -> partOf(part).readyAt()).reduce(job.source().freshTime(), ClusterTime::max);
+        job.control().operations().publishCut(id, time);
+        hold.post("cutting at " + time.describe());
+
+        List<Base> bases = parts.stream().map(part -> partOf(part).base()).filter(Objects::nonNull).toList();
+        ArchiveView view = archive.view();
+        view.groups().forEach(group -> logs.put(group.group().id(), group.log()));
+        awaitLogs(parts.stream().map(Lease::group).toList(), time);
+        Window window = window(view, bases);
+        if (window.contains(time)) {
+            hold.renew();
+            return Optional.of(done(time, parts, bases, view.ledger()));
+        }
+        if (view.ledger().dirty().stream().anyMatch(span -> span.contains(time))) {
+            throw new Failure("a restore left the cluster in a mixed state; run it again first");
+        }
+        reopenUncovered(shardParts, window, time);
+        return archive.outcome(id);
+    }
+
+    private List<Row<Lease>> awaitParts() {
+        Patience patience = new Patience(hold, job.clock());
+        while (true) {
+            List<String> missing = new ArrayList<>(job.source().shards());
+            missing.remove(Group.CONFIG_SHARD);
+            List<Row<Lease>> done = job.control().leases().of(id).stream()
+                    .filter(row -> row.value().state() == Lease.State.DONE
+                            && row.value().saved() != null
+                            && missing.contains(row.value().group().shard()))
+                    .toList();
+            done.forEach(row -> missing.remove(row.value().group().shard()));
+            if (missing.isEmpty()) {
+                return done;
+            }
+            patience.pause("waiting for the copy of " + some(missing));
+        }
+    }
+
+    /** Only the groups that are still behind are asked again. */
+    private void awaitLogs(List<Group> groups, ClusterTime time) {
+        Patience patience = new Patience(hold, job.clock());
+        while (true) {
+            List<Group> behind = groups.stream().filter(group -> isBehind(group, time)).toList();
+            if (behind.isEmpty()) {
+                return;
+            }
+            patience.pause("waiting for the log of " + some(behind.stream().map(Group::name).toList()));
+            List<LogState> fresh = archive.store().each(behind, group -> archive.log(group.id()).tail().state());
+            for (int i = 0; i < behind.size(); i++) {
+                logs.put(behind.get(i).id(), fresh.get(i));
+            }
+        }
+    }
+
+    private boolean isBehind(Group group, ClusterTime time) {
+        return logOf(group).openEpoch().filter(epoch -> epoch.settled().isBefore(time)).isPresent();
+    }
+
+    /** The window as it will be once this backup's bases count. */
+    private Window window(ArchiveView view, List<Base> newBases) {
+        List<Coverage> coverage = new ArrayList<>();
+        for (GroupView stored : view.groups()) {
+            Group group = stored.group();
+            List<Base> bases = new ArrayList<>(stored.bases());
+            newBases.stream().filter(base -> base.group().equals(group.id())).forEach(bases::add);
+            coverage.add(new Coverage(group, logOf(group).epochs(), bases));
+        }
+        return new Window(coverage, view.ledger().floor(), view.ledger().dirty());
+    }
+
+    private void reopenUncovered(List<Row<Lease>> shardParts, Window window, ClusterTime time) {
+        for (Row<Lease> part : shardParts) {
+            Group group = part.value().group();
+            if (window.groups().stream().noneMatch(has -> has.group().equals(group) && has.baseFor(time).isPresent())) {
+                hold.post("the log of " + group.name() + " broke, so it is copied again");
+                job.control().leases().reopen(part);
+            }
+        }
+        job.control().operations().publishCut(id, null);
+    }
+
+    private Outcome done(ClusterTime time, List<Lease> parts, List<Base> bases, LedgerState ledger) {
+        long bytesRead = parts.stream().mapToLong(part -> part.progress().bytesRead()).sum();
+        long logBytes = logs.values().stream().mapToLong(LogState::storedBytes).sum();
+        long newLogBytes = Math.max(0, logBytes - ledger.lastDone().map(Outcome::logBytes).orElse(0L));
+        long imageBytes = bases.stream().mapToLong(Base::storedBytes).sum();
+        boolean full = bases.size() == parts.size();
+        return new Outcome(id, time, null, job.clock().now(), full, bytesRead, imageBytes + newLogBytes, logBytes, bases);
+    }
+
+    private LogState logOf(Group group) {
+        return logs.getOrDefault(group.id(), LogState.EMPTY);
+    }
+
+    private static Part partOf(Lease lease) {
+        return lease.saved(Part.class).orElseThrow();
+    }
+
+    private static String some(List<String> names) {
+        int shown = 3;
+        return names.stream().limit(shown).collect(Collectors.joining(", "))
+                + (names.size() > shown ? " and " + (names.size() - shown) + " more" : "");
+    }
+}

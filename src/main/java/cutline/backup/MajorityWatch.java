@@ -1,0 +1,75 @@
+package cutline.backup;
+
+import cutline.archive.Archive;
+import cutline.archive.Group;
+import cutline.archive.Outcome;
+import cutline.base.Clock;
+import cutline.control.Control;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * Fails a backup that can no longer finish. A group is lost once probes have found it unable to work, and its log chain
+ * has stood still, for {@link #LOST_AFTER}. A watcher that is itself cut off sees the chain move, and does nothing.
+ */
+public final class MajorityWatch {
+    public static final Duration LOST_AFTER = Duration.ofSeconds(35);
+
+    /**
+     * @param shard the group's name in {@code config.shards}, or empty for the leading group
+     * @param trouble probes the group, and says what keeps it from working
+     */
+    public record Watched(String name, Optional<String> shard, Supplier<Optional<String>> trouble) {}
+
+    private record Sighting(long appends, Duration lastWell) {}
+
+    private final String backup;
+    private final Control control;
+    private final Archive archive;
+    private final Clock clock;
+    private final Map<String, Sighting> sightings = new HashMap<>();
+
+    public MajorityWatch(String backup, Control control, Archive archive, Clock clock) {
+        this.backup = backup;
+        this.control = control;
+        this.archive = archive;
+        this.clock = clock;
+    }
+
+    /** Call it every few seconds. A group is probed only while its chain stands still. */
+    public void look(List<Watched> groups) {
+        List<Group> known = archive.ledger().read().groups();
+        // The time is taken before the chains are read, so that a pause here cannot count as stillness.
+        Duration now = clock.uptime();
+        List<Long> appends = archive.store().each(groups, watched -> appends(watched, known));
+        for (int i = 0; i < groups.size(); i++) {
+            Watched watched = groups.get(i);
+            Sighting before = sightings.get(watched.name());
+            boolean still = before != null && before.appends() == appends.get(i);
+            Optional<String> trouble = still ? watched.trouble().get() : Optional.empty();
+            if (before == null || trouble.isEmpty()) {
+                sightings.put(watched.name(), new Sighting(appends.get(i), clock.uptime()));
+            } else if (now.minus(before.lastWell()).compareTo(LOST_AFTER) >= 0) {
+                fail(watched.name() + " " + trouble.get() + ", and its log has stood still for "
+                        + now.minus(before.lastWell()).toSeconds() + " s");
+                return;
+            }
+        }
+    }
+
+    private long appends(Watched watched, List<Group> known) {
+        return known.stream()
+                .filter(group -> watched.shard().map(group.shard()::equals).orElse(group.leads()))
+                .mapToLong(group -> archive.log(group.id()).tail().appends())
+                .sum();
+    }
+
+    private void fail(String reason) {
+        archive.begin(backup);
+        new Ending(control, archive).end(Outcome.failed(backup, reason, clock.now()));
+    }
+}

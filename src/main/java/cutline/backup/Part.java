@@ -1,0 +1,13 @@
+package cutline.backup;
+
+import cutline.archive.Base;
+import cutline.base.ClusterTime;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a group's holder leaves in its lease for the leader.
+ *
+ * @param base null if the group needed no new image
+ * @param readyAt no earlier than any chunk, or than any write that the group had acknowledged when the backup began
+ */
+public record Part(@Nullable Base base, ClusterTime readyAt) {}

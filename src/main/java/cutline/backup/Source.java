@@ -1,0 +1,22 @@
+package cutline.backup;
+
+import cutline.archive.Base;
+import cutline.archive.Group;
+import cutline.base.ClusterTime;
+import cutline.image.ImageRequest;
+import cutline.job.Hold;
+import java.util.List;
+
+/** What a backup needs of the database, as seen from one group. */
+public interface Source {
+    Group group();
+
+    /** A time after every write that this group has acknowledged. */
+    ClusterTime freshTime();
+
+    /** Takes over the group's image chain and finishes the copy. */
+    Base copy(ImageRequest request, Hold hold);
+
+    /** The names in {@code config.shards} now. */
+    List<String> shards();
+}

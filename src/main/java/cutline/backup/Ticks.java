@@ -1,0 +1,76 @@
+package cutline.backup;
+
+import cutline.archive.Archive;
+import cutline.archive.Outcome;
+import cutline.base.Refused;
+import cutline.control.Board;
+import cutline.control.Control;
+import cutline.control.Operation;
+import cutline.control.Row;
+import cutline.control.Rows;
+import cutline.base.Schedule;
+import cutline.control.Settings;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Objects;
+import java.util.Optional;
+
+/**
+ * Starts scheduled backups, on the database's clock. The id comes from the tick, so it runs once however many agents
+ * try. Ticks that could not start are made up by one backup, as soon as one can.
+ */
+public final class Ticks {
+    private static final Duration FULL_EVERY = Duration.ofDays(7);
+    private static final String STARTED_BY = "the schedule";
+
+    private final Control control;
+    private final String host;
+    private String lastPostponed = "";
+
+    public Ticks(Control control, String host) {
+        this.control = control;
+        this.host = host;
+    }
+
+    public void startIfDue(Board board, Archive archive) {
+        Row<Settings> settings = board.settings();
+        Optional<Instant> due = Optional.ofNullable(settings).flatMap(Ticks::latestDue);
+        if (settings == null || due.isEmpty()) {
+            return;
+        }
+        Instant tick = due.get();
+        String id = Operation.id(tick, "scheduled");
+        if (id.equals(lastPostponed) && board.operation() != null) {
+            return;
+        }
+        try {
+            if (control.operations().result(id).isEmpty()) {
+                BackupRequest request = new BackupRequest(needsFull(archive, tick), 0);
+                Backups.start(control, Backups.operation(id, STARTED_BY, settings.readAt(), request));
+            }
+        } catch (Refused refused) {
+            if (!id.equals(lastPostponed)) {
+                control.bulletin().post(id, host, "postponed: " + refused.getMessage());
+                lastPostponed = id;
+            }
+            return;
+        }
+        control.settings()
+                .update(Rows.ONLY, now -> Objects.equals(now.lastTick(), settings.value().lastTick()) ? now.after(tick) : now);
+    }
+
+    private static Optional<Instant> latestDue(Row<Settings> settings) {
+        String expression = settings.value().schedule();
+        Instant handled = Objects.requireNonNullElse(settings.value().lastTick(), settings.writtenAt());
+        return Optional.ofNullable(expression)
+                .flatMap(cron -> Schedule.parse(cron).latest(settings.readAt()))
+                .filter(handled::isBefore);
+    }
+
+    private static boolean needsFull(Archive archive, Instant tick) {
+        return archive.contents().backups().stream()
+                .filter(Outcome::full)
+                .map(Outcome::time)
+                .noneMatch(time -> time != null && time.instant().plus(FULL_EVERY).isAfter(tick));
+    }
+}

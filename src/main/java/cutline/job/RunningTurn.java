@@ -1,0 +1,108 @@
+package cutline.job;
+
+import cutline.base.Clock;
+import cutline.base.Fenced;
+import cutline.control.Lease;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A turn on a thread of its own, and a second thread that renews its lease for as long as it makes progress. */
+public final class RunningTurn {
+    private static final Logger LOG = LoggerFactory.getLogger(RunningTurn.class);
+    private static final Duration RENEW_EVERY = Duration.ofSeconds(2);
+    private static final Duration STALL_LIMIT = Duration.ofSeconds(9);
+    private static final int MOST_DOUBLINGS = 4;
+    private static final int LIMITS_UNTIL_FORGIVEN = 3;
+
+    private final Turn turn;
+    private final Clock clock;
+    private final Duration startedAt;
+    private final Thread worker;
+    private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
+
+    private RunningTurn(Turn turn, Clock clock, Runnable onEnd) {
+        this.turn = turn;
+        this.clock = clock;
+        this.startedAt = clock.uptime();
+        this.worker = Thread.ofPlatform().daemon().name(turn.hold().lease().job()).unstarted(() -> {
+            try {
+                finished.complete(turn.play());
+            } finally {
+                finished.complete(false);
+                onEnd.run();
+            }
+        });
+    }
+
+    public static RunningTurn start(Turn turn, Clock clock, Runnable onEnd) {
+        RunningTurn running = new RunningTurn(turn, clock, onEnd);
+        running.worker.start();
+        Thread.ofPlatform().daemon().name(running.worker.getName() + "-lease").start(running::keep);
+        return running;
+    }
+
+    public Hold hold() {
+        return turn.hold();
+    }
+
+    /** A stopped worker may still be stuck in a call. Whatever it does afterwards is fenced like any stale holder. */
+    public boolean hasEnded() {
+        return finished.isDone();
+    }
+
+    public boolean hasFinished() {
+        return finished.getNow(false);
+    }
+
+    public Duration age() {
+        return clock.since(startedAt);
+    }
+
+    /** Hands the job over at once. */
+    public void stop(String reason) {
+        stop(reason, UnaryOperator.identity());
+    }
+
+    private void stop(String reason, UnaryOperator<Lease> lastChange) {
+        if (!hasEnded()) {
+            turn.giveUp(reason, lastChange);
+            worker.interrupt();
+            finished.complete(false);
+        }
+    }
+
+    private void keep() {
+        // The limit doubles with each holder that stalls, so that work which is slow everywhere still ends.
+        Duration limit = STALL_LIMIT.multipliedBy(1L << Math.min(hold().lease().stalls(), MOST_DOUBLINGS));
+        while (!endsWithin(RENEW_EVERY)) {
+            if (hold().sinceProgress().compareTo(limit) > 0) {
+                stop("no progress for " + limit.toSeconds() + " s", lease -> lease.withStalls(lease.stalls() + 1));
+            } else {
+                renew(age().compareTo(limit.multipliedBy(LIMITS_UNTIL_FORGIVEN)) > 0);
+            }
+        }
+    }
+
+    private void renew(boolean forgiveStalls) {
+        try {
+            hold().write(lease -> forgiveStalls ? lease.withStalls(0) : lease);
+        } catch (Fenced fenced) {
+            if (hold().lease().isHeld()) {
+                stop(String.valueOf(fenced.getMessage()));
+            }
+        } catch (RuntimeException e) {
+            // The job carries on while the config group is away: its fence is not the lease.
+            LOG.debug("the lease was not renewed", e);
+        }
+    }
+
+    private boolean endsWithin(Duration wait) {
+        return finished.thenApply(_ -> true)
+                .completeOnTimeout(false, wait.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+    }
+}

@@ -1,0 +1,65 @@
+package cutline.job;
+
+import com.google.common.base.Throwables;
+import cutline.base.Failure;
+import cutline.base.Fenced;
+import cutline.chain.Chain;
+import cutline.control.Holder;
+import cutline.control.Lease;
+import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One holder's try at a job, from its claim to whatever ends it. It starts no thread. */
+public record Turn(Job job, Hold hold) {
+    private static final Logger LOG = LoggerFactory.getLogger(Turn.class);
+
+    /** True if the part was finished. Otherwise the lease has been given up, or left to expire. */
+    public boolean play() {
+        try {
+            runOrFail();
+            hold.finish();
+            return true;
+        } catch (Fenced fenced) {
+            giveUp(String.valueOf(fenced.getMessage()), lease -> atLeast(lease, fenced.token()));
+        } catch (RuntimeException e) {
+            LOG.debug("a turn ended", e);
+            giveUp(describe(e), UnaryOperator.identity());
+        }
+        return false;
+    }
+
+    void giveUp(String reason, UnaryOperator<Lease> lastChange) {
+        if (!hold.lose(new Fenced(reason, hold.token()))) {
+            return;
+        }
+        try {
+            hold.release(lastChange);
+        } catch (RuntimeException e) {
+            LOG.debug("the lease was not released", e);
+        }
+        hold.post("token " + hold.token() + " stopped: " + reason);
+    }
+
+    private void runOrFail() {
+        try {
+            job.run(hold);
+        } catch (Failure failure) {
+            // A holder that was told to stop may fail only because of that.
+            hold.progressed();
+            job.fail(hold, failure);
+        }
+    }
+
+    /** A chain outlives its lease row. If the row was lost, the next claim must still get past the chain's token. */
+    private static Lease atLeast(Lease lease, long token) {
+        Holder holder = lease.claimed();
+        return token == Chain.CLOSED || token <= holder.token()
+                ? lease
+                : lease.claimedBy(new Holder(holder.host(), holder.run(), token));
+    }
+
+    private static String describe(RuntimeException e) {
+        return e.getMessage() == null ? Throwables.getRootCause(e).toString() : e.getMessage();
+    }
+}

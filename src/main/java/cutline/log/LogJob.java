@@ -1,0 +1,116 @@
+package cutline.log;
+
+import com.mongodb.MongoException;
+import cutline.archive.Archive;
+import cutline.archive.Epoch;
+import cutline.archive.Group;
+import cutline.archive.LogPosition;
+import cutline.archive.LogState;
+import cutline.archive.Membership;
+import cutline.base.ClusterTime;
+import cutline.chain.ChainWriter;
+import cutline.job.Hold;
+import cutline.job.Job;
+import cutline.job.Site;
+import cutline.mongo.NoOp;
+import cutline.mongo.RawCursor;
+import cutline.oplog.NotUnderstood;
+import cutline.run.RunRef;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps one group's log, epoch after epoch, for as long as it holds the lease. */
+public final class LogJob implements Job {
+    private static final Duration BETWEEN_EPOCHS = Duration.ofSeconds(1);
+
+    /** After a batch this large there is probably more to read at once. */
+    private static final int BACKLOG_BYTES = 4 << 20;
+
+    private final Site site;
+    private final Archive archive;
+    private final BooleanSupplier inCluster;
+
+    /** {@code inCluster} turns false once this group is no longer one of the cluster's shards. */
+    public LogJob(Site site, Archive archive, BooleanSupplier inCluster) {
+        this.site = site;
+        this.archive = archive;
+        this.inCluster = inCluster;
+    }
+
+    @Override
+    public void run(Hold hold) {
+        archive.ledger().register(site.group());
+        ChainWriter<LogState, RunRef> chain = hold.takeOver(archive.log(site.group().id()));
+        while (true) {
+            try {
+                LogPosition position = chain.state().position();
+                if (position != null) {
+                    follow(chain, hold, chain.state().epochs().getLast(), position.replayFrom(), position);
+                } else if (inCluster.getAsBoolean()) {
+                    beginEpoch(chain, hold);
+                }
+            } catch (Gap | NotUnderstood e) {
+                endEpoch(chain, hold, String.valueOf(e.getMessage()));
+            }
+            hold.pause(BETWEEN_EPOCHS);
+        }
+    }
+
+    private void beginEpoch(ChainWriter<LogState, RunRef> chain, Hold hold) {
+        ClusterTime readFrom = new Oplog(site, hold).startOfOpenTransactions();
+        // A transaction that the search missed was decided before this no-op, so the epoch does not need it.
+        ClusterTime start = NoOp.write(site.place().primary());
+        List<Membership> shards = tracksShards() ? ShardRoll.readAt(site.member().server(), start) : List.of();
+        follow(chain, hold, new Epoch(chain.state().nextEpochNumber(), start, start, shards, null), readFrom, null);
+    }
+
+    private void follow(
+            ChainWriter<LogState, RunRef> chain,
+            Hold hold,
+            Epoch epoch,
+            ClusterTime readFrom,
+            @Nullable LogPosition resumeAt) {
+        ShardRoll shards = tracksShards() ? new ShardRoll(site.member().server(), epoch.shards()) : null;
+        try (RawCursor cursor = new Oplog(site, hold).tailFrom(readFrom);
+                Slicer slicer = new Slicer(chain, hold, epoch, resumeAt, shards)) {
+            try {
+                tail(cursor, slicer, new Pace(site, epoch.start()), hold);
+            } catch (Gap | NotUnderstood | MongoException e) {
+                // What has been read is good, and may have left the oplog by the time a successor looks.
+                if (slicer.isAheadOfStore()) {
+                    slicer.commit();
+                }
+                throw e;
+            }
+        }
+    }
+
+    private void tail(RawCursor cursor, Slicer slicer, Pace pace, Hold hold) {
+        while (true) {
+            List<byte[]> entries = cursor.batch();
+            entries.forEach(slicer::accept);
+            hold.progressed();
+            pace.step(slicer, !entries.isEmpty());
+            if (!inCluster.getAsBoolean() && entries.isEmpty()) {
+                throw new Gap("the shard was removed from the cluster");
+            }
+            if (entries.stream().mapToInt(entry -> entry.length).sum() < BACKLOG_BYTES) {
+                hold.pause(pace.poll());
+            }
+            cursor.advance(new BsonDocument());
+        }
+    }
+
+    private static void endEpoch(ChainWriter<LogState, RunRef> chain, Hold hold, String reason) {
+        LogState state = chain.state();
+        state.openEpoch().ifPresent(epoch -> chain.commit(state.with(epoch.ended(reason), null, 0), List.of(), List.of()));
+        hold.post("the log of " + hold.lease().group().name() + " has a gap: " + reason);
+    }
+
+    private boolean tracksShards() {
+        return site.group().role() == Group.Role.CONFIG;
+    }
+}

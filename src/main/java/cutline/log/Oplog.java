@@ -1,0 +1,126 @@
+package cutline.log;
+
+import com.mongodb.MongoException;
+import cutline.base.ClusterTime;
+import cutline.bson.RawDocument;
+import cutline.job.Hold;
+import cutline.job.Site;
+import cutline.mongo.RawCursor;
+import cutline.mongo.Server;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.bson.BsonDocument;
+import org.bson.RawBsonDocument;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads a group's majority-committed oplog. */
+final class Oplog {
+    private static final Logger LOG = LoggerFactory.getLogger(Oplog.class);
+    private static final String LOCAL = "local";
+    private static final Duration RETRY = Duration.ofMillis(200);
+
+    /** How long a member that cannot be asked may hold up the finding that an entry is gone. */
+    private static final Duration WAIT_FOR_ABSENT_MEMBERS = Duration.ofSeconds(20);
+
+    private final Site site;
+    private final Hold hold;
+
+    Oplog(Site site, Hold hold) {
+        this.site = site;
+        this.hold = hold;
+    }
+
+    static ClusterTime timeOf(byte[] entry) {
+        return new ClusterTime(RawDocument.of(entry).require("ts").longValue());
+    }
+
+    /** Where to start reading so as to see the whole of every transaction that is decided from now on. */
+    ClusterTime startOfOpenTransactions() {
+        List<ClusterTime> times = new ArrayList<>();
+        read(LOCAL, "{find: 'oplog.rs', sort: {$natural: -1}, limit: 1, readConcern: {level: 'majority'}}")
+                .forEach(entry -> times.add(timeOf(entry)));
+        read(Server.CONFIG, "{find: 'transactions', filter: {state: {$in: ['prepared', 'inProgress']}}}").stream()
+                .map(transaction -> new RawBsonDocument(transaction).getDocument("startOpTime"))
+                .forEach(start -> times.add(ClusterTime.of(start.getTimestamp("ts"))));
+        return times.stream().reduce(ClusterTime::min).orElseThrow();
+    }
+
+    /**
+     * A tailing cursor whose first entry is the one at {@code time}. It reads a peer if the local member has dropped
+     * that entry, and throws {@link Gap} if every member has.
+     */
+    RawCursor tailFrom(ClusterTime time) {
+        Duration began = site.clock().uptime();
+        while (true) {
+            Optional<RawCursor> local = open(site.member().server(), time);
+            if (local.isEmpty()) {
+                // Its member has not got there yet. That is no progress, so a peer's agent takes over if it lasts.
+                site.clock().sleep(RETRY);
+                continue;
+            }
+            if (startsAt(local.get(), time)) {
+                return local.get();
+            }
+            boolean lastTry = site.clock().since(began).compareTo(WAIT_FOR_ABSENT_MEMBERS) > 0;
+            Optional<RawCursor> peer = hold.waiting(() -> tailPeer(time, lastTry));
+            if (peer.isPresent()) {
+                return peer.get();
+            }
+            hold.pause(RETRY);
+        }
+    }
+
+    private Optional<RawCursor> tailPeer(ClusterTime time, boolean lastTry) {
+        boolean allAnswered = true;
+        for (String peer : site.member().status().peers()) {
+            try {
+                Optional<RawCursor> cursor = open(site.cluster().connector().direct(peer), time);
+                allAnswered &= cursor.isPresent();
+                if (cursor.isPresent() && startsAt(cursor.get(), time)) {
+                    hold.post("reading the oplog from " + peer + ", as this member's no longer reaches back far enough");
+                    return cursor;
+                }
+            } catch (MongoException e) {
+                LOG.debug("could not read the oplog of {}", peer, e);
+                allAnswered = false;
+            }
+        }
+        if (allAnswered || lastTry) {
+            throw new Gap("no member's oplog still has the entry at " + time.describe());
+        }
+        return Optional.empty();
+    }
+
+    /** Empty if the member has nothing at or after {@code time} yet. */
+    private static Optional<RawCursor> open(Server member, ClusterTime time) {
+        BsonDocument find = BsonDocument.parse(
+                        "{find: 'oplog.rs', tailable: true, batchSize: 1, readConcern: {level: 'majority'}}")
+                .append("filter", new BsonDocument("ts", new BsonDocument("$gte", time.bson())));
+        RawCursor cursor = member.open(LOCAL, find);
+        if (cursor.batch().isEmpty()) {
+            cursor.close();
+            return Optional.empty();
+        }
+        return Optional.of(cursor);
+    }
+
+    /** A query for entries that are gone silently starts at the oldest one left. Such a cursor is closed. */
+    private static boolean startsAt(RawCursor cursor, ClusterTime time) {
+        boolean starts = timeOf(cursor.batch().getFirst()).equals(time);
+        if (!starts) {
+            cursor.close();
+        }
+        return starts;
+    }
+
+    private List<byte[]> read(String database, String command) {
+        List<byte[]> documents = new ArrayList<>();
+        try (RawCursor cursor = site.member().server().open(database, BsonDocument.parse(command))) {
+            cursor.forEach(documents::add);
+        }
+        return documents;
+    }
+}

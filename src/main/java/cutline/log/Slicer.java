@@ -1,0 +1,131 @@
+package cutline.log;
+
+import com.google.common.hash.Hashing;
+import cutline.archive.Epoch;
+import cutline.archive.LogPosition;
+import cutline.archive.LogState;
+import cutline.base.ClusterTime;
+import cutline.bson.RawDocument;
+import cutline.chain.ChainWriter;
+import cutline.job.Hold;
+import cutline.oplog.OplogDecoder;
+import cutline.run.Cursor;
+import cutline.run.RunRef;
+import cutline.run.RunWriter;
+import cutline.run.Sorter;
+import cutline.run.Version;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Collects one epoch's oplog entries, and commits them as slices. */
+final class Slicer implements AutoCloseable {
+    private static final long SLICE_BYTES = 12 << 20;
+
+    /** Keys and object headers, which outweigh the body of a small change. */
+    private static final int VERSION_OVERHEAD_BYTES = 160;
+
+    private final ChainWriter<LogState, RunRef> chain;
+    private final Hold hold;
+    private final Epoch epoch;
+    private final @Nullable ShardRoll shards;
+    private final ClusterTime storedThrough;
+    private final OplogDecoder decoder;
+    private final Sorter sorter = new Sorter(2 * SLICE_BYTES);
+    private @Nullable LogPosition toMeet;
+    private byte @Nullable [] lastEntry;
+    private long heldBytes;
+
+    /** {@code resumeAt} is null for an epoch that has no slice yet. */
+    Slicer(
+            ChainWriter<LogState, RunRef> chain,
+            Hold hold,
+            Epoch epoch,
+            @Nullable LogPosition resumeAt,
+            @Nullable ShardRoll shards) {
+        this.chain = chain;
+        this.hold = hold;
+        this.epoch = epoch;
+        this.toMeet = resumeAt;
+        this.shards = shards;
+        this.storedThrough = resumeAt == null ? epoch.start() : resumeAt.time();
+        this.decoder = new OplogDecoder(storedThrough);
+    }
+
+    void accept(byte[] entry) {
+        boolean reached = !Oplog.timeOf(entry).isBefore(storedThrough);
+        if (reached && toMeet != null) {
+            if (!positionOf(entry, toMeet.replayFrom()).equals(toMeet)) {
+                throw new Gap("the oplog no longer agrees with the stored log at " + storedThrough.describe());
+            }
+            toMeet = null;
+        }
+        decoder.accept(entry, this::add);
+        if (reached) {
+            lastEntry = entry;
+        }
+        if (heldBytes > SLICE_BYTES) {
+            commit();
+        }
+    }
+
+    /** False while it is still reading entries from before the stored log's end. */
+    boolean canCommit() {
+        return lastEntry != null;
+    }
+
+    /** What the next commit would settle. */
+    ClusterTime settled() {
+        return decoder.settled();
+    }
+
+    boolean isAheadOfStore() {
+        LogPosition stored = chain.state().position();
+        return lastEntry != null && (stored == null || Oplog.timeOf(lastEntry).isAfter(stored.time()));
+    }
+
+    void commit() {
+        if (lastEntry == null) {
+            return;
+        }
+        List<RunRef> runs = new ArrayList<>();
+        try (Cursor<Version> sorted = sorter.sorted()) {
+            RunWriter.cut(sorted, 2 * SLICE_BYTES).forEachRemaining(run -> {
+                runs.add(chain.put(run));
+                hold.progressed();
+            });
+        }
+        heldBytes = 0;
+        Epoch longer = new Epoch(
+                epoch.number(), epoch.start(), settled(), shards == null ? List.of() : shards.members(), null);
+        LogState state = chain.state()
+                .with(
+                        longer,
+                        positionOf(lastEntry, decoder.replayFrom()),
+                        runs.stream().mapToLong(RunRef::storedBytes).sum());
+        chain.commit(state, runs, runs.stream().map(RunRef::object).toList());
+        hold.progressed();
+    }
+
+    @Override
+    public void close() {
+        sorter.close();
+        decoder.close();
+    }
+
+    private void add(Version version) {
+        sorter.add(version);
+        heldBytes += VERSION_OVERHEAD_BYTES + version.body().length;
+        if (shards != null) {
+            shards.accept(version);
+        }
+    }
+
+    private static LogPosition positionOf(byte[] entry, ClusterTime replayFrom) {
+        return new LogPosition(
+                Oplog.timeOf(entry),
+                RawDocument.of(entry).require("t").longValue(),
+                Hashing.farmHashFingerprint64().hashBytes(entry).asLong(),
+                replayFrom);
+    }
+}
