@@ -1,13 +1,12 @@
 package cutline.agent;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.ConnectionString;
-import com.mongodb.MongoCommandException;
 import com.mongodb.MongoException;
-import com.mongodb.MongoSecurityException;
 import cutline.archive.Archive;
 import cutline.base.Clock;
-import cutline.base.SystemClock;
 import cutline.base.Refused;
+import cutline.base.SystemClock;
 import cutline.mongo.Connector;
 import cutline.mongo.Member;
 import cutline.store.StoreAddress;
@@ -19,7 +18,6 @@ import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
-import com.google.common.util.concurrent.Uninterruptibles;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -98,7 +96,8 @@ public final class Agent implements AutoCloseable {
                 waitFor("this shard to be added to a cluster");
             }
             return place.map(found -> {
-                LOG.info("standing beside {} in {}", member.host(), found.group().name());
+                LOG.info(
+                        "standing beside {} in {}", member.host(), found.group().name());
                 return new Posting(member, found, this::archive, stateDir, clock);
             });
         } catch (MongoException e) {

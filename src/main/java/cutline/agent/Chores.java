@@ -2,12 +2,9 @@ package cutline.agent;
 
 import cutline.backup.Reimage;
 import cutline.backup.Ticks;
-import cutline.base.Clock;
 import cutline.control.AgentInfo;
 import cutline.control.Board;
 import cutline.control.Lease;
-import cutline.control.Row;
-import cutline.control.Settings;
 import cutline.job.Site;
 import cutline.mongo.MemberStatus;
 import cutline.store.StoreAddress;
@@ -66,13 +63,19 @@ final class Chores implements AutoCloseable {
     private void heartbeat(String version) {
         Optional<MemberStatus> status = fitness.status();
         String host = site.member().host();
-        site.control().agents().put(host, new AgentInfo(
-                host,
-                site.group(),
-                status.map(MemberStatus::state).orElse("UNREACHABLE"),
-                status.map(MemberStatus::lag).orElse(Duration.ZERO),
-                status.filter(MemberStatus::isReadable).map(_ -> site.member().oplogWindow()).orElse(Duration.ZERO),
-                version));
+        site.control()
+                .agents()
+                .put(
+                        host,
+                        new AgentInfo(
+                                host,
+                                site.group(),
+                                status.map(MemberStatus::state).orElse("UNREACHABLE"),
+                                status.map(MemberStatus::lag).orElse(Duration.ZERO),
+                                status.filter(MemberStatus::isReadable)
+                                        .map(_ -> site.member().oplogWindow())
+                                        .orElse(Duration.ZERO),
+                                version));
     }
 
     private void rememberStore() {

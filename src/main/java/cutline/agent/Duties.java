@@ -29,7 +29,8 @@ record Duties(Site site, BooleanSupplier inCluster) {
         Map<Duty, Supplier<Job>> duties = new HashMap<>();
         Settings settings = board.settings() == null ? null : board.settings().value();
         if (settings != null && settings.keepLog()) {
-            duties.put(new Duty(Lease.LOG, settings.store(), true), () -> new LogJob(site, archive(settings), inCluster));
+            duties.put(
+                    new Duty(Lease.LOG, settings.store(), true), () -> new LogJob(site, archive(settings), inCluster));
         }
         Operation operation = board.operation();
         if (operation == null || !inCluster.getAsBoolean()) {

@@ -5,7 +5,6 @@ import cutline.archive.Archive;
 import cutline.archive.Group;
 import cutline.backup.MajorityWatch;
 import cutline.backup.MajorityWatch.Watched;
-import cutline.base.Parallel;
 import cutline.control.AgentInfo;
 import cutline.control.Board;
 import cutline.control.Operation;
@@ -81,12 +80,15 @@ final class Lookout {
     }
 
     private Optional<String> trouble(Server primary, Predicate<Group> group) {
-        return missingPrimary(primary).or(() -> missingAgents(site.control().agents().list(), group));
+        return missingPrimary(primary)
+                .or(() -> missingAgents(site.control().agents().list(), group));
     }
 
     private static Optional<String> missingPrimary(Server group) {
         try {
-            if (group.run(Server.ADMIN, Server.command("hello"), PROBE).getBoolean("isWritablePrimary").getValue()) {
+            if (group.run(Server.ADMIN, Server.command("hello"), PROBE)
+                    .getBoolean("isWritablePrimary")
+                    .getValue()) {
                 return Optional.empty();
             }
         } catch (MongoException e) {

@@ -39,7 +39,8 @@ final class Posting implements AutoCloseable {
         this.fitness = new Fitness(member, clock);
         this.seats = new Seats(site, fitness, reader, rings::release);
         this.enrolment = new Enrolment(site, rings::release);
-        this.chores = new Chores(site, fitness, seats, new StateFolder(stateDir, place.group().id()));
+        this.chores = new Chores(
+                site, fitness, seats, new StateFolder(stateDir, place.group().id()));
         this.doorbell = Thread.ofPlatform().daemon().name("doorbell").unstarted(this::listen);
     }
 
@@ -86,7 +87,10 @@ final class Posting implements AutoCloseable {
     }
 
     private boolean hasMoved() {
-        boolean same = site.member().locate().filter(now -> now.group().equals(site.group())).isPresent();
+        boolean same = site.member()
+                .locate()
+                .filter(now -> now.group().equals(site.group()))
+                .isPresent();
         identityInDoubt = false;
         return !same;
     }
@@ -94,7 +98,7 @@ final class Posting implements AutoCloseable {
     private void listen() {
         try {
             new Doorbell(site.cluster().config(), site.clock()).listen(rings::release);
-        } catch (CancellationException | IllegalStateException e) {
+        } catch (IllegalStateException e) {
             LOG.debug("stopped listening", e);
         }
     }

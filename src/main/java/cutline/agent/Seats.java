@@ -78,7 +78,8 @@ final class Seats {
             seat.noteTaken();
             return false;
         }
-        if (!seat.isItsTurn(fitness.waitBeforeClaiming().plus(WAIT_PER_RUNNING_TURN.multipliedBy(running().size())))) {
+        if (!seat.isItsTurn(fitness.waitBeforeClaiming()
+                .plus(WAIT_PER_RUNNING_TURN.multipliedBy(running().size())))) {
             return true;
         }
         claim(duty, seat, job.get());
@@ -88,16 +89,20 @@ final class Seats {
     private boolean isFree(Board board, Duty duty) {
         Optional<Row<Lease>> lease = board.lease(duty.job());
         return reader.isInContact()
-                && lease.map(row -> Leases.hasExpired(row) ? reader.trustsExpiry() : Leases.isFree(row)).orElse(true);
+                && lease.map(row -> Leases.hasExpired(row) ? reader.trustsExpiry() : Leases.isFree(row))
+                        .orElse(true);
     }
 
     private void claim(Duty duty, Seat seat, Job job) {
         String run = UUID.randomUUID().toString().substring(0, RUN_ID_DIGITS);
         reader.markStale();
-        site.control().leases().claim(duty.job(), site.group(), site.member().host(), run).ifPresent(claimed -> {
-            Hold hold = new Hold(site.control(), site.clock(), claimed);
-            seat.begin(RunningTurn.start(new Turn(job, hold), site.clock(), wake));
-        });
+        site.control()
+                .leases()
+                .claim(duty.job(), site.group(), site.member().host(), run)
+                .ifPresent(claimed -> {
+                    Hold hold = new Hold(site.control(), site.clock(), claimed);
+                    seat.begin(RunningTurn.start(new Turn(job, hold), site.clock(), wake));
+                });
     }
 
     private List<RunningTurn> running() {

@@ -15,7 +15,8 @@ record StateFolder(Path folder, String group) {
     Optional<StoreAddress> store() {
         try {
             return Files.exists(file())
-                    ? Optional.of(Records.fromDocument(BsonDocument.parse(Files.readString(file())), StoreAddress.class))
+                    ? Optional.of(
+                            Records.fromDocument(BsonDocument.parse(Files.readString(file())), StoreAddress.class))
                     : Optional.empty();
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -28,6 +28,15 @@ public record Coverage(Group group, List<Epoch> epochs, List<Base> bases) {
                 .toList();
     }
 
+    /** Whether {@code time} is covered, or will be as soon as the log has caught up. */
+    public boolean willCover(ClusterTime time) {
+        return baseFor(time).isPresent()
+                || epochs.stream()
+                        .filter(Epoch::isOpen)
+                        .flatMap(epoch -> basesIn(epoch).stream())
+                        .anyMatch(base -> !base.time().isAfter(time));
+    }
+
     Optional<Range<ClusterTime>> timesIn(Epoch epoch) {
         return basesIn(epoch).stream()
                 .map(Base::time)

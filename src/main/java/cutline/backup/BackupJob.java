@@ -59,7 +59,8 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
         ClusterTime fresh = source.freshTime();
         if (request.full() || stored.coverage().basesIn(epoch).isEmpty()) {
             // Retention keeps the log from the last good backup on, so a base that starts there cannot lose its own.
-            ClusterTime notBefore = ledger.lastDone().map(Outcome::time).orElse(ClusterTime.MIN).max(epoch.start());
+            ClusterTime notBefore =
+                    ledger.lastDone().map(Outcome::time).orElse(ClusterTime.MIN).max(epoch.start());
             hold.note("copying");
             Base base = source.copy(
                     new ImageRequest(operation.id(), epoch.number(), notBefore, request.bytesPerSecond()), hold);
@@ -76,7 +77,8 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
     private Epoch awaitLog(Hold hold) {
         Patience patience = new Patience(hold, clock);
         while (true) {
-            Optional<Epoch> epoch = archive.log(source.group().id()).tail().state().openEpoch();
+            Optional<Epoch> epoch =
+                    archive.log(source.group().id()).tail().state().openEpoch();
             if (epoch.isPresent()) {
                 return epoch.get();
             }

@@ -43,13 +43,19 @@ final class Cut {
     /** The outcome to propose. Empty if a log broke or a shard came or went, so that a later cut is needed. */
     Optional<Outcome> attempt() {
         List<Row<Lease>> shardParts = awaitParts();
-        List<Lease> parts = Stream.concat(Stream.of(hold.lease()), shardParts.stream().map(Row::value))
+        List<Lease> parts = Stream.concat(
+                        Stream.of(hold.lease()), shardParts.stream().map(Row::value))
                 .toList();
-        ClusterTime time = parts.stream().map(part -> partOf(part).readyAt()).reduce(job.source().freshTime(), ClusterTime::max);
+        ClusterTime time = parts.stream()
+                .map(part -> partOf(part).readyAt())
+                .reduce(job.source().freshTime(), ClusterTime::max);
         job.control().operations().publishCut(id, time);
         hold.post("cutting at " + time.describe());
 
-        List<Base> bases = parts.stream().map(part -> partOf(part).base()).filter(Objects::nonNull).toList();
+        List<Base> bases = parts.stream()
+                .map(part -> partOf(part).base())
+                .filter(Objects::nonNull)
+                .toList();
         ArchiveView view = archive.view();
         view.groups().forEach(group -> logs.put(group.group().id(), group.log()));
         awaitLogs(parts.stream().map(Lease::group).toList(), time);
@@ -87,12 +93,15 @@ final class Cut {
     private void awaitLogs(List<Group> groups, ClusterTime time) {
         Patience patience = new Patience(hold, job.clock());
         while (true) {
-            List<Group> behind = groups.stream().filter(group -> isBehind(group, time)).toList();
+            List<Group> behind =
+                    groups.stream().filter(group -> isBehind(group, time)).toList();
             if (behind.isEmpty()) {
                 return;
             }
-            patience.pause("waiting for the log of " + some(behind.stream().map(Group::name).toList()));
-            List<LogState> fresh = archive.store().each(behind, group -> archive.log(group.id()).tail().state());
+            patience.pause("waiting for the log of "
+                    + some(behind.stream().map(Group::name).toList()));
+            List<LogState> fresh = archive.store()
+                    .each(behind, group -> archive.log(group.id()).tail().state());
             for (int i = 0; i < behind.size(); i++) {
                 logs.put(behind.get(i).id(), fresh.get(i));
             }
@@ -100,7 +109,10 @@ final class Cut {
     }
 
     private boolean isBehind(Group group, ClusterTime time) {
-        return logOf(group).openEpoch().filter(epoch -> epoch.settled().isBefore(time)).isPresent();
+        return logOf(group)
+                .openEpoch()
+                .filter(epoch -> epoch.settled().isBefore(time))
+                .isPresent();
     }
 
     /** The window as it will be once this backup's bases count. */
@@ -118,7 +130,9 @@ final class Cut {
     private void reopenUncovered(List<Row<Lease>> shardParts, Window window, ClusterTime time) {
         for (Row<Lease> part : shardParts) {
             Group group = part.value().group();
-            if (window.groups().stream().noneMatch(has -> has.group().equals(group) && has.baseFor(time).isPresent())) {
+            if (window.groups().stream()
+                    .noneMatch(has ->
+                            has.group().equals(group) && has.baseFor(time).isPresent())) {
                 hold.post("the log of " + group.name() + " broke, so it is copied again");
                 job.control().leases().reopen(part);
             }
@@ -127,12 +141,15 @@ final class Cut {
     }
 
     private Outcome done(ClusterTime time, List<Lease> parts, List<Base> bases, LedgerState ledger) {
-        long bytesRead = parts.stream().mapToLong(part -> part.progress().bytesRead()).sum();
+        long bytesRead =
+                parts.stream().mapToLong(part -> part.progress().bytesRead()).sum();
         long logBytes = logs.values().stream().mapToLong(LogState::storedBytes).sum();
-        long newLogBytes = Math.max(0, logBytes - ledger.lastDone().map(Outcome::logBytes).orElse(0L));
+        long newLogBytes =
+                Math.max(0, logBytes - ledger.lastDone().map(Outcome::logBytes).orElse(0L));
         long imageBytes = bases.stream().mapToLong(Base::storedBytes).sum();
         boolean full = bases.size() == parts.size();
-        return new Outcome(id, time, null, job.clock().now(), full, bytesRead, imageBytes + newLogBytes, logBytes, bases);
+        return new Outcome(
+                id, time, null, job.clock().now(), full, bytesRead, imageBytes + newLogBytes, logBytes, bases);
     }
 
     private LogState logOf(Group group) {

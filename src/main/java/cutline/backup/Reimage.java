@@ -5,7 +5,6 @@ import cutline.archive.Epoch;
 import cutline.archive.Group;
 import cutline.archive.GroupView;
 import cutline.archive.LedgerState;
-import cutline.archive.Outcome;
 import cutline.base.Clock;
 import cutline.control.Control;
 import cutline.control.Operation;
@@ -32,11 +31,15 @@ public final class Reimage {
 
     public void startIfNeeded(Archive archive) {
         Optional<Epoch> open = archive.log(group.id()).tail().state().openEpoch();
-        if (open.isEmpty() || (covered != null && covered.start().equals(open.get().start()))) {
+        if (open.isEmpty()
+                || (covered != null && covered.start().equals(open.get().start()))) {
             return;
         }
         LedgerState ledger = archive.contents();
-        if (!new GroupView(archive, group, ledger.backups()).coverage().basesIn(open.get()).isEmpty()) {
+        if (!new GroupView(archive, group, ledger.backups())
+                .coverage()
+                .basesIn(open.get())
+                .isEmpty()) {
             covered = open.get();
             lastStart = null;
         } else if (ledger.lastDone().isPresent()

@@ -3,12 +3,12 @@ package cutline.backup;
 import cutline.archive.Archive;
 import cutline.archive.Outcome;
 import cutline.base.Refused;
+import cutline.base.Schedule;
 import cutline.control.Board;
 import cutline.control.Control;
 import cutline.control.Operation;
 import cutline.control.Row;
 import cutline.control.Rows;
-import cutline.base.Schedule;
 import cutline.control.Settings;
 import java.time.Duration;
 import java.time.Instant;
@@ -56,7 +56,9 @@ public final class Ticks {
             return;
         }
         control.settings()
-                .update(Rows.ONLY, now -> Objects.equals(now.lastTick(), settings.value().lastTick()) ? now.after(tick) : now);
+                .update(
+                        Rows.ONLY,
+                        now -> Objects.equals(now.lastTick(), settings.value().lastTick()) ? now.after(tick) : now);
     }
 
     private static Optional<Instant> latestDue(Row<Settings> settings) {
@@ -71,6 +73,7 @@ public final class Ticks {
         return archive.contents().backups().stream()
                 .filter(Outcome::full)
                 .map(Outcome::time)
-                .noneMatch(time -> time != null && time.instant().plus(FULL_EVERY).isAfter(tick));
+                .noneMatch(
+                        time -> time != null && time.instant().plus(FULL_EVERY).isAfter(tick));
     }
 }

@@ -28,14 +28,17 @@ public final class RunningTurn {
         this.turn = turn;
         this.clock = clock;
         this.startedAt = clock.uptime();
-        this.worker = Thread.ofPlatform().daemon().name(turn.hold().lease().job()).unstarted(() -> {
-            try {
-                finished.complete(turn.play());
-            } finally {
-                finished.complete(false);
-                onEnd.run();
-            }
-        });
+        this.worker = Thread.ofPlatform()
+                .daemon()
+                .name(turn.hold().lease().job())
+                .unstarted(() -> {
+                    try {
+                        finished.complete(turn.play());
+                    } finally {
+                        finished.complete(false);
+                        onEnd.run();
+                    }
+                });
     }
 
     public static RunningTurn start(Turn turn, Clock clock, Runnable onEnd) {

@@ -43,7 +43,8 @@ public final class LogJob implements Job {
     @Override
     public void run(Hold hold) {
         archive.ledger().register(site.group());
-        ChainWriter<LogState, RunRef> chain = hold.takeOver(archive.log(site.group().id()));
+        ChainWriter<LogState, RunRef> chain =
+                hold.takeOver(archive.log(site.group().id()));
         while (true) {
             try {
                 LogPosition position = chain.state().position();
@@ -63,7 +64,8 @@ public final class LogJob implements Job {
         ClusterTime readFrom = new Oplog(site, hold).startOfOpenTransactions();
         // A transaction that the search missed was decided before this no-op, so the epoch does not need it.
         ClusterTime start = NoOp.write(site.place().primary());
-        List<Membership> shards = tracksShards() ? ShardRoll.readAt(site.member().server(), start) : List.of();
+        List<Membership> shards =
+                tracksShards() ? ShardRoll.readAt(site.member().server(), start) : List.of();
         follow(chain, hold, new Epoch(chain.state().nextEpochNumber(), start, start, shards, null), readFrom, null);
     }
 
@@ -106,7 +108,8 @@ public final class LogJob implements Job {
 
     private static void endEpoch(ChainWriter<LogState, RunRef> chain, Hold hold, String reason) {
         LogState state = chain.state();
-        state.openEpoch().ifPresent(epoch -> chain.commit(state.with(epoch.ended(reason), null, 0), List.of(), List.of()));
+        state.openEpoch()
+                .ifPresent(epoch -> chain.commit(state.with(epoch.ended(reason), null, 0), List.of(), List.of()));
         hold.post("the log of " + hold.lease().group().name() + " has a gap: " + reason);
     }
 

@@ -80,7 +80,8 @@ final class Oplog {
                 Optional<RawCursor> cursor = open(site.cluster().connector().direct(peer), time);
                 allAnswered &= cursor.isPresent();
                 if (cursor.isPresent() && startsAt(cursor.get(), time)) {
-                    hold.post("reading the oplog from " + peer + ", as this member's no longer reaches back far enough");
+                    hold.post(
+                            "reading the oplog from " + peer + ", as this member's no longer reaches back far enough");
                     return cursor;
                 }
             } catch (MongoException e) {

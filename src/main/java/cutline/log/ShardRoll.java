@@ -50,9 +50,10 @@ final class ShardRoll {
         if (version.kind() == Version.Kind.INSERT) {
             join(members, version.body(), version.time());
         } else if (version.kind() == Version.Kind.DELETE) {
-            members.replaceAll(member -> member.holdsAt(version.time()) && keyOf(member).equals(version.key())
-                    ? new Membership(member.shard(), member.since(), version.time())
-                    : member);
+            members.replaceAll(
+                    member -> member.holdsAt(version.time()) && keyOf(member).equals(version.key())
+                            ? new Membership(member.shard(), member.since(), version.time())
+                            : member);
         }
     }
 

@@ -5,12 +5,12 @@ import cutline.archive.Group;
 import cutline.base.ClusterTime;
 import java.time.Duration;
 import java.time.Instant;
-import org.bson.BsonArray;
-import org.bson.BsonInt32;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import org.bson.BsonArray;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
+import org.bson.BsonInt32;
 import org.bson.BsonString;
 
 /**
@@ -30,7 +30,10 @@ public record Member(Connector connector, String address, String host) {
     }
 
     public static Member at(Connector connector, String address) {
-        return new Member(connector, address, new Member(connector, address, address).status().host());
+        return new Member(
+                connector,
+                address,
+                new Member(connector, address, address).status().host());
     }
 
     public Server server() {
@@ -49,8 +52,12 @@ public record Member(Connector connector, String address, String host) {
     private Instant oplogEnd(int direction) {
         BsonDocument find = BsonDocument.parse("{find: 'oplog.rs', projection: {ts: 1}, limit: 1, singleBatch: true}")
                 .append("sort", new BsonDocument("$natural", new BsonInt32(direction)));
-        BsonArray batch = server().run("local", find, PROBE).getDocument("cursor").getArray("firstBatch");
-        return batch.isEmpty() ? Instant.EPOCH : ClusterTime.of(batch.getFirst().asDocument().getTimestamp("ts")).instant();
+        BsonArray batch =
+                server().run("local", find, PROBE).getDocument("cursor").getArray("firstBatch");
+        return batch.isEmpty()
+                ? Instant.EPOCH
+                : ClusterTime.of(batch.getFirst().asDocument().getTimestamp("ts"))
+                        .instant();
     }
 
     /** Empty for a shard that has not been added to a cluster. */

@@ -19,7 +19,13 @@ import org.jspecify.annotations.Nullable;
  * @param peers the other members that hold data
  */
 public record MemberStatus(
-        String host, String state, ClusterTime applied, ClusterTime committed, ClusterTime newest, @Nullable ClusterTime majorityApplied, List<String> peers) {
+        String host,
+        String state,
+        ClusterTime applied,
+        ClusterTime committed,
+        ClusterTime newest,
+        @Nullable ClusterTime majorityApplied,
+        List<String> peers) {
     static MemberStatus parse(BsonDocument status) {
         List<BsonDocument> members =
                 status.getArray("members").stream().map(BsonValue::asDocument).toList();
