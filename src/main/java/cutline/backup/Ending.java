@@ -7,7 +7,7 @@ import cutline.archive.Outcome;
 import cutline.control.Control;
 import cutline.control.Operation;
 import cutline.control.Result;
-import cutline.image.ImageChain;
+import cutline.image.ImageCopy;
 import java.util.List;
 
 /** Ends a backup: the outcome, then the chains, then the lock. Anyone may do it, and anyone may finish it. */
@@ -16,7 +16,7 @@ public record Ending(Control control, Archive archive) {
     public Result end(Outcome proposed) {
         Outcome outcome = archive.decide(proposed);
         archive.store().each(groupsThatMayCopy(outcome), group -> {
-            ImageChain.of(archive, outcome.id(), group).close();
+            ImageCopy.chain(archive, outcome.id(), group).close();
             return group;
         });
         return control.operations().finish(resultOf(outcome));

@@ -26,7 +26,7 @@ public record MongoSource(Site site, Archive archive) implements Source {
 
     @Override
     public Base copy(ImageRequest request, Hold hold) {
-        return new ImageCopy(site, archive).run(request, hold);
+        return ImageCopy.run(site, archive, hold, request);
     }
 
     @Override

@@ -3,7 +3,7 @@ package cutline.backup;
 import cutline.archive.Archive;
 import cutline.archive.Outcome;
 import cutline.base.Refused;
-import cutline.base.Schedule;
+import cutline.control.Schedule;
 import cutline.control.Board;
 import cutline.control.Control;
 import cutline.control.Operation;
@@ -63,10 +63,18 @@ public final class Ticks {
 
     private static Optional<Instant> latestDue(Row<Settings> settings) {
         String expression = settings.value().schedule();
-        Instant handled = Objects.requireNonNullElse(settings.value().lastTick(), settings.writtenAt());
-        return Optional.ofNullable(expression)
-                .flatMap(cron -> Schedule.parse(cron).latest(settings.readAt()))
-                .filter(handled::isBefore);
+        if (expression == null) {
+            return Optional.empty();
+        }
+        Schedule schedule = new Schedule(expression);
+        Optional<Instant> due = Optional.empty();
+        Optional<Instant> next =
+                schedule.firstAfter(Objects.requireNonNullElse(settings.value().lastTick(), settings.writtenAt()));
+        while (next.isPresent() && !next.get().isAfter(settings.readAt())) {
+            due = next;
+            next = schedule.firstAfter(next.get());
+        }
+        return due;
     }
 
     private static boolean needsFull(Archive archive, Instant tick) {

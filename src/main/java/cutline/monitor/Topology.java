@@ -47,7 +47,7 @@ public final class Topology {
         List<String> errors = new ArrayList<>();
         for (String host : members) {
             try {
-                return new Member(cluster.connector(), host)
+                return new Member(cluster.connector(), host, host)
                         .locate()
                         .orElseThrow()
                         .group();

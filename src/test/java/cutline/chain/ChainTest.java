@@ -1,0 +1,119 @@
+package cutline.chain;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import cutline.base.Damaged;
+import cutline.base.Fenced;
+import cutline.store.MemoryStore;
+import cutline.store.MissingObject;
+import cutline.store.ObjectStore;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+public class ChainTest {
+    public record Count(int value) {}
+
+    public record Kept(String object) {}
+
+    private static final byte[] CHUNK = {1, 2, 3};
+
+    private final MemoryStore store = new MemoryStore();
+    private final Chain<Count, Kept> chain = new Chain<>(store, "job", new Count(0), Kept.class);
+
+    @Test
+    void aSuccessorKeepsWhatWasCommittedAndNothingElse() {
+        ChainWriter<Count, Kept> old = chain.takeOver(1, "a");
+        String kept = commitChunk(old);
+        String uncommitted = old.put(CHUNK);
+
+        ChainWriter<Count, Kept> successor = chain.takeOver(2, "b");
+
+        assertThat(successor.state()).isEqualTo(new Count(1));
+        assertThat(chain.between(0, successor.tail())).flatMap(Link::entries).containsExactly(new Kept(kept));
+        assertThat(store.require(kept)).isEqualTo(CHUNK);
+        assertThat(store.require(uncommitted)).isEmpty();
+    }
+
+    @Test
+    void theStoreRefusesAStaleHoldersChunksAndLinks() {
+        ChainWriter<Count, Kept> old = chain.takeOver(1, "a");
+        chain.takeOver(2, "b");
+        List<ObjectStore.Listed> before = store.list("");
+
+        for (int i = 0; i < 2 * Chain.SLOTS_AHEAD; i++) {
+            assertThatThrownBy(() -> old.put(CHUNK)).isInstanceOf(Fenced.class);
+        }
+        assertThatThrownBy(() -> old.commit(new Count(9), List.of(), List.of()))
+                .isInstanceOf(Fenced.class)
+                .hasMessageContaining("b has taken over with token 2");
+        assertThat(store.list("")).isEqualTo(before);
+    }
+
+    @Test
+    void aTokenMustBeAboveTheTails() {
+        chain.takeOver(2, "b");
+
+        assertThatThrownBy(() -> chain.takeOver(1, "a")).isInstanceOf(Fenced.class);
+        assertThatThrownBy(() -> chain.takeOver(2, "c")).isInstanceOf(Fenced.class);
+    }
+
+    @Test
+    void aClosedChainTakesNoHolder() {
+        ChainWriter<Count, Kept> holder = chain.takeOver(1, "a");
+        chain.close();
+        chain.close();
+
+        assertThatThrownBy(() -> holder.put(CHUNK)).hasMessageContaining("the job has ended");
+        assertThatThrownBy(() -> chain.takeOver(7, "b")).isInstanceOf(Fenced.class);
+    }
+
+    @Test
+    void uploadsReserveMoreSlotsAsTheyGo() {
+        ChainWriter<Count, Kept> holder = chain.takeOver(1, "a");
+        for (int i = 0; i < 3 * Chain.SLOTS_AHEAD; i++) {
+            holder.put(CHUNK);
+        }
+        chain.close();
+
+        assertThat(store.list(chain.slotPrefix()))
+                .hasSizeGreaterThanOrEqualTo(3 * Chain.SLOTS_AHEAD)
+                .allMatch(slot -> slot.size() == 0);
+    }
+
+    @Test
+    void deletingLinksLeavesTheSealsThatFenceOldHolders() {
+        ChainWriter<Count, Kept> old = chain.takeOver(1, "a");
+        commitChunk(old);
+        ChainWriter<Count, Kept> successor = chain.takeOver(2, "b");
+        commitChunk(successor);
+        commitChunk(successor);
+
+        chain.deleteLinks(0, successor.tail().index());
+
+        assertThat(store.list("job/links/")).hasSize(3);
+        assertThatThrownBy(() -> old.commit(new Count(9), List.of(), List.of())).isInstanceOf(Fenced.class);
+        assertThatThrownBy(() -> chain.between(0, chain.tail())).isInstanceOf(MissingObject.class);
+    }
+
+    @Test
+    void aChangedByteOrAnUnknownVersionIsRefused() {
+        StoredForm<Count> form = StoredForm.of(Count.class);
+        byte[] good = form.encode(new Count(5));
+        assertThat(form.decode("k", good)).isEqualTo(new Count(5));
+
+        for (int i = 0; i < good.length; i++) {
+            byte[] bad = good.clone();
+            bad[i] ^= 2;
+            assertThatThrownBy(() -> form.decode("k", bad))
+                    .isInstanceOf(Damaged.class)
+                    .hasMessageContaining(i == 7 ? "format version 3 is unknown" : "cannot read stored object k");
+        }
+    }
+
+    private static String commitChunk(ChainWriter<Count, Kept> writer) {
+        String object = writer.put(CHUNK);
+        writer.commit(new Count(writer.state().value() + 1), List.of(new Kept(object)), List.of(object));
+        return object;
+    }
+}
