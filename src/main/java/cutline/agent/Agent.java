@@ -75,7 +75,9 @@ public final class Agent implements AutoCloseable {
         Thread running = thread;
         if (running != null) {
             running.interrupt();
-            Uninterruptibles.awaitUninterruptibly(stopped, TIME_TO_HAND_OVER);
+            if (!Uninterruptibles.awaitUninterruptibly(stopped, TIME_TO_HAND_OVER)) {
+                LOG.warn("could not hand over in time; the leases will expire instead");
+            }
         }
     }
 

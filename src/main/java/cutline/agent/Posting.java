@@ -10,7 +10,6 @@ import cutline.mongo.Member;
 import cutline.store.StoreAddress;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;

@@ -41,11 +41,12 @@ final class Seats {
 
     /** True if a lease is free and this agent is waiting for its turn to claim it. */
     boolean fill(Map<Duty, Supplier<Job>> duties) {
-        for (Duty duty : List.copyOf(seats.keySet())) {
+        seats.forEach((duty, seat) -> {
             if (!duties.containsKey(duty)) {
-                seats.remove(duty).turn().ifPresent(turn -> turn.stop("the job has ended"));
+                seats.remove(duty);
+                seat.turn().ifPresent(turn -> turn.stop("the job has ended"));
             }
-        }
+        });
         boolean waiting = false;
         for (Map.Entry<Duty, Supplier<Job>> duty : duties.entrySet()) {
             waiting |= fill(duty.getKey(), duty.getValue());

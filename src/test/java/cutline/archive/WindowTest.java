@@ -50,8 +50,8 @@ class WindowTest {
 
     @Test
     void aRemovedShardsLogDoesNotStandInForItsNamesake() {
-        Coverage config =
-                config(new Membership("east", ClusterTime.MIN, at(40)), new Membership("east", at(50), ClusterTime.MAX));
+        Coverage config = config(
+                new Membership("east", ClusterTime.MIN, at(40)), new Membership("east", at(50), ClusterTime.MAX));
         Window window = window(config, covering(SHARD, 5, 10, 65), covering(NAMESAKE, 55, 60, 100));
 
         assertThat(window.contains(at(52))).isFalse();

@@ -45,7 +45,7 @@ public abstract class TableContract {
         Row<BsonDocument> first = table().insert(name, ONE).orElseThrow();
         assertThat(table().delete(first)).isTrue();
         assertThat(table().replace(first, TWO)).isEmpty();
-        table().insert(name, ONE).orElseThrow();
+        assertThat(table().insert(name, ONE)).isPresent();
 
         assertThat(table().replace(first, TWO)).isEmpty();
         assertThat(table().delete(first)).isFalse();
@@ -111,9 +111,10 @@ public abstract class TableContract {
     }
 
     private static <T> T onlyWinner(IntFunction<Optional<T>> attempt) {
-        List<T> winners = Parallel.map(CONTENDERS, IntStream.range(0, CONTENDERS).boxed().toList(), attempt::apply).stream()
-                .flatMap(Optional::stream)
-                .toList();
+        List<T> winners =
+                Parallel.map(CONTENDERS, IntStream.range(0, CONTENDERS).boxed().toList(), attempt::apply).stream()
+                        .flatMap(Optional::stream)
+                        .toList();
         assertThat(winners).hasSize(1);
         return winners.getFirst();
     }
