@@ -2,6 +2,7 @@ package cutline.cli;
 
 import com.google.common.base.Ascii;
 import cutline.archive.Archive;
+import cutline.backup.BackupRequest;
 import cutline.base.Refused;
 import cutline.control.Control;
 import cutline.control.Row;
@@ -9,7 +10,6 @@ import cutline.control.Rows;
 import cutline.control.Schedule;
 import cutline.control.Settings;
 import cutline.mongo.Cluster;
-import cutline.mongo.Server;
 import cutline.monitor.MongoVersions;
 import cutline.monitor.Topology;
 import cutline.store.ObjectStore;
@@ -18,11 +18,8 @@ import cutline.store.StoreCheck;
 import cutline.store.Stores;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.ZoneOffset;
-import java.time.temporal.ChronoUnit;
 import java.util.Objects;
 import java.util.Optional;
-import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -77,7 +74,8 @@ final class InitCommand implements Runnable {
             }
             Settings saved = Failovers.outlast(() -> save(connected));
             output.result(
-                    StatusJson.settings(saved), "Saved: " + StatusScreen.describe(saved) + "\n" + nextStep(saved));
+                    StatusJson.settings(saved),
+                    "Saved: " + StatusScreen.describe(saved) + "\n" + begin(connected.control(), saved));
         }
     }
 
@@ -100,8 +98,8 @@ final class InitCommand implements Runnable {
             StoreAddress store = store(current.map(row -> row.value().store()));
             current.ifPresent(row -> checkMove(control, row.value().store(), store));
             claim(connected, store);
-            Instant now = clockOf(connected);
-            Settings wanted = changed(current.map(Row::value).orElseGet(() -> defaults(store, now)), store, now);
+            Settings defaults = new Settings(store, Schedule.HOURLY, USUAL_RETENTION, false, null);
+            Settings wanted = changed(current.map(Row::value).orElse(defaults), store);
             Optional<Row<Settings>> written = current.isEmpty()
                     ? control.settings().insert(Rows.ONLY, wanted)
                     : control.settings().replace(current.get(), wanted);
@@ -117,12 +115,17 @@ final class InitCommand implements Runnable {
                 .or(() -> current.map(StoreAddress::toString))
                 .orElseThrow(() -> new WrongUsage("this cluster has no store yet; give --store s3://BUCKET/PREFIX"));
         StoreAddress parsed = StoreOption.parse(wanted, endpoint);
-        return current.filter(same -> endpoint == null && same.toString().equals(parsed.toString()))
+        return current.filter(same -> endpoint == null && isSameFolder(same, parsed))
                 .orElse(parsed);
     }
 
+    /** Another endpoint alone is taken to be the same store at a new address. */
+    private static boolean isSameFolder(StoreAddress one, StoreAddress other) {
+        return one.bucket().equals(other.bucket()) && one.prefix().equals(other.prefix());
+    }
+
     private void checkMove(Control control, StoreAddress from, StoreAddress to) {
-        if (from.equals(to)) {
+        if (isSameFolder(from, to)) {
             return;
         }
         control.operations().running().ifPresent(operation -> {
@@ -139,28 +142,15 @@ final class InitCommand implements Runnable {
         }
     }
 
-    /** Ticks are judged by the database's clock, which this machine's may not match. */
-    private static Instant clockOf(Cluster connected) {
-        BsonDocument hello = connected.config().run(Server.ADMIN, Server.command("hello"));
-        return Instant.ofEpochMilli(hello.getDateTime("localTime").getValue());
-    }
-
-    /** On this minute of every hour, with this hour's backup already due. */
-    private static Settings defaults(StoreAddress store, Instant now) {
-        Instant minute = now.truncatedTo(ChronoUnit.MINUTES);
-        String hourly = minute.atZone(ZoneOffset.UTC).getMinute() + " * * * *";
-        return new Settings(store, hourly, USUAL_RETENTION, false, minute.minus(Duration.ofHours(1)));
-    }
-
     /** A new schedule counts from now, so that it owes no backup for the past. */
-    private Settings changed(Settings old, StoreAddress store, Instant now) {
+    private Settings changed(Settings old, StoreAddress store) {
         String cron = schedule == null ? old.schedule() : cron(schedule);
         return new Settings(
                 store,
                 cron,
                 Objects.requireNonNullElse(retain, old.retain()),
-                old.keepLog(),
-                Objects.equals(cron, old.schedule()) ? old.lastTick() : now);
+                old.keepLog() && isSameFolder(old.store(), store),
+                Objects.equals(cron, old.schedule()) ? old.lastTick() : null);
     }
 
     private static @Nullable String cron(String typed) {
@@ -171,15 +161,20 @@ final class InitCommand implements Runnable {
         }
     }
 
-    private static String nextStep(Settings saved) {
+    /** Unless a schedule was named, the first backup does not wait for the first tick. */
+    private String begin(Control control, Settings saved) {
         if (saved.schedule() == null) {
             return "No backups are scheduled; 'cutline backup' takes one.";
         }
-        Instant now = Instant.now();
-        Instant next = new Schedule(saved.schedule())
-                .firstAfter(Objects.requireNonNullElse(saved.lastTick(), now))
-                .orElseThrow();
-        return "The agents start the next backup " + (next.isAfter(now) ? "at " + next : "now")
-                + "; see 'cutline status'.";
+        if (schedule != null || saved.keepLog()) {
+            return "The next backup starts at "
+                    + new Schedule(saved.schedule()).firstAfter(Instant.now()).orElseThrow() + ".";
+        }
+        try {
+            String id = BackupCommand.start(control, new BackupRequest(false, 0));
+            return "Started the first backup. Follow it with: cutline wait " + id;
+        } catch (Refused busy) {
+            return "The first backup has to wait: " + busy.getMessage();
+        }
     }
 }

@@ -5,7 +5,7 @@ import cutline.lab.SandboxCommand;
 import cutline.lab.server.StoreCommand;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
-import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
@@ -24,7 +24,10 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             // Setting up and backing up
             InitCommand.class,
+            AgentCommand.class,
+            BackupCommand.class,
             WaitCommand.class,
+            CancelCommand.class,
 
             // Restoring
 
@@ -88,11 +91,14 @@ public final class Main {
     }
 
     /** The version in the jar's manifest. */
+    static String release() {
+        return Objects.requireNonNullElse(Main.class.getPackage().getImplementationVersion(), "unpackaged");
+    }
+
     static final class Release implements IVersionProvider {
         @Override
         public String[] getVersion() {
-            @Nullable String version = Main.class.getPackage().getImplementationVersion();
-            return new String[] {"cutline " + (version == null ? "(unpackaged)" : version)};
+            return new String[] {"cutline " + release()};
         }
     }
 }

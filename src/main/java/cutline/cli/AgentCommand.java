@@ -1,0 +1,70 @@
+package cutline.cli;
+
+import com.mongodb.ConnectionString;
+import cutline.agent.Agent;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "agent",
+        description = {
+            "Run one agent, beside one mongod, in the foreground.",
+            "It may start before init. On SIGTERM it hands its work to a peer at once."
+        },
+        footer = {"%nExample:", "  cutline agent --node mongodb://localhost:27018"})
+final class AgentCommand implements Runnable {
+    @Option(
+            names = "--node",
+            paramLabel = "URI",
+            defaultValue = "${env:CUTLINE_NODE}",
+            description = "The mongod that it stands beside. Default: $CUTLINE_NODE.")
+    @Nullable
+    String node;
+
+    @Option(
+            names = "--state-dir",
+            paramLabel = "DIR",
+            defaultValue = "${env:STATE_DIRECTORY:-${sys:user.home}/.local/state/cutline}",
+            description = "Where it keeps the store's address. Default: ${DEFAULT-VALUE}.")
+    Path stateDir;
+
+    @Option(
+            names = "--listen",
+            paramLabel = "HOST:PORT|off",
+            defaultValue = "${env:CUTLINE_LISTEN:-" + Listener.USUAL_ADDRESS + "}",
+            description = "Where it serves the status page, /metrics and /health. Default: $CUTLINE_LISTEN, or "
+                    + Listener.USUAL_ADDRESS + ". If the port is taken it uses a free one, and logs it.")
+    String listen;
+
+    @Override
+    public void run() {
+        System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.cutline", "info");
+        Agent agent = new Agent(member(), stateDir, Main.release());
+        // A stop that was asked for is a success, which the JVM's own status after a signal would deny.
+        Thread handOver = new Thread(() -> {
+            agent.close();
+            Runtime.getRuntime().halt(ExitStatus.DONE);
+        });
+        try (Listener _ = new Listener(listen, agent)) {
+            Runtime.getRuntime().addShutdownHook(handOver);
+            agent.run();
+        } catch (RuntimeException | Error e) {
+            Runtime.getRuntime().removeShutdownHook(handOver);
+            throw e;
+        }
+    }
+
+    private ConnectionString member() {
+        if (node == null) {
+            throw new WrongUsage("which mongod? Give --node mongodb://HOST:PORT, or set CUTLINE_NODE");
+        }
+        ConnectionString uri = MongoUris.parse("--node", node);
+        if (uri.isSrvProtocol() || uri.getHosts().size() != 1) {
+            throw new WrongUsage(
+                    "--node names the one mongod that this agent stands beside, not its whole replica set");
+        }
+        return uri;
+    }
+}

@@ -1,0 +1,88 @@
+package cutline.cli;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Suppliers;
+import com.google.common.net.HostAndPort;
+import cutline.agent.Agent;
+import cutline.agent.AgentState;
+import cutline.base.Failure;
+import cutline.job.Site;
+import cutline.monitor.Metrics;
+import cutline.monitor.MonitorServer;
+import cutline.monitor.StatusReader;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Puts an agent's status page, metrics and health where {@code --listen} says. */
+final class Listener implements AutoCloseable {
+    static final String USUAL_ADDRESS = "127.0.0.1:9477";
+    private static final HostAndPort USUAL = HostAndPort.fromString(USUAL_ADDRESS);
+    private static final Logger LOG = LoggerFactory.getLogger(Listener.class);
+    /** However many are asking, the cluster and the store are read no more often than this. */
+    private static final Duration FRESH_FOR = Duration.ofSeconds(2);
+
+    private final Optional<MonitorServer> server;
+
+    Listener(String typed, Agent agent) {
+        server = parse(typed).map(address -> serve(address, content(agent)));
+        server.ifPresent(started -> LOG.info("status page, /metrics and /health at {}", started.url()));
+    }
+
+    /** Empty for {@code off}. A port alone is on loopback, and a host alone has the usual port. */
+    static Optional<InetSocketAddress> parse(String typed) {
+        String text = Ascii.toLowerCase(typed.strip()).replaceAll("^http://|/$", "");
+        if (text.equals("off")) {
+            return Optional.empty();
+        }
+        try {
+            HostAndPort parts = HostAndPort.fromString(text.matches("\\d+") ? ":" + text : text);
+            InetSocketAddress address = new InetSocketAddress(
+                    parts.getHost().isEmpty() ? USUAL.getHost() : parts.getHost(),
+                    parts.getPortOrDefault(USUAL.getPort()));
+            if (address.isUnresolved()) {
+                throw new WrongUsage("--listen names an unknown host, '" + parts.getHost() + "'");
+            }
+            return Optional.of(address);
+        } catch (IllegalArgumentException wrong) {
+            throw new WrongUsage("--listen takes HOST:PORT or off, not '" + typed + "'");
+        }
+    }
+
+    @Override
+    public void close() {
+        server.ifPresent(MonitorServer::close);
+    }
+
+    /** Backups matter more than the page, so a port that is taken does not stop the agent. */
+    private static MonitorServer serve(InetSocketAddress address, MonitorServer.Content content) {
+        try {
+            return new MonitorServer(address, content);
+        } catch (IOException e) {
+            if (e instanceof BindException && address.getPort() != 0) {
+                LOG.warn("cannot listen on port {} ({}); using a free one", address.getPort(), e.getMessage());
+                return serve(new InetSocketAddress(address.getAddress(), 0), content);
+            }
+            throw new Failure(
+                    "cannot listen on " + address.getHostString() + ": " + e.getMessage()
+                            + ". Give --listen an address of this machine",
+                    e);
+        }
+    }
+
+    private static MonitorServer.Content content(Agent agent) {
+        return new MonitorServer.Content(
+                Suppliers.memoizeWithExpiration(() -> statusJson(agent), FRESH_FOR),
+                Suppliers.memoizeWithExpiration(() -> Metrics.of(agent.state(), Main.release()), FRESH_FOR),
+                () -> Metrics.ailment(agent.state()));
+    }
+
+    private static String statusJson(Agent agent) {
+        Site site = agent.state().map(AgentState::site).orElseThrow(() -> new Failure(Metrics.NO_GROUP));
+        return Json.plain(StatusJson.of(new StatusReader(site.cluster(), site.archives(), site.clock()).read()));
+    }
+}

@@ -1,0 +1,192 @@
+package cutline.monitor;
+
+import com.mongodb.MongoException;
+import cutline.agent.AgentState;
+import cutline.archive.Archive;
+import cutline.archive.GroupView;
+import cutline.archive.LedgerState;
+import cutline.archive.Outcome;
+import cutline.base.ClusterTime;
+import cutline.base.Failure;
+import cutline.control.Lease;
+import cutline.control.Schedule;
+import cutline.control.Settings;
+import cutline.job.Site;
+import cutline.store.StoreUnavailable;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * One agent's Prometheus metrics. They cover its own group and come from its member and the store, so scraping every
+ * agent costs the config group nothing, and works while that group is down.
+ */
+public final class Metrics {
+    public static final String NO_GROUP = "the agent is waiting for its member to answer and to be in a cluster";
+
+    private final MetricSnapshots.Builder gauges = MetricSnapshots.builder();
+    private final Labels labels;
+
+    private Metrics(Labels labels) {
+        this.labels = labels;
+    }
+
+    /** Empty while the agent could take work. */
+    public static Optional<String> ailment(Optional<AgentState> state) {
+        if (state.isEmpty()) {
+            return Optional.of(NO_GROUP);
+        }
+        return state.get().inContact()
+                ? Optional.ofNullable(state.get().standingBack())
+                : Optional.of("the agent cannot read the control tables in the config group");
+    }
+
+    public static String of(Optional<AgentState> state, String version) {
+        Metrics metrics = new Metrics(
+                state.map(known -> Labels.of("group", known.site().group().name()))
+                        .orElse(Labels.EMPTY));
+        metrics.gauge("agent_version", "The release, as a label.", 1, Labels.of("version", version));
+        metrics.flag(
+                "agent_healthy",
+                "Whether the agent could take work.",
+                ailment(state).isEmpty());
+        state.ifPresent(metrics::add);
+        return PrometheusTextFormatWriter.create().toDebugString(metrics.gauges.build());
+    }
+
+    private void add(AgentState state) {
+        flag(
+                "log_holder",
+                "Whether this agent stores its group's log.",
+                state.held().stream().anyMatch(Metrics::isLog));
+        state.board()
+                .lease(Lease.LOG)
+                .ifPresent(log -> gauge(
+                        "log_token",
+                        "Rises by one at each takeover of the log.",
+                        log.value().claimed().token()));
+        Optional.ofNullable(state.board().operation())
+                .flatMap(operation -> state.board().lease(operation.id()))
+                .ifPresent(part -> addPart(part.value()));
+        Optional<ClusterTime> storedThrough = Optional.ofNullable(state.board().settings())
+                .flatMap(settings -> addStore(state.site(), settings.value()));
+        if (state.member() != null) {
+            addOplog(state.site(), storedThrough);
+        }
+    }
+
+    private void addPart(Lease part) {
+        gauge(
+                "operation_token",
+                "Rises by one at each takeover of the running operation.",
+                part.claimed().token());
+        gauge(
+                "operation_done_bytes",
+                "The group's progress in the running operation.",
+                part.progress().bytesDone());
+        gauge(
+                "operation_size_bytes",
+                "An estimate of the group's whole part.",
+                part.progress().bytesTotal());
+    }
+
+    /** Returns how far the group's log is stored, if it is being kept. */
+    private Optional<ClusterTime> addStore(Site site, Settings settings) {
+        String help = "Whether the agent can read the store.";
+        try {
+            Archive archive = site.archive(settings.store());
+            LedgerState ledger = archive.contents();
+            GroupView view = new GroupView(archive, site.group(), ledger.backups());
+            flag("store_up", help, true);
+            addBackups(ledger, settings, site.clock().now());
+            addLag(view, site.clock().now());
+            return view.log().openEpoch().map(_ -> view.log().settled());
+        } catch (StoreUnavailable | Failure e) {
+            flag("store_up", help, false);
+            return Optional.empty();
+        }
+    }
+
+    private void addBackups(LedgerState ledger, Settings settings, Instant now) {
+        List<Outcome> backups = ledger.backups();
+        flag(
+                "last_backup_failed",
+                "Whether the newest backup failed.",
+                !backups.isEmpty() && !backups.getLast().isDone());
+        flag(
+                "dirty",
+                "Whether a restore has changed live data and not finished.",
+                ledger.dirty().stream().anyMatch(span -> span.until().equals(ClusterTime.MAX)));
+        Optional<Instant> lastGood =
+                backups.reversed().stream().filter(Outcome::isDone).findFirst().map(Outcome::endedAt);
+        gauge(
+                "last_backup_timestamp_seconds",
+                "When the last good backup ended; 0 if there is none.",
+                lastGood.orElse(Instant.EPOCH).getEpochSecond());
+        Optional.ofNullable(settings.schedule())
+                .flatMap(cron -> lastGood.flatMap(new Schedule(cron)::firstAfter))
+                .ifPresent(due -> gauge(
+                        "backup_overdue_seconds", "How long ago the next backup fell due.", secondsSince(due, now)));
+    }
+
+    private void addLag(GroupView view, Instant now) {
+        view.log().epochs().stream()
+                .filter(epoch -> !view.coverage().basesIn(epoch).isEmpty())
+                .map(epoch -> epoch.settled().instant())
+                .max(Comparator.naturalOrder())
+                .ifPresent(newest -> gauge(
+                        "restorable_lag_seconds",
+                        "The age of the group's newest restorable time.",
+                        secondsSince(newest, now)));
+    }
+
+    private void addOplog(Site site, Optional<ClusterTime> storedThrough) {
+        OplogSize oplog;
+        try {
+            oplog = OplogSize.of(site.member().server());
+        } catch (MongoException memberIsDown) {
+            return;
+        }
+        gauge(
+                "oplog_window_seconds",
+                "How long the member keeps an entry, at its write rate.",
+                oplog.window().toSeconds());
+        storedThrough.ifPresent(time -> gauge(
+                "oplog_headroom_seconds",
+                "How long until the member drops an entry that is not stored.",
+                oplog.headroom(time).toSeconds()));
+    }
+
+    private void flag(String name, String help, boolean value) {
+        gauge(name, help, value ? 1 : 0);
+    }
+
+    private void gauge(String name, String help, long value) {
+        gauge(name, help, value, Labels.EMPTY);
+    }
+
+    private void gauge(String name, String help, long value, Labels more) {
+        gauges.metricSnapshot(GaugeSnapshot.builder()
+                .name("cutline_" + name)
+                .help(help)
+                .dataPoint(GaugeDataPointSnapshot.builder()
+                        .labels(labels.merge(more))
+                        .value((double) value)
+                        .build())
+                .build());
+    }
+
+    private static boolean isLog(Lease lease) {
+        return lease.job().equals(Lease.LOG);
+    }
+
+    private static long secondsSince(Instant then, Instant now) {
+        return Math.max(0, now.getEpochSecond() - then.getEpochSecond());
+    }
+}
