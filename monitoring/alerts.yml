@@ -1,0 +1,75 @@
+# Prometheus alert rules. They expect a scrape job for each cluster, whose name starts with "cutline".
+groups:
+  - name: cutline
+    rules:
+      - alert: CutlineRestorableTimeLags
+        expr: min without (instance) (cutline_restorable_lag_seconds) > 120
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Recent writes cannot be restored: {{ $labels.group }} is {{ $value | humanizeDuration }} behind."
+          action: "Run 'cutline status'."
+
+      - alert: CutlineOplogHeadroomLow
+        expr: max without (instance) (cutline_oplog_headroom_seconds) < 1800
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "If its log is not stored, {{ $labels.group }} gets a gap in {{ $value | humanizeDuration }}."
+          action: "Mend what 'cutline status' shows, or enlarge the oplog as 'cutline doctor' says."
+
+      - alert: CutlineBackupOverdue
+        expr: min without (instance, group) (cutline_backup_overdue_seconds) > 3 * 3600
+        labels: {severity: critical}
+        annotations:
+          summary: "No backup has finished, though one fell due {{ $value | humanizeDuration }} ago."
+          action: "Run 'cutline status' and 'cutline events'."
+
+      - alert: CutlineNoGoodBackup
+        expr: max without (instance, group) (cutline_last_backup_timestamp_seconds) == 0
+        for: 6h
+        labels: {severity: critical}
+        annotations:
+          summary: "The store holds no finished backup."
+          action: "Run 'cutline backup'."
+
+      - alert: CutlineLastBackupFailed
+        expr: max without (instance, group) (cutline_last_backup_failed) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "The last backup failed."
+          action: "'cutline list' gives the reason."
+
+      - alert: CutlineRestoreUnfinished
+        expr: max without (instance, group) (cutline_dirty) == 1
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "A restore has changed live data and has not finished. Writes are blocked."
+          action: "Run 'cutline status'. If no restore is running, run it again."
+
+      - alert: CutlineFrequentTakeovers
+        # A new operation's token starts again at 1, which delta does not count as a takeover.
+        expr: >
+          max without (instance) (delta(cutline_log_token[30m])) > 4
+          or max without (instance) (delta(cutline_operation_token[30m])) > 4
+        labels: {severity: warning}
+        annotations:
+          summary: "Work on {{ $labels.group }} keeps changing hands."
+          action: "'cutline events' says why each holder stopped."
+
+      - alert: CutlineStoreUnreachable
+        expr: cutline_store_up == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot read the store."
+          action: "Check the store, and that agent's AWS credentials and key file."
+
+      - alert: CutlineAgentDown
+        expr: up{job=~"cutline.*"} == 0 or cutline_agent_healthy == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The agent at {{ $labels.instance }} can take no work."
+          action: "Its /health gives the reason; if that does not answer, start the agent."
