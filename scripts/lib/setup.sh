@@ -4,6 +4,8 @@
 root=$(cd "$(dirname "${BASH_SOURCE[0]}")/../.." && pwd)
 # shellcheck source=scripts/lib/java.sh
 source "$root/scripts/lib/java.sh"
+# shellcheck source=scripts/lib/startup-cache.sh
+source "$root/scripts/lib/startup-cache.sh"
 
 MONGODB_VERSION=8.0.23
 
@@ -58,4 +60,6 @@ maven() {
 
 build() {
   maven --quiet -Dmaven.test.skip package >&2
+  make_startup_cache "$JAVA_HOME/bin/java" "$root/target/cutline.jar" ||
+    echo "There is no start-up cache, so commands will start more slowly." >&2
 }

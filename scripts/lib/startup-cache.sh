@@ -1,0 +1,19 @@
+# shellcheck shell=bash
+# The JVM's ahead-of-time cache, which bin/cutline uses when it lies beside the jar.
+
+# make_startup_cache JAVA JAR
+make_startup_cache() {
+  local java=$1 jar=$2 cache=${2%.jar}.aot log
+  if [[ $cache -nt $jar ]] && "$java" -XX:AOTMode=on "-XX:AOTCache=$cache" -cp "$jar" -version &>/dev/null; then
+    return 0
+  fi
+  # Linking would load every cached class at each start. Cached adapters are machine code for this host's processor.
+  if log=$("$java" -Xmx1g -XX:+UseSerialGC -XX:-AOTClassLinking -XX:+UnlockDiagnosticVMOptions -XX:-AOTAdapterCaching \
+    "-XX:AOTCacheOutput=$cache.$$" -cp "$jar" cutline.cli.Rehearsal 2>&1); then
+    mv -f "$cache.$$" "$cache"
+  else
+    rm -f "$cache.$$"*
+    tail -n 20 <<<"$log" >&2
+    return 1
+  fi
+}
