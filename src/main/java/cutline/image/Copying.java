@@ -27,7 +27,7 @@ final class Copying {
     Copying(Scanner scanner, Pace pace, ChainWriter<ImageState, Chunk> writer, Committed committed, RunReader reader) {
         this.scanner = scanner;
         this.pace = pace;
-        this.hold = scanner.patience().hold();
+        this.hold = scanner.retries().hold();
         this.writer = writer;
         this.committed = committed;
         this.reader = reader;
@@ -46,10 +46,7 @@ final class Copying {
     void commit(List<RunBytes> runs, List<IdRange> ranges) {
         List<RunRef> stored = runs.stream().map(writer::put).toList();
         Chunk chunk = new Chunk(stored, scanner.snapshots().newest(), ranges);
-        writer.commit(
-                writer.state(),
-                List.of(chunk),
-                stored.stream().map(RunRef::object).toList());
+        writer.commit(writer.state(), List.of(chunk), chunk.objects());
         committed.add(chunk);
         report();
     }

@@ -1,6 +1,7 @@
 package cutline.image;
 
 import com.mongodb.MongoCommandException;
+import cutline.bson.RawDocument;
 import cutline.mongo.RawCursor;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,6 +12,7 @@ import org.bson.BsonBinary;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonString;
+import org.bson.BsonType;
 import org.bson.RawBsonDocument;
 
 /** Samples a collection's {@code _id}s, to cut it into ranges and to see whether reading those would be fast. */
@@ -49,6 +51,9 @@ final class IdOrder {
         long keys = 0;
         long jumps = 0;
         for (byte[] start : evenly(PROBES + 1)) {
+            if (RawDocument.of(start).first().type() == BsonType.MAX_KEY) {
+                continue; // The server refuses a scan that starts there.
+            }
             BsonDocument query = RecordRange.idsOnly(IdWalk.byId()).append("min", new RawBsonDocument(start));
             long[] recordIds = scanner.peek(source, query, KEYS_PER_PROBE).stream()
                     .mapToLong(RecordRange::recordIdOf)
@@ -97,7 +102,7 @@ final class IdOrder {
                 .append("collectionUUID", new BsonBinary(source.uuid()))
                 .append("pipeline", pipeline)
                 .append("cursor", new BsonDocument("batchSize", new BsonInt32(count + 1)));
-        return scanner.patience().hold().waiting(() -> {
+        return scanner.retries().hold().waiting(() -> {
             List<byte[]> ids = new ArrayList<>();
             try (RawCursor cursor = scanner.snapshots().server().open(source.db(), aggregate)) {
                 cursor.forEach(ids::add);

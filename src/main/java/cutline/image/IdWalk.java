@@ -11,8 +11,7 @@ import org.bson.BsonInt32;
 import org.bson.RawBsonDocument;
 
 /**
- * Walks a range of the {@code _id} index. It uses index bounds and never a filter: {@code $gt} stays within one type,
- * and even {@code $ne} loses a document whose {@code _id} is MaxKey.
+ * Walks a range of the {@code _id} index. It uses index bounds, as a {@code $gt} filter stays within one type.
  */
 final class IdWalk implements Walk {
     private static final BsonInt32 ONE = new BsonInt32(1);
@@ -50,8 +49,9 @@ final class IdWalk implements Walk {
     @Override
     public BsonDocument query() {
         BsonDocument query = byId();
-        // A range with no end could chase inserts for ever. If one cursor was not enough, the last document ends it.
-        seekingLast = opened && left.to() == null;
+        // A range with no end is ended at the last document, which is read by itself. Otherwise it could chase inserts
+        // for ever, and min without max stops short of an _id that is MaxKey.
+        seekingLast = left.to() == null && (opened || left.from() != null);
         opened = true;
         if (seekingLast) {
             return query.append("sort", new BsonDocument("_id", new BsonInt32(-1)))

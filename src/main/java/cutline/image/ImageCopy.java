@@ -21,7 +21,6 @@ import cutline.run.RunRef;
 import cutline.run.RunWriter;
 import cutline.run.Sorter;
 import cutline.run.Version;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -37,7 +36,7 @@ public final class ImageCopy {
     private final Hold hold;
     private final Clock clock;
     private final ImageRequest request;
-    private final Patience patience;
+    private final Retries retries;
     private final RunReader reader;
     private final ChainWriter<ImageState, Chunk> writer;
 
@@ -52,7 +51,7 @@ public final class ImageCopy {
         this.hold = hold;
         this.clock = clock;
         this.request = request;
-        this.patience = new Patience(member, hold);
+        this.retries = new Retries(member, hold);
         this.reader = reader;
         this.writer = writer;
     }
@@ -83,21 +82,27 @@ public final class ImageCopy {
     private void storeCatalog() {
         hold.note("reading the catalog");
         Snapshots snapshots = new Snapshots(member.server(), request.notBefore());
-        patience.get(snapshots::now);
+        retries.get(snapshots::now);
+        Chunk catalog = retries.get(() -> uploadCatalog(snapshots));
+        writer.commit(
+                new ImageState(request.epoch(), catalog.time(), writer.tail().index() + 1, null),
+                List.of(catalog),
+                catalog.objects());
+    }
+
+    private Chunk uploadCatalog(Snapshots snapshots) {
         try (Sorter sorter = new Sorter(CATALOG_RUN_BYTES)) {
             ClusterTime from = snapshots.listCatalog((entry, time) -> {
-                Source.of(entry);
+                Source.requireRestorable(entry);
                 sorter.add(new Version(entry.key(), time, 0, Version.Kind.IMAGE, entry.toBytes()));
                 hold.progressed();
             });
-            List<RunRef> runs = new ArrayList<>();
             try (Cursor<Version> sorted = sorter.sorted()) {
-                RunWriter.cut(sorted, CATALOG_RUN_BYTES).forEachRemaining(run -> runs.add(writer.put(run)));
+                List<RunRef> runs = Streams.stream(RunWriter.cut(sorted, CATALOG_RUN_BYTES))
+                        .map(writer::put)
+                        .toList();
+                return new Chunk(runs, from, List.of());
             }
-            writer.commit(
-                    new ImageState(request.epoch(), from, writer.tail().index() + 1, null),
-                    List.of(new Chunk(runs, from, List.of())),
-                    runs.stream().map(RunRef::object).toList());
         }
     }
 
@@ -106,8 +111,7 @@ public final class ImageCopy {
         Snapshots snapshots = new Snapshots(member.server(), committed.time());
         Pace pace =
                 new Pace(request.bytesPerSecond(), clock, () -> member.status().lag());
-        Copying copying =
-                new Copying(new Scanner(snapshots, patience, release, clock), pace, writer, committed, reader);
+        Copying copying = new Copying(new Scanner(snapshots, retries, release, clock), pace, writer, committed, reader);
         List<List<Part>> tasks = new Planner(copying).plan(sources(committed));
         hold.note("copying");
         Parallel.forEach(pace.workers(), tasks, task -> copy(copying, task));

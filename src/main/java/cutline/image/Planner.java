@@ -29,7 +29,7 @@ final class Planner {
     List<List<Part>> plan(List<Source> sources) {
         List<Sized> sized = Parallel.map(Pace.MOST_WORKERS, sources, source -> {
             copying.hold.progressed();
-            return new Sized(source, copying.scanner.patience().get(() -> Size.of(copying.server(), source)));
+            return new Sized(source, copying.scanner.retries().get(() -> Size.of(copying.server(), source)));
         });
         copying.expect(sized.stream().mapToLong(each -> each.size().bytes()).sum());
         List<List<Part>> large = new ArrayList<>();

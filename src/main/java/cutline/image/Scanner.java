@@ -8,17 +8,19 @@ import cutline.mongo.RawCursor;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 
 /** Follows a {@link Walk} in pieces. Each piece is one cursor with its own snapshot, so no snapshot lives long. */
-record Scanner(Snapshots snapshots, Patience patience, Release release, Clock clock) {
+record Scanner(Snapshots snapshots, Retries retries, Release release, Clock clock) {
     private static final Duration PIECE = Duration.ofSeconds(1);
     /** A new cursor in {@code _id} order repeats a document, which must stay a small part of the piece. */
     private static final int LEAST_BATCHES_PER_PIECE = 16;
 
-    private static final int MIN_NOT_BELOW_MAX = 51175;
+    /** For an index, and for a clustered collection. */
+    private static final Set<Integer> MIN_NOT_BELOW_MAX = Set.of(51175, 6137401);
 
     /** Takes the batches of a scan. The walk has already moved past each. */
     interface Sink {
@@ -55,7 +57,7 @@ record Scanner(Snapshots snapshots, Patience patience, Release release, Clock cl
 
     /** Empty if the collection has been dropped. */
     <T> Optional<T> attempt(Source source, Supplier<T> read) {
-        return patience.getUnless(() -> snapshots.isDropped(source), read);
+        return retries.getUnless(() -> snapshots.isDropped(source), read);
     }
 
     private List<byte[]> peekTimed(Source source, BsonDocument query) {
@@ -78,7 +80,7 @@ record Scanner(Snapshots snapshots, Patience patience, Release release, Clock cl
         try (RawCursor cursor = snapshots.open(source, query)) {
             drain(cursor, walk, batchSize, sink);
         } catch (MongoCommandException e) {
-            if (e.getCode() != MIN_NOT_BELOW_MAX) {
+            if (!MIN_NOT_BELOW_MAX.contains(e.getCode())) {
                 throw e;
             }
             walk.advance(List.of(), new BsonDocument(), false);

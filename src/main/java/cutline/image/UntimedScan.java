@@ -14,7 +14,6 @@ import java.util.function.Predicate;
 import org.bson.BsonArray;
 import org.bson.BsonBinary;
 import org.bson.BsonDocument;
-import org.bson.BsonInt32;
 import org.bson.BsonString;
 import org.bson.BsonValue;
 import org.bson.RawBsonDocument;
@@ -65,16 +64,14 @@ record UntimedScan(Scanner scanner, Source source) {
     private Optional<Dated> readAlone(byte[] document) {
         Key key = keyOf(document);
         while (true) {
-            Reading reading = read(IdWalk.byId()
-                    .append("min", new RawBsonDocument(IdWalk.boundAt(document)))
-                    .append("limit", new BsonInt32(1)));
+            Reading reading = read(new BsonDocument("filter", new RawBsonDocument(IdWalk.boundAt(document))));
             if (!reading.updated().test(key)) {
                 return reading.batch().stream()
                         .filter(found -> keyOf(found).equals(key))
                         .findAny()
                         .map(found -> new Dated(found, reading.time()));
             }
-            scanner.patience().hold().progressed();
+            scanner.retries().hold().progressed();
         }
     }
 

@@ -1,0 +1,226 @@
+package cutline.image;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.mongodb.MongoNamespace;
+import com.mongodb.WriteConcern;
+import com.mongodb.client.MongoCollection;
+import com.mongodb.client.MongoDatabase;
+import com.mongodb.client.model.Filters;
+import com.mongodb.client.model.Indexes;
+import com.mongodb.client.model.RenameCollectionOptions;
+import com.mongodb.client.model.Updates;
+import cutline.archive.Base;
+import cutline.base.Failure;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.LocalCluster;
+import cutline.lab.sandbox.Node;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
+import org.bson.Document;
+import org.bson.types.MaxKey;
+import org.bson.types.MinKey;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Images of every kind of collection, taken under writes and DDL, on each supported MongoDB. */
+@ParameterizedClass
+@ValueSource(strings = {"7.0.34", "8.0.23", "8.3.7"})
+class CollectionKindsIT {
+    private static final String CLUSTERED = "clusteredIndex: {key: {_id: 1}, unique: true}";
+    private static final String COLLATED = "collation: {locale: 'en', strength: 2}";
+    private static final int COUNT = 12_000;
+
+    private static LocalCluster cluster;
+    private static Node node;
+    private static Rig rig;
+    private final WatchedStore store = new WatchedStore();
+    private final MongoDatabase db = cluster.client().getDatabase("kinds");
+
+    @Parameter
+    String version;
+
+    @BeforeParameterizedClassInvocation
+    static void start(String version, @TempDir Path folder) {
+        cluster = LocalCluster.start(
+                ClusterSpec.replicaSet()
+                        .members(1)
+                        .version(version)
+                        .cacheMb(1024)
+                        .oplogMb(1024),
+                folder);
+        node = cluster.config().primary();
+        rig = new Rig(node);
+    }
+
+    @AfterParameterizedClassInvocation
+    static void stop() {
+        rig.close();
+        cluster.close();
+    }
+
+    @AfterEach
+    void dropData() {
+        db.drop();
+    }
+
+    @Test
+    void everyKindIsExactUnderWrites() {
+        List<Kind> kinds = List.of(
+                new Kind(create("ordered", ""), Data::orderedId),
+                new Kind(create("random", ""), Data::randomId),
+                new Kind(create("clustered", CLUSTERED), Data::randomId),
+                new Kind(create("collated", COLLATED), CollectionKindsIT::cased),
+                new Kind(
+                        create("collatedRandom", COLLATED),
+                        i -> Data.randomId(i).toString()),
+                new Kind(create("clusteredCollated", CLUSTERED + "," + COLLATED), CollectionKindsIT::cased));
+        for (Kind kind : kinds) {
+            Data.load(kind.collection(), COUNT, kind.ids(), 1);
+            for (Object id : Arrays.asList(new MinKey(), new MaxKey(), null, -0.5, new Document("a", 1), true)) {
+                kind.collection().insertOne(Data.document(id, 100));
+            }
+        }
+        db.getCollection("ordered").createIndex(Indexes.hashed("n"));
+        create("empty", "validator: {n: {$gt: 0}}");
+        db.createView("view", "ordered", List.of(new Document("$limit", 1)));
+        MongoCollection<Document> readings = create("readings", "timeseries: {timeField: 'at', metaField: 'sensor'}");
+        AtomicInteger tick = new AtomicInteger();
+        Base base = Data.during(
+                random -> {
+                    Kind kind = kinds.get(random.nextInt(kinds.size()));
+                    Data.change(kind.collection(), COUNT, kind.ids(), random);
+                    readings.insertOne(new Document("at", Instant.ofEpochSecond(tick.incrementAndGet()))
+                            .append("sensor", random.nextInt(20)));
+                },
+                () -> copy(10_000_000));
+        Truth.assertExact(node, store, base);
+    }
+
+    @Test
+    void cappedCollectionsKeepTheirOrderWhileTheyWrapAndChange() {
+        MongoCollection<Document> capped =
+                create("capped", "capped: true, size: 4000000").withWriteConcern(WriteConcern.W1);
+        create("emptyCapped", "capped: true, size: 4096");
+        Data.load(capped, 5000, Data::randomId, 1);
+        AtomicInteger next = new AtomicInteger(5000);
+        Base base = Data.during(
+                random -> {
+                    // Applying this update twice, or not at all, would show.
+                    Object id = Data.randomId(random.nextBoolean() ? 4900 : 4000 + random.nextInt(1000));
+                    capped.updateOne(
+                            Filters.eq(id), Updates.combine(Updates.inc("n", 1), Updates.rename("text", "moved")));
+                    capped.updateOne(Filters.eq(id), Updates.rename("moved", "text"));
+                    if (random.nextInt(4) == 0 && next.get() < 6500) {
+                        capped.insertOne(Data.document(Data.randomId(next.getAndIncrement()), Data.DOCUMENT_BYTES));
+                    }
+                },
+                () -> {
+                    store.failFromUpload(3);
+                    String backup = UUID.randomUUID().toString();
+                    assertThatThrownBy(() -> rig.copy(node, store, backup, 1_000_000))
+                            .hasMessageContaining("ended this turn");
+                    store.heal();
+                    return rig.copy(node, store, backup, 2_000_000);
+                });
+        Truth.assertExact(node, store, base);
+    }
+
+    @Test
+    void hugeDocumentsAmongTinyOnesAreAllCopied() {
+        int nearlyAll = (16 << 20) - 100;
+        for (Kind kind : List.of(
+                new Kind(create("ordered", ""), Data::orderedId),
+                new Kind(create("capped", "capped: true, size: 200000000"), Data::randomId))) {
+            List<Document> documents = new ArrayList<>();
+            for (int i = 0; i < 3000; i++) {
+                documents.add(Data.document(kind.ids().apply(i), i % 1000 == 998 || i == 2997 ? nearlyAll : 20));
+            }
+            kind.collection().insertMany(documents);
+        }
+        Truth.assertExact(node, store, copy(30_000_000));
+    }
+
+    @Test
+    void renamesAndDropsDuringTheCopyLoseNothing() {
+        for (String name : List.of("renamed", "dropped", "replaced", "recreated")) {
+            Data.load(create(name + "Ordered", ""), COUNT, Data::orderedId, 1);
+            Data.load(create(name + "Random", ""), COUNT, Data::randomId, 1);
+        }
+        db.runCommand(
+                Document.parse("{applyOps: [{op: 'c', ns: 'kinds.$cmd', o: {create: 'tmp.agg_out', temp: true}}]}"));
+        Data.load(db.getCollection("tmp.agg_out"), 100, Data::orderedId, 1);
+        store.beforeUpload(count -> {
+            if (count == 3) {
+                rename("tmp.agg_out", "out");
+                for (String order : List.of("Ordered", "Random")) {
+                    rename("renamed" + order, "replaced" + order);
+                    db.getCollection("dropped" + order).drop();
+                    db.getCollection("recreated" + order).drop();
+                    db.getCollection("recreated" + order).insertOne(Data.document(1, 100));
+                }
+            }
+        });
+        Truth.assertExact(node, store, copy(20_000_000));
+    }
+
+    @Test
+    void aCollectionThatIsRenamedWithoutPauseIsStillCopied() {
+        Data.load(create("name0", ""), 3 * COUNT, Data::randomId, 1);
+        AtomicInteger name = new AtomicInteger();
+        Truth.assertExact(
+                node,
+                store,
+                Data.during(_ -> rename("name" + name.get(), "name" + name.incrementAndGet()), () -> copy(20_000_000)));
+    }
+
+    @Test
+    void queryableEncryptionIsRefusedByName() {
+        db.runCommand(new Document("create", "secrets")
+                .append(
+                        "encryptedFields",
+                        new Document(
+                                "fields",
+                                List.of(new Document("path", "pin")
+                                        .append("bsonType", "string")
+                                        .append("keyId", UUID.randomUUID())))));
+        assertThatThrownBy(() -> copy(0))
+                .isInstanceOf(Failure.class)
+                .hasMessageContainingAll("kinds.secrets", "Queryable Encryption");
+        assertThat(store.list("")).noneMatch(object -> object.key().contains("/slots/"));
+    }
+
+    /** Upper and lower case alternate, so the collation's order is not the order of the bytes. */
+    private static Object cased(int i) {
+        return (i % 2 == 0 ? "k" : "K") + "%08d".formatted(i);
+    }
+
+    private Base copy(long bytesPerSecond) {
+        return rig.copy(node, store, UUID.randomUUID().toString(), bytesPerSecond);
+    }
+
+    private MongoCollection<Document> create(String name, String options) {
+        db.runCommand(Document.parse("{create: '" + name + "', " + options + "}"));
+        return db.getCollection(name);
+    }
+
+    private void rename(String from, String to) {
+        db.getCollection(from)
+                .renameCollection(new MongoNamespace(db.getName(), to), new RenameCollectionOptions().dropTarget(true));
+    }
+
+    private record Kind(MongoCollection<Document> collection, IntFunction<Object> ids) {}
+}

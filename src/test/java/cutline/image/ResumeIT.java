@@ -1,0 +1,146 @@
+package cutline.image;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.mongodb.client.MongoCollection;
+import com.mongodb.client.MongoDatabase;
+import com.mongodb.client.model.Collation;
+import com.mongodb.client.model.CreateCollectionOptions;
+import com.mongodb.client.model.Filters;
+import cutline.archive.Base;
+import cutline.archive.Manifest;
+import cutline.base.Failure;
+import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.LocalCluster;
+import cutline.lab.sandbox.Node;
+import cutline.run.RunRef;
+import cutline.store.StoreUnavailable;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.IntFunction;
+import org.bson.Document;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A copy that changes hands between the members of one replica set. */
+class ResumeIT {
+    private static final int COUNT = 100_000;
+    private static final long RATE = 20_000_000;
+
+    private static LocalCluster cluster;
+    private static Rig rig;
+    private final WatchedStore store = new WatchedStore();
+    private final String backup = UUID.randomUUID().toString();
+    private final MongoDatabase db = cluster.client().getDatabase("resume");
+    private final MongoCollection<Document> parcels = db.getCollection("parcels");
+    private final Node primary = cluster.config().primary();
+    private final List<Node> secondaries = cluster.config().secondaries();
+
+    @BeforeAll
+    static void start(@TempDir Path folder) {
+        cluster = LocalCluster.start(ClusterSpec.replicaSet().oplogMb(1024), folder);
+        rig = new Rig(cluster.config().primary());
+    }
+
+    @AfterAll
+    static void stop() {
+        rig.close();
+        cluster.close();
+    }
+
+    @AfterEach
+    void dropData() {
+        db.drop();
+    }
+
+    @Test
+    void orderedIdsContinueOnAnotherMember() {
+        assertResumes("ordered", Data::orderedId);
+    }
+
+    @Test
+    void randomIdsContinueOnAnotherMember() {
+        assertResumes("random", Data::randomId);
+    }
+
+    @Test
+    void collatedRandomIdsContinueOnAnotherMember() {
+        db.createCollection(
+                "parcels",
+                new CreateCollectionOptions()
+                        .collation(Collation.builder().locale("en").build()));
+        assertResumes("collated random", i -> Data.randomId(i).toString());
+    }
+
+    @Test
+    void aResyncedMemberWithOtherRecordIdsContinues() {
+        Data.load(parcels, COUNT, Data::randomId, 4);
+        parcels.deleteMany(Filters.lt("_id", new UUID(0x5000_0000_0000_0000L, 0)));
+        Node member = secondaries.getFirst();
+        stopAtUpload(member, 5);
+        member.wipe();
+        member.start();
+        Await.until("the member to sync", member::isSecondary);
+        Truth.assertExact(primary, store, rig.copy(member, store, backup, 0));
+    }
+
+    @Test
+    void aRestartDuringTheCopyEndsTheTurn() {
+        Data.load(parcels, COUNT / 2, Data::randomId, 4);
+        Node member = secondaries.getFirst();
+        store.beforeUpload(count -> {
+            if (count == 3) {
+                member.restart();
+                Await.until("the member to return", member::isSecondary);
+            }
+        });
+        assertThatThrownBy(() -> rig.copy(member, store, backup, RATE)).isNotInstanceOf(Failure.class);
+        Truth.assertExact(primary, store, rig.copy(secondaries.getLast(), store, backup, 0));
+    }
+
+    @Test
+    void chunksOfAnEarlierEpochDoNotCount() {
+        Data.load(parcels, COUNT / 4, Data::orderedId, 1);
+        Base first = rig.copy(primary, store, backup, 0);
+        assertThat(rig.copy(secondaries.getFirst(), store, backup, 0)).isEqualTo(first);
+        parcels.deleteMany(Filters.lt("_id", 100));
+        Base second = rig.copy(secondaries.getFirst(), store, backup, Rig.EPOCH + 1, 0);
+        assertThat(runs(second)).doesNotContainAnyElementsOf(runs(first));
+        Truth.assertExact(primary, store, second);
+    }
+
+    private void assertResumes(String label, IntFunction<Object> ids) {
+        Data.load(parcels, COUNT, ids, 4);
+        Base base = Data.during(random -> Data.change(parcels, COUNT, ids, random), () -> {
+            stopAtUpload(secondaries.getFirst(), 6);
+            stopAtUpload(primary, 5);
+            return rig.copy(secondaries.getLast(), store, backup, RATE);
+        });
+        Truth.assertExact(primary, store, base);
+        long size = db.runCommand(new Document("collStats", "parcels"))
+                .get("size", Number.class)
+                .longValue();
+        long redone = rig.bytesRead() - size;
+        System.out.printf("%s ids, two takeovers: %,d bytes of data, %,d read again%n", label, size, redone);
+        // Each takeover loses the run in flight, and may repeat the edges of the committed ones.
+        assertThat(redone).isLessThan(size / 4);
+    }
+
+    private void stopAtUpload(Node member, int number) {
+        store.failFromUpload(number);
+        assertThatThrownBy(() -> rig.copy(member, store, backup, RATE)).isInstanceOf(StoreUnavailable.class);
+        store.heal();
+    }
+
+    private List<String> runs(Base base) {
+        return Manifest.FORM.require(store, base.manifest()).runs().stream()
+                .map(RunRef::object)
+                .toList();
+    }
+}

@@ -1,0 +1,69 @@
+package cutline.image;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.mongodb.ConnectionString;
+import cutline.archive.Archive;
+import cutline.archive.Base;
+import cutline.base.Clock;
+import cutline.base.SystemClock;
+import cutline.job.Hold;
+import cutline.job.Site;
+import cutline.lab.sandbox.Node;
+import cutline.mongo.Connector;
+import cutline.mongo.Member;
+import cutline.mongo.NoOp;
+import cutline.store.ObjectStore;
+import java.util.UUID;
+import java.util.function.UnaryOperator;
+
+/** Plays the agents of one replica set: each call is one holder's turn at a backup. */
+final class Rig implements AutoCloseable {
+    static final long EPOCH = 1;
+    private static final Clock CLOCK = new SystemClock();
+
+    private final Connector connector;
+    private long bytesRead;
+
+    Rig(Node any) {
+        connector = new Connector(new ConnectionString(any.uri()));
+    }
+
+    Base copy(Node node, ObjectStore store, String backup, long bytesPerSecond) {
+        return copy(node, store, backup, EPOCH, bytesPerSecond);
+    }
+
+    Base copy(Node node, ObjectStore store, String backup, long epoch, long bytesPerSecond) {
+        Member member = new Member(connector, node.address());
+        Member.Place place = member.locate().orElseThrow();
+        Archive archive = new Archive(store);
+        Site site = new Site(member, place, _ -> archive, () -> null, CLOCK);
+        String run = UUID.randomUUID().toString();
+        Hold hold = new Hold(
+                site.control(),
+                CLOCK,
+                site.control()
+                        .leases()
+                        .claim(backup, site.group(), node.address(), run)
+                        .orElseThrow());
+        try {
+            Base base = ImageCopy.run(
+                    site, archive, hold, new ImageRequest(backup, epoch, NoOp.write(place.primary()), bytesPerSecond));
+            assertThat(base.epoch()).isEqualTo(epoch);
+            return base;
+        } finally {
+            bytesRead = hold.bytesRead();
+            hold.release(UnaryOperator.identity());
+        }
+    }
+
+    /** By all the holders of the last backup. */
+    long bytesRead() {
+        return bytesRead;
+    }
+
+    @Override
+    public void close() {
+        connector.close();
+    }
+}
