@@ -1,7 +1,8 @@
-# promtool test rules monitoring/alerts-test.yml
+# promtool test rules packaging/prometheus/alerts-test.yml
 rule_files: [alerts.yml]
 tests:
   - name: a healthy cluster, with one restart and a new backup, raises nothing
+    interval: 1m
     input_series:
       - {series: 'cutline_restorable_lag_seconds{instance="a",group="s0"}', values: 11x40}
       - {series: 'cutline_oplog_headroom_seconds{instance="a",group="s0"}', values: 7200x40}
@@ -12,6 +13,7 @@ tests:
       - {expr: ALERTS, eval_time: 35m, exp_samples: []}
 
   - name: each trouble raises one alert, however many agents report it
+    interval: 1m
     input_series:
       - {series: 'cutline_restorable_lag_seconds{instance="a",group="s0"}', values: 0+60x400}
       - {series: 'cutline_restorable_lag_seconds{instance="b",group="s0"}', values: 0+60x400}
