@@ -84,6 +84,7 @@ public final class PbmContender implements Contender {
             restore(trial, Step.RESTORE, trial.seeded(), pbm, cluster, backup);
             return;
         }
+        Await.until("PBM to be idle", () -> isIdle(pbm));
         pbm.run("config", "--set", "pitr.enabled=true").succeeded();
         Await.until(
                 "PBM to follow the log",
