@@ -34,7 +34,7 @@ final class Rig implements AutoCloseable {
     }
 
     Base copy(Node node, ObjectStore store, String backup, long epoch, long bytesPerSecond) {
-        Member member = new Member(connector, node.address());
+        Member member = new Member(connector, node.address(), node.address());
         Member.Place place = member.locate().orElseThrow();
         Archive archive = new Archive(store);
         Site site = new Site(member, place, _ -> archive, () -> null, CLOCK);
