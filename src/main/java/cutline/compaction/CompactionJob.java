@@ -42,15 +42,10 @@ public final class CompactionJob implements Job {
         BaseWriter bases = new BaseWriter(archive, site.group(), writer, PIECE_BYTES);
         Retention retention = new Retention(archive, site.group());
         List<Runnable> loops = List.of(
-                () -> repeat(hold, "merge the log", () -> mergeLog(merger), () -> tiers().small()),
+                () -> repeat(hold, "merge the log", () -> merger.step(tiers()), () -> tiers().small()),
                 () -> repeat(hold, "write a new image", bases::step, () -> tiers().small()),
                 () -> repeat(hold, "remove old objects", () -> retain(retention), () -> tiers().grace()));
         Parallel.forEach(loops.size(), loops, Runnable::run);
-    }
-
-    private boolean mergeLog(LayerMerger merger) {
-        boolean moreSlices = merger.absorbSlices(tiers());
-        return merger.mergeLayers(tiers()) || moreSlices;
     }
 
     private boolean retain(Retention retention) {

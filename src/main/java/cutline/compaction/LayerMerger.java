@@ -38,8 +38,14 @@ public final class LayerMerger {
         this.pieceBytes = pieceBytes;
     }
 
+    /** Does a bounded amount of work, new slices first. True if there may be more. */
+    public boolean step(Tiers tiers) {
+        boolean moreSlices = absorbSlices(tiers);
+        return mergeLayers(tiers) || moreSlices;
+    }
+
     /** Merges the oldest unmerged slices into one layer. True if more are waiting. */
-    public boolean absorbSlices(Tiers tiers) {
+    private boolean absorbSlices(Tiers tiers) {
         long first = writer.state().nextLogLink();
         Link<LogState, RunRef> tail = log.tail();
         if (tail.index() < first) {
@@ -57,7 +63,7 @@ public final class LayerMerger {
     }
 
     /** Writes one piece of the merge that is due. False if none is. */
-    public boolean mergeLayers(Tiers tiers) {
+    private boolean mergeLayers(Tiers tiers) {
         Optional<Batch> due = tiers.due(writer.state());
         if (due.isEmpty()) {
             rewrite = null;
@@ -114,7 +120,7 @@ public final class LayerMerger {
     private Rewrite rewriteOf(List<Layer> inputs) {
         List<String> manifests = inputs.stream().map(Layer::manifest).toList();
         ClusterTime newest = inputs.stream().map(Layer::newest).reduce(ClusterTime.MIN, ClusterTime::max);
-        if (rewrite == null || !rewrite.isOf(manifests, newest)) {
+        if (rewrite == null || !rewrite.canGoOn(manifests, newest, writer.state().layerDraft())) {
             List<RunRef> runs = store
                     .each(manifests, key -> Manifest.FORM.require(store, key).runs())
                     .stream()

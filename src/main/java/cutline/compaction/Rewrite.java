@@ -24,6 +24,7 @@ final class Rewrite {
     private final Source source;
     private final Deque<KeyRange> pieces;
     private List<RunRef> runs;
+    private @Nullable String manifest;
 
     /** {@code inputs} and {@code time} identify what {@code versions} makes of {@code runs}. */
     record Source(
@@ -42,7 +43,12 @@ final class Rewrite {
         pieces = new ArrayDeque<>(rest.cutAt(reader.splitPoints(source.runs(), rest, bytes)));
     }
 
-    boolean isOf(List<String> inputs, ClusterTime time) {
+    /** False once the chain has let go of what this has written, as that is garbage from then on. */
+    boolean canGoOn(List<String> inputs, ClusterTime time, @Nullable Draft saved) {
+        return isOf(inputs, time) && saved != null && saved.manifest().equals(manifest);
+    }
+
+    private boolean isOf(List<String> inputs, ClusterTime time) {
         return source.inputs().equals(inputs) && source.time().equals(time);
     }
 
@@ -51,6 +57,7 @@ final class Rewrite {
         Written written = writer.write(runs, source.versions().apply(pieces.element()));
         pieces.remove();
         runs = written.runs();
+manifest = written.manifest();
         return written;
     }
 

@@ -1,5 +1,6 @@
 package cutline.run;
 
+import static cutline.run.Runs.damage;
 import static cutline.run.Runs.describe;
 import static cutline.run.Runs.key;
 import static cutline.run.Runs.put;
@@ -109,20 +110,4 @@ class DamagedRunTest {
         }
     }
 
-    private static byte[] damage(byte[] sound, Random random) {
-        byte[] bytes = sound.clone();
-        while (Arrays.equals(bytes, sound)) {
-            int at = random.nextInt(8) == 0
-                    ? sound.length - 1 - random.nextInt(FOOTER_BYTES)
-                    : random.nextInt(sound.length);
-            switch (random.nextInt(5)) {
-                case 0 -> bytes = Arrays.copyOf(sound, at);
-                case 1 -> bytes = Arrays.copyOf(sound, sound.length + random.nextInt(9));
-                case 2 -> Arrays.fill(bytes, at, Math.min(sound.length, at + random.nextInt(12)), (byte) -1);
-                case 3 -> bytes[at] = (byte) random.nextInt();
-                default -> bytes[at] ^= (byte) (1 << random.nextInt(Byte.SIZE));
-            }
-        }
-        return bytes;
-    }
 }

@@ -1,5 +1,6 @@
 package cutline.run;
 
+import java.util.Random;
 import cutline.base.ClusterTime;
 import cutline.run.Version.Kind;
 import cutline.store.ObjectStore;
@@ -30,6 +31,24 @@ public final class Runs {
         RunBytes run = RunWriter.write(versions.stream().sorted().toList());
         store.putIfAbsent(object, run.bytes());
         return run.storedAs().apply(object);
+    }
+
+    /** A copy that is cut, lengthened or changed in a few bytes, often near its end. */
+    public static byte[] damage(byte[] sound, Random random) {
+        byte[] bytes = sound.clone();
+        while (Arrays.equals(bytes, sound)) {
+            int at = random.nextInt(8) == 0
+                    ? sound.length - 1 - random.nextInt(16)
+                    : random.nextInt(sound.length);
+            switch (random.nextInt(5)) {
+                case 0 -> bytes = Arrays.copyOf(sound, at);
+                case 1 -> bytes = Arrays.copyOf(sound, sound.length + random.nextInt(9));
+                case 2 -> Arrays.fill(bytes, at, Math.min(sound.length, at + random.nextInt(12)), (byte) -1);
+                case 3 -> bytes[at] = (byte) random.nextInt();
+                default -> bytes[at] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+            }
+        }
+        return bytes;
     }
 
     /** Versions hold arrays, so tests compare these instead. */

@@ -1,0 +1,47 @@
+package cutline.compaction;
+
+import cutline.archive.Archive;
+import cutline.archive.Group;
+import cutline.retention.Retention;
+import java.time.Duration;
+
+/** One holder of a group's compaction job, whose steps a test takes itself. Its pieces are small, so drafts are common. */
+public final class Compactor {
+    public static final Duration WEEK = Duration.ofDays(7);
+    private static final Tiers TIERS = Tiers.of(WEEK);
+    private static final long PIECE_BYTES = 100_000;
+
+    private final LayerMerger merger;
+    private final BaseWriter bases;
+    private final Retention retention;
+
+    public Compactor(Archive archive, Group group, long token) {
+        LayersWriter writer = new LayersWriter(archive.layers(group.id()).takeOver(token, "holder " + token), () -> {});
+        merger = new LayerMerger(archive, group.id(), writer, PIECE_BYTES);
+        bases = new BaseWriter(archive, group, writer, PIECE_BYTES);
+        retention = new Retention(archive, group);
+    }
+
+    public boolean mergeLog() {
+        return merger.step(TIERS);
+    }
+
+    public boolean writeBase() {
+        return bases.step();
+    }
+
+    public void retain() {
+        retention.round(WEEK);
+    }
+
+    /** Finishes all the work there is, and removes all the garbage. */
+    public void settle() {
+        for (int round = 0; round < 4; round++) {
+            boolean more = true;
+            while (more) {
+                more = mergeLog() || writeBase();
+            }
+            retain();
+        }
+    }
+}

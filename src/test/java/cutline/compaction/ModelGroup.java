@@ -1,0 +1,179 @@
+package cutline.compaction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import cutline.archive.Archive;
+import cutline.archive.Base;
+import cutline.archive.Epoch;
+import cutline.archive.Group;
+import cutline.archive.LogState;
+import cutline.archive.Manifest;
+import cutline.archive.Membership;
+import cutline.archive.Outcome;
+import cutline.archive.Sources;
+import cutline.base.ClusterTime;
+import cutline.bson.RawDocument;
+import cutline.chain.Chain;
+import cutline.chain.ChainWriter;
+import cutline.fold.CatalogEntry;
+import cutline.past.GroupAt;
+import cutline.run.Key;
+import cutline.run.KeyRange;
+import cutline.run.RunRef;
+import cutline.run.RunWriter;
+import cutline.run.Runs;
+import cutline.run.Version;
+import cutline.run.Version.Kind;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+import org.bson.BsonBinary;
+import org.bson.BsonDocument;
+
+/** A group with no database behind it. It stores a log and images as agents do, and remembers what was true when. */
+public final class ModelGroup {
+    public static final Group PLAIN = new Group("g", "set", "set", Group.Role.REPLICA_SET);
+    public static final long START = 1_800_000_000;
+    private static final CatalogEntry COLLECTION = new CatalogEntry("db", "c", Runs.collection(0), new BsonDocument(), List.of());
+
+    private final Archive archive;
+    private final Group group;
+    private final Random random;
+    private final int ids;
+    private final ChainWriter<LogState, RunRef> log;
+    private final Map<Key, byte[]> documents = new TreeMap<>();
+    private final NavigableMap<ClusterTime, Long> digests = new TreeMap<>();
+    private final NavigableMap<ClusterTime, Long> loggedBytes = new TreeMap<>();
+    private List<Membership> shards = List.of();
+    private ClusterTime now = ClusterTime.of(START, 0);
+    private long digest;
+
+    public ModelGroup(Archive archive, Group group, Random random, int ids) {
+        this.archive = archive;
+        this.group = group;
+        this.random = random;
+        this.ids = ids;
+        archive.ledger().register(group);
+        log = archive.log(group.id()).takeOver(1, "log");
+        for (int id = 0; id < ids; id++) {
+            set(Runs.key(0, id), document());
+        }
+        digests.put(now, digest);
+        slice(1, List.of());
+    }
+
+    public ClusterTime now() {
+        return now;
+    }
+
+    public void setShards(List<Membership> members) {
+        shards = members;
+    }
+
+    /** Lets time pass, with {@code writes} spread over it, and stores them as one slice. */
+    public void advance(int seconds, int writes) {
+        List<Version> versions = new ArrayList<>();
+        for (int i = 0; i < writes; i++) {
+            versions.add(write(ClusterTime.of(now.seconds() + (long) i * seconds / writes, i + 1)));
+        }
+        slice(seconds, versions);
+    }
+
+    public void deleteAllBut(int survivors) {
+        List<Version> versions = new ArrayList<>();
+        for (Key key : documents.keySet().stream().skip(survivors).toList()) {
+            set(key, null);
+            versions.add(new Version(key, now.next(), versions.size(), Kind.DELETE, new byte[0]));
+        }
+        digests.put(now.next(), digest);
+        slice(1, versions);
+    }
+
+    /** Copies the documents as they are now, in storage order, so that the chunks overlap. */
+    public Base copy(String backup, int chunks) {
+        List<Version> images = new ArrayList<>();
+        documents.forEach((key, bytes) -> images.add(new Version(key, now, 0, Kind.IMAGE, bytes)));
+        images.add(new Version(COLLECTION.key(), now, 0, Kind.IMAGE, COLLECTION.toBytes()));
+        Collections.shuffle(images, random);
+        Chain<LogState, RunRef> chain = new Chain<>(archive.store(), Archive.imageFolder(backup, group.id()), LogState.EMPTY, RunRef.class);
+        ChainWriter<LogState, RunRef> writer = chain.takeOver(1, "image");
+        List<RunRef> runs = new ArrayList<>();
+        for (List<Version> chunk : Lists.partition(images, Math.ceilDiv(images.size(), chunks))) {
+            runs.add(writer.put(RunWriter.write(chunk.stream().sorted().toList())));
+            writer.commit(LogState.EMPTY, List.of(runs.getLast()), List.of(runs.getLast().object()));
+        }
+        String manifest = writer.put(Manifest.FORM.encode(new Manifest(runs)));
+        writer.commit(LogState.EMPTY, List.of(), List.of(manifest));
+        chain.close();
+        return new Base(group.id(), 1, now, now, manifest, RunRef.rawBytes(runs), RunRef.storedBytes(runs));
+    }
+
+    public void done(String backup, Base... bases) {
+        archive.begin(backup);
+        archive.decide(new Outcome(backup, now, null, now.instant(), bases.length > 0, 0, 0, 0, List.of(bases)));
+    }
+
+    public void fail(String backup) {
+        archive.begin(backup);
+        archive.decide(Outcome.failed(backup, "injected", now.instant()));
+    }
+
+    public Sources sourcesAt(ClusterTime time) {
+        return archive.view().group(group.id()).orElseThrow().sourcesAt(time);
+    }
+
+    public void assertExact(Sources sources) {
+        long folded = new GroupAt(archive.store(), sources)
+                .documents(KeyRange.of(COLLECTION.uuid())).toList().stream()
+                .mapToLong(each -> digest(each.key(), each.bytes()))
+                .sum();
+        assertThat(folded).as("the documents at %s", sources.time()).isEqualTo(digests.floorEntry(sources.time()).getValue());
+    }
+
+    /** The size of the slices stored since {@code time}. */
+    public long logBytesSince(ClusterTime time) {
+        return log.state().storedBytes() - loggedBytes.ceilingEntry(time).getValue();
+    }
+
+    private Version write(ClusterTime time) {
+        Key key = Runs.key(0, random.nextInt(ids));
+        Kind kind = !documents.containsKey(key) ? Kind.INSERT : random.nextInt(40) == 0 ? Kind.DELETE : Kind.DIFF;
+        byte[] document = kind == Kind.DELETE ? null : document();
+        set(key, document);
+        digests.put(time, digest);
+        byte[] body = switch (kind) {
+            case DELETE -> new byte[0];
+            case DIFF -> RawDocument.of(new BsonDocument("u", RawDocument.of(document).decode())).copy();
+            default -> document;
+        };
+        return new Version(key, time, 0, kind, body);
+    }
+
+    private void slice(int seconds, List<Version> versions) {
+        now = ClusterTime.of(now.seconds() + seconds, 0);
+        List<RunRef> runs = versions.isEmpty() ? List.of() : List.of(log.put(RunWriter.write(versions.stream().sorted().toList())));
+        Epoch epoch = new Epoch(1, ClusterTime.of(START, 0), now, shards, null);
+        log.commit(log.state().with(epoch, null, RunRef.storedBytes(runs)), runs, runs.stream().map(RunRef::object).toList());
+        loggedBytes.put(now, log.state().storedBytes());
+    }
+
+    private void set(Key key, byte[] document) {
+        digest += digest(key, document) - digest(key, document == null ? documents.remove(key) : documents.put(key, document));
+    }
+
+    private static long digest(Key key, byte[] document) {
+        return document == null ? 0 : (key.hashCode() * 2L + 1) * Arrays.hashCode(document);
+    }
+
+    private byte[] document() {
+        byte[] payload = new byte[500];
+        random.nextBytes(payload);
+        return RawDocument.of(new BsonDocument("payload", new BsonBinary(payload))).copy();
+    }
+}

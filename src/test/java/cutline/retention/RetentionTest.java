@@ -1,0 +1,186 @@
+package cutline.retention;
+
+import cutline.chain.ChainWriter;
+import static cutline.compaction.ModelGroup.PLAIN;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import cutline.archive.Archive;
+import cutline.archive.Base;
+import cutline.archive.Group;
+import cutline.archive.Layers;
+import cutline.archive.Membership;
+import cutline.archive.Outcome;
+import cutline.archive.Sources;
+import cutline.base.ClusterTime;
+import cutline.base.Fenced;
+import cutline.base.Refused;
+import cutline.compaction.Compactor;
+import cutline.compaction.ModelGroup;
+import cutline.run.RunRef;
+import cutline.store.MemoryStore;
+import cutline.store.ObjectStore.Listed;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class RetentionTest {
+    private static final int DAY = 86_400;
+
+    private final MemoryStore store = new MemoryStore();
+    private final Archive archive = new Archive(store);
+    private final ModelGroup group = new ModelGroup(archive, PLAIN, new Random(1), 1000);
+    private final Compactor compactor = new Compactor(archive, PLAIN, 1);
+
+    @Test
+    void theLastGoodBackupOutlivesTheRetention() {
+        group.done("old", group.copy("old", 2));
+        ClusterTime time = group.now();
+        passDays(20);
+        group.fail("recent");
+        compactor.settle();
+        assertThat(archive.view().window().spans().getFirst().from()).isEqualTo(time);
+        group.assertExact(group.sourcesAt(time));
+    }
+
+    @Test
+    void aPinKeepsItsTimeAndEveryObjectThatItsViewNames() {
+        group.done("old", group.copy("old", 40));
+        group.advance(10, 100);
+        archive.ledger().pin("restore", group.now());
+        Sources pinned = group.sourcesAt(group.now());
+        passDays(20);
+        group.done("new");
+        compactor.settle();
+        assertThat(Removal.ofGarbage(archive).bytes()).isZero();
+        group.assertExact(pinned);
+
+        archive.ledger().unpin("restore");
+        compactor.settle();
+        assertThat(archive.view().window().contains(pinned.time())).isFalse();
+        assertThat(slotBytes(Archive.imageFolder("old", "g"))).isZero();
+        assertThat(ids()).containsExactly("new");
+    }
+
+    @Test
+    void aRunningBackupsChunksStayAndAFailedBackupsGo() {
+        Base base = group.copy("b", 3);
+        compactor.settle();
+        assertThat(slotBytes(Archive.imageFolder("b", "g"))).isGreaterThan(base.storedBytes());
+        group.fail("b");
+        compactor.settle();
+        assertThat(slotBytes(Archive.imageFolder("b", "g"))).isZero();
+    }
+
+    @Test
+    void aStaleHolderIsStillRefusedAfterItsObjectsAreGone() {
+        group.done("b", group.copy("b", 1));
+        ChainWriter<Layers, RunRef> stale = archive.layers("g").takeOver(2, "stale");
+Compactor successor = new Compactor(archive, PLAIN, 3);
+        String leftover = archive.layers("g").slotKey(0);
+        store.overwrite(leftover, new byte[100]);
+        group.advance(DAY, 100);
+        successor.settle();
+        assertThat(store.get(leftover)).isEmpty();
+        group.advance(DAY, 100);
+        assertThatThrownBy(() -> stale.commit(Layers.EMPTY, List.of(), List.of())).isInstanceOf(Fenced.class);
+        assertThatThrownBy(() -> stale.put(new byte[1])).isInstanceOf(Fenced.class);
+    }
+
+    @Test
+    void aMassDeleteLeadsToASmallBase() {
+        Base large = group.copy("b", 1);
+        group.done("b", large);
+        group.deleteAllBut(50);
+        group.advance(DAY, 0);
+        compactor.settle();
+        Sources sources = group.sourcesAt(group.now());
+        group.assertExact(sources);
+        assertThat(RunRef.storedBytes(sources.baseRuns())).isLessThan(large.storedBytes() / 10);
+    }
+
+    @Test
+    void aRemovedShardsDataGoesOnceItsTimesHaveExpired() {
+        Group removed = new Group("r", "shard1", "shard1", Group.Role.SHARD);
+        ModelGroup shard = new ModelGroup(archive, removed, new Random(2), 100);
+        group.setShards(List.of(new Membership("shard1", ClusterTime.MIN, ClusterTime.of(ModelGroup.START + DAY, 0))));
+        group.done("both", group.copy("both", 1), shard.copy("both", 1));
+        ClusterTime whileMember = shard.now();
+        shard.advance(2 * DAY, 100);
+        passDays(6);
+        group.done("later");
+        compactor.settle();
+        shard.assertExact(shard.sourcesAt(whileMember));
+
+        passDays(6);
+        group.done("last");
+        compactor.settle();
+        assertThat(slotBytes(Archive.groupFolder("r"))).isZero();
+        assertThat(archive.layers("r").tail().state().expired()).isEqualTo(shard.now());
+        group.assertExact(group.sourcesAt(archive.view().window().spans().getFirst().from()));
+    }
+
+    @Test
+    void deleteRefusesWhatOthersDependOn() {
+        group.done("full", group.copy("full", 1));
+        assertRefused("full", "last good backup");
+        group.advance(10, 10);
+        group.done("hourly");
+        assertRefused("full", "backup hourly depends");
+        assertRefused("typo", "no backup typo");
+        archive.begin("running");
+        assertRefused("running", "cancel it");
+        assertRefused("hourly", "backup running is running");
+        group.fail("running");
+        archive.ledger().pin("undo", group.now());
+        assertRefused("hourly", "restore undo");
+        archive.ledger().unpin("undo");
+
+        new Deletion(archive, "running").apply();
+        new Deletion(archive, "hourly").apply();
+        assertThat(ids()).containsExactly("full");
+    }
+
+    @Test
+    void aDryRunChangesNothingAndPredictsWhatDeleteFrees() {
+        group.done("first", group.copy("first", 2));
+        group.advance(10, 10);
+        group.done("second", group.copy("second", 2));
+        List<Listed> before = store.list("");
+        Deletion deletion = new Deletion(archive, "first");
+        Removal predicted = Removal.predictOfBackup(archive, deletion.without(archive.contents()), "first");
+        assertThat(store.list("")).isEqualTo(before);
+
+        deletion.apply();
+        assertThat(Removal.ofBackup(archive, "first")).isEqualTo(predicted);
+        assertThat(slotBytes(Archive.imageFolder("first", "g"))).isZero();
+        assertThat(archive.view().window().spans().getFirst().from()).isEqualTo(group.now());
+        group.assertExact(group.sourcesAt(group.now()));
+    }
+
+    @Test
+    void aBaseWhoseLogHasExpiredIsNeverUsed() {
+        group.done("b", group.copy("b", 1));
+        group.advance(10, 10);
+        archive.layers("g").takeOver(2, "test").commit(Layers.allExpired(3, group.now()), List.of(), List.of());
+        assertThat(archive.view().window().spans()).isEmpty();
+    }
+
+    private void passDays(int days) {
+        for (int day = 0; day < days; day++) {
+            group.advance(DAY, 300);
+        }
+    }
+
+    private void assertRefused(String id, String reason) {
+        assertThatThrownBy(new Deletion(archive, id)::apply).isInstanceOf(Refused.class).hasMessageContaining(reason);
+    }
+
+    private List<String> ids() {
+        return archive.contents().backups().stream().map(Outcome::id).toList();
+    }
+
+    private long slotBytes(String folder) {
+        return store.list(folder + "/").stream().filter(object -> object.key().contains("/slots/")).mapToLong(Listed::size).sum();
+    }
+}
