@@ -3,6 +3,7 @@ package cutline.agent;
 import cutline.archive.Archive;
 import cutline.backup.BackupJob;
 import cutline.backup.MongoSource;
+import cutline.compaction.CompactionJob;
 import cutline.control.Board;
 import cutline.control.Lease;
 import cutline.control.Operation;
@@ -31,6 +32,7 @@ record Duties(Site site, BooleanSupplier inCluster) {
         if (settings != null && settings.keepLog()) {
             duties.put(
                     new Duty(Lease.LOG, settings.store(), true), () -> new LogJob(site, archive(settings), inCluster));
+            duties.put(new Duty(Lease.COMPACTION, settings.store(), false), () -> new CompactionJob(site, settings));
         }
         Operation operation = board.operation();
         if (operation == null || !inCluster.getAsBoolean()) {

@@ -96,7 +96,8 @@ public final class BaseWriter {
 
     private Rewrite rewriteOf(Plan plan, GroupView view) {
         List<String> inputs = List.of(plan.source().manifest());
-        if (rewrite == null || !rewrite.canGoOn(inputs, plan.time(), writer.state().baseDraft())) {
+        if (rewrite == null
+                || !rewrite.canGoOn(inputs, plan.time(), writer.state().baseDraft())) {
             Sources sources = view.sourcesAt(plan.time());
             GroupAt state = new GroupAt(reader, sources);
             Rewrite.Source source = new Rewrite.Source(

@@ -120,7 +120,8 @@ public final class LayerMerger {
     private Rewrite rewriteOf(List<Layer> inputs) {
         List<String> manifests = inputs.stream().map(Layer::manifest).toList();
         ClusterTime newest = inputs.stream().map(Layer::newest).reduce(ClusterTime.MIN, ClusterTime::max);
-        if (rewrite == null || !rewrite.canGoOn(manifests, newest, writer.state().layerDraft())) {
+        if (rewrite == null
+                || !rewrite.canGoOn(manifests, newest, writer.state().layerDraft())) {
             List<RunRef> runs = store
                     .each(manifests, key -> Manifest.FORM.require(store, key).runs())
                     .stream()

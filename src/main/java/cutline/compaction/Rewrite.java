@@ -57,7 +57,7 @@ final class Rewrite {
         Written written = writer.write(runs, source.versions().apply(pieces.element()));
         pieces.remove();
         runs = written.runs();
-manifest = written.manifest();
+        manifest = written.manifest();
         return written;
     }
 

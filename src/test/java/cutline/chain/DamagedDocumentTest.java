@@ -23,12 +23,13 @@ import net.jqwik.api.Property;
 /** Links, manifests, outcomes and the ledger share one parser. */
 class DamagedDocumentTest {
     private static final long MEMORY_CAP = 72 << 20;
-    private static final Manifest MANIFEST = new Manifest(
-            List.of(Runs.put(new MemoryStore(), "run", List.of(Runs.version(Runs.key(0, 1), 1, Kind.DELETE, new byte[0])))));
+    private static final Manifest MANIFEST = new Manifest(List.of(
+            Runs.put(new MemoryStore(), "run", List.of(Runs.version(Runs.key(0, 1), 1, Kind.DELETE, new byte[0])))));
 
     @Property(tries = 2000, seed = "1")
     void anyDamageIsNoticed(@ForAll long seed) {
-        assertThat(parse(Runs.damage(Manifest.FORM.encode(MANIFEST), new Random(seed)))).isInstanceOf(Damaged.class);
+        assertThat(parse(Runs.damage(Manifest.FORM.encode(MANIFEST), new Random(seed))))
+                .isInstanceOf(Damaged.class);
     }
 
     @Property(tries = 5000, seed = "2")

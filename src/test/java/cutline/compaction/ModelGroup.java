@@ -40,7 +40,8 @@ import org.bson.BsonDocument;
 public final class ModelGroup {
     public static final Group PLAIN = new Group("g", "set", "set", Group.Role.REPLICA_SET);
     public static final long START = 1_800_000_000;
-    private static final CatalogEntry COLLECTION = new CatalogEntry("db", "c", Runs.collection(0), new BsonDocument(), List.of());
+    private static final CatalogEntry COLLECTION =
+            new CatalogEntry("db", "c", Runs.collection(0), new BsonDocument(), List.of());
 
     private final Archive archive;
     private final Group group;
@@ -101,12 +102,16 @@ public final class ModelGroup {
         documents.forEach((key, bytes) -> images.add(new Version(key, now, 0, Kind.IMAGE, bytes)));
         images.add(new Version(COLLECTION.key(), now, 0, Kind.IMAGE, COLLECTION.toBytes()));
         Collections.shuffle(images, random);
-        Chain<LogState, RunRef> chain = new Chain<>(archive.store(), Archive.imageFolder(backup, group.id()), LogState.EMPTY, RunRef.class);
+        Chain<LogState, RunRef> chain =
+                new Chain<>(archive.store(), Archive.imageFolder(backup, group.id()), LogState.EMPTY, RunRef.class);
         ChainWriter<LogState, RunRef> writer = chain.takeOver(1, "image");
         List<RunRef> runs = new ArrayList<>();
         for (List<Version> chunk : Lists.partition(images, Math.ceilDiv(images.size(), chunks))) {
             runs.add(writer.put(RunWriter.write(chunk.stream().sorted().toList())));
-            writer.commit(LogState.EMPTY, List.of(runs.getLast()), List.of(runs.getLast().object()));
+            writer.commit(
+                    LogState.EMPTY,
+                    List.of(runs.getLast()),
+                    List.of(runs.getLast().object()));
         }
         String manifest = writer.put(Manifest.FORM.encode(new Manifest(runs)));
         writer.commit(LogState.EMPTY, List.of(), List.of(manifest));
@@ -131,9 +136,11 @@ public final class ModelGroup {
     public void assertExact(Sources sources) {
         long folded = new GroupAt(archive.store(), sources)
                 .documents(KeyRange.of(COLLECTION.uuid())).toList().stream()
-                .mapToLong(each -> digest(each.key(), each.bytes()))
-                .sum();
-        assertThat(folded).as("the documents at %s", sources.time()).isEqualTo(digests.floorEntry(sources.time()).getValue());
+                        .mapToLong(each -> digest(each.key(), each.bytes()))
+                        .sum();
+        assertThat(folded)
+                .as("the documents at %s", sources.time())
+                .isEqualTo(digests.floorEntry(sources.time()).getValue());
     }
 
     /** The size of the slices stored since {@code time}. */
@@ -149,7 +156,9 @@ public final class ModelGroup {
         digests.put(time, digest);
         byte[] body = switch (kind) {
             case DELETE -> new byte[0];
-            case DIFF -> RawDocument.of(new BsonDocument("u", RawDocument.of(document).decode())).copy();
+            case DIFF ->
+                RawDocument.of(new BsonDocument("u", RawDocument.of(document).decode()))
+                        .copy();
             default -> document;
         };
         return new Version(key, time, 0, kind, body);
@@ -157,14 +166,20 @@ public final class ModelGroup {
 
     private void slice(int seconds, List<Version> versions) {
         now = ClusterTime.of(now.seconds() + seconds, 0);
-        List<RunRef> runs = versions.isEmpty() ? List.of() : List.of(log.put(RunWriter.write(versions.stream().sorted().toList())));
+        List<RunRef> runs = versions.isEmpty()
+                ? List.of()
+                : List.of(log.put(RunWriter.write(versions.stream().sorted().toList())));
         Epoch epoch = new Epoch(1, ClusterTime.of(START, 0), now, shards, null);
-        log.commit(log.state().with(epoch, null, RunRef.storedBytes(runs)), runs, runs.stream().map(RunRef::object).toList());
+        log.commit(
+                log.state().with(epoch, null, RunRef.storedBytes(runs)),
+                runs,
+                runs.stream().map(RunRef::object).toList());
         loggedBytes.put(now, log.state().storedBytes());
     }
 
     private void set(Key key, byte[] document) {
-        digest += digest(key, document) - digest(key, document == null ? documents.remove(key) : documents.put(key, document));
+        digest += digest(key, document)
+                - digest(key, document == null ? documents.remove(key) : documents.put(key, document));
     }
 
     private static long digest(Key key, byte[] document) {
@@ -174,6 +189,7 @@ public final class ModelGroup {
     private byte[] document() {
         byte[] payload = new byte[500];
         random.nextBytes(payload);
-        return RawDocument.of(new BsonDocument("payload", new BsonBinary(payload))).copy();
+        return RawDocument.of(new BsonDocument("payload", new BsonBinary(payload)))
+                .copy();
     }
 }

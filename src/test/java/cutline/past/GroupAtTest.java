@@ -24,18 +24,27 @@ class GroupAtTest {
     private static final CatalogEntry ENTRY = new CatalogEntry("db", "c", collection(0), new BsonDocument(), List.of());
 
     private final MemoryStore store = new MemoryStore();
-    private final RunRef base = put(store, "base", List.of(
-            version(ENTRY.key(), 1, Kind.IMAGE, ENTRY.toBytes()), version(key(0, 1), 1, Kind.IMAGE, EMPTY_DOCUMENT)));
+    private final RunRef base = put(
+            store,
+            "base",
+            List.of(
+                    version(ENTRY.key(), 1, Kind.IMAGE, ENTRY.toBytes()),
+                    version(key(0, 1), 1, Kind.IMAGE, EMPTY_DOCUMENT)));
     // Document 2 was never copied, because its collection was dropped first.
-    private final RunRef log = put(store, "log", List.of(
-            version(key(0, 2), 2, Kind.DIFF, EMPTY_DOCUMENT),
-            version(ENTRY.key(), 3, Kind.DELETE, new byte[0]),
-            version(ENTRY.key(), 4, Kind.INSERT, ENTRY.toBytes()),
-            version(key(0, 3), 4, Kind.INSERT, EMPTY_DOCUMENT)));
+    private final RunRef log = put(
+            store,
+            "log",
+            List.of(
+                    version(key(0, 2), 2, Kind.DIFF, EMPTY_DOCUMENT),
+                    version(ENTRY.key(), 3, Kind.DELETE, new byte[0]),
+                    version(ENTRY.key(), 4, Kind.INSERT, ENTRY.toBytes()),
+                    version(key(0, 3), 4, Kind.INSERT, EMPTY_DOCUMENT)));
 
     @Test
     void aDroppedCollectionHasNoDocuments() {
-        assertThat(at(1).documents(KeyRange.ALL).toList()).extracting(Folded::key).containsExactly(ENTRY.key(), key(0, 1));
+        assertThat(at(1).documents(KeyRange.ALL).toList())
+                .extracting(Folded::key)
+                .containsExactly(ENTRY.key(), key(0, 1));
         assertThat(at(3).catalog()).isEmpty();
         assertThat(at(3).documents(KeyRange.ALL).toList()).isEmpty();
     }

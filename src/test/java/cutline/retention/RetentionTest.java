@@ -1,6 +1,5 @@
 package cutline.retention;
 
-import cutline.chain.ChainWriter;
 import static cutline.compaction.ModelGroup.PLAIN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,6 +14,7 @@ import cutline.archive.Sources;
 import cutline.base.ClusterTime;
 import cutline.base.Fenced;
 import cutline.base.Refused;
+import cutline.chain.ChainWriter;
 import cutline.compaction.Compactor;
 import cutline.compaction.ModelGroup;
 import cutline.run.RunRef;
@@ -76,14 +76,15 @@ class RetentionTest {
     void aStaleHolderIsStillRefusedAfterItsObjectsAreGone() {
         group.done("b", group.copy("b", 1));
         ChainWriter<Layers, RunRef> stale = archive.layers("g").takeOver(2, "stale");
-Compactor successor = new Compactor(archive, PLAIN, 3);
+        Compactor successor = new Compactor(archive, PLAIN, 3);
         String leftover = archive.layers("g").slotKey(0);
         store.overwrite(leftover, new byte[100]);
         group.advance(DAY, 100);
         successor.settle();
         assertThat(store.get(leftover)).isEmpty();
         group.advance(DAY, 100);
-        assertThatThrownBy(() -> stale.commit(Layers.EMPTY, List.of(), List.of())).isInstanceOf(Fenced.class);
+        assertThatThrownBy(() -> stale.commit(Layers.EMPTY, List.of(), List.of()))
+                .isInstanceOf(Fenced.class);
         assertThatThrownBy(() -> stale.put(new byte[1])).isInstanceOf(Fenced.class);
     }
 
@@ -117,7 +118,8 @@ Compactor successor = new Compactor(archive, PLAIN, 3);
         compactor.settle();
         assertThat(slotBytes(Archive.groupFolder("r"))).isZero();
         assertThat(archive.layers("r").tail().state().expired()).isEqualTo(shard.now());
-        group.assertExact(group.sourcesAt(archive.view().window().spans().getFirst().from()));
+        group.assertExact(
+                group.sourcesAt(archive.view().window().spans().getFirst().from()));
     }
 
     @Test
@@ -173,7 +175,9 @@ Compactor successor = new Compactor(archive, PLAIN, 3);
     }
 
     private void assertRefused(String id, String reason) {
-        assertThatThrownBy(new Deletion(archive, id)::apply).isInstanceOf(Refused.class).hasMessageContaining(reason);
+        assertThatThrownBy(new Deletion(archive, id)::apply)
+                .isInstanceOf(Refused.class)
+                .hasMessageContaining(reason);
     }
 
     private List<String> ids() {
@@ -181,6 +185,9 @@ Compactor successor = new Compactor(archive, PLAIN, 3);
     }
 
     private long slotBytes(String folder) {
-        return store.list(folder + "/").stream().filter(object -> object.key().contains("/slots/")).mapToLong(Listed::size).sum();
+        return store.list(folder + "/").stream()
+                .filter(object -> object.key().contains("/slots/"))
+                .mapToLong(Listed::size)
+                .sum();
     }
 }

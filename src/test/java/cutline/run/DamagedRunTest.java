@@ -109,5 +109,4 @@ class DamagedRunTest {
             assertThat(thrown).isInstanceOf(Damaged.class);
         }
     }
-
 }

@@ -1,12 +1,12 @@
 package cutline.run;
 
-import java.util.Random;
 import cutline.base.ClusterTime;
 import cutline.run.Version.Kind;
 import cutline.store.ObjectStore;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.UUID;
 
 /** Makes versions and stored runs for tests. */
@@ -37,9 +37,7 @@ public final class Runs {
     public static byte[] damage(byte[] sound, Random random) {
         byte[] bytes = sound.clone();
         while (Arrays.equals(bytes, sound)) {
-            int at = random.nextInt(8) == 0
-                    ? sound.length - 1 - random.nextInt(16)
-                    : random.nextInt(sound.length);
+            int at = random.nextInt(8) == 0 ? sound.length - 1 - random.nextInt(16) : random.nextInt(sound.length);
             switch (random.nextInt(5)) {
                 case 0 -> bytes = Arrays.copyOf(sound, at);
                 case 1 -> bytes = Arrays.copyOf(sound, sound.length + random.nextInt(9));
