@@ -7,8 +7,8 @@ make_startup_cache() {
   if [[ $cache -nt $jar ]] && "$java" -XX:AOTMode=on "-XX:AOTCache=$cache" -cp "$jar" -version &>/dev/null; then
     return 0
   fi
-  # Linking would load every cached class at each start. Cached adapters are machine code for this host's processor.
-  if log=$("$java" -Xmx1g -XX:+UseSerialGC -XX:-AOTClassLinking -XX:+UnlockDiagnosticVMOptions -XX:-AOTAdapterCaching \
+  # Cached adapters would be machine code for this host's processor.
+  if log=$("$java" -Xmx1g -XX:+UseSerialGC -XX:+UnlockDiagnosticVMOptions -XX:-AOTAdapterCaching \
     "-XX:AOTCacheOutput=$cache.$$" -cp "$jar" cutline.cli.Rehearsal 2>&1); then
     mv -f "$cache.$$" "$cache"
   else

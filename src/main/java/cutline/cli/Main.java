@@ -5,7 +5,9 @@ import cutline.lab.SandboxCommand;
 import cutline.lab.server.StoreCommand;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
@@ -20,8 +22,9 @@ import picocli.CommandLine.ScopeType;
         versionProvider = Main.Release.class,
         scope = ScopeType.INHERIT,
         usageHelpAutoWidth = true,
-        sortOptions = false,
-        subcommands = {
+        sortOptions = false)
+public final class Main {
+    private static final List<Class<?>> COMMANDS = List.of(
             // Setting up and backing up
             InitCommand.class,
             AgentCommand.class,
@@ -53,9 +56,9 @@ import picocli.CommandLine.ScopeType;
 
             // Help
             CompletionCommand.class,
-            CommandLine.HelpCommand.class,
-        })
-public final class Main {
+            CommandLine.HelpCommand.class);
+    private static final Set<String> ABOUT_OTHER_COMMANDS = Set.of("help", "completion");
+
     @Mixin
     ClusterOption cluster;
 
@@ -63,6 +66,7 @@ public final class Main {
     Output output;
 
     public static void main(String[] args) {
+        HeadStart.begin(args);
         System.exit(run(
                 new PrintWriter(System.out, true, StandardCharsets.UTF_8),
                 new PrintWriter(System.err, true, StandardCharsets.UTF_8),
@@ -71,7 +75,17 @@ public final class Main {
 
     /** Runs one command in this process and returns its exit status. */
     public static int run(PrintWriter out, PrintWriter err, String... args) {
-        return run(new CommandLine(new Main()), out, err, args);
+        return run(commandLine(args.length == 0 ? "" : args[0]), out, err, args);
+    }
+
+    /** Picocli takes long to read every command's annotations, so it gets only the named command if that will do. */
+    static CommandLine commandLine(String firstWord) {
+        List<Class<?>> named = COMMANDS.stream()
+                .filter(type -> type.getAnnotation(Command.class).name().equals(firstWord))
+                .toList();
+        CommandLine root = new CommandLine(new Main());
+        (named.isEmpty() || ABOUT_OTHER_COMMANDS.contains(firstWord) ? COMMANDS : named).forEach(root::addSubcommand);
+        return root;
     }
 
     static int run(CommandLine command, PrintWriter out, PrintWriter err, String... args) {

@@ -22,6 +22,10 @@ import software.amazon.awssdk.auth.credentials.AwsCredentials;
 public final class Rehearsal {
     private static final Pattern LOADED_UNTRIED =
             Pattern.compile("cutline\\..*|org\\.bson\\..*|com\\.mongodb\\..*|dev\\.failsafe\\..*");
+    /** Every cached class costs time and memory at each start, so those that commands do not use are left out. */
+    private static final Pattern UNUSED = Pattern.compile(
+            "^cutline\\.lab|(?i:async|gridfs|vault|crypt|pojo|netty|tlschannel|geojson|search|mql|clientbulk|observability)");
+
     private static final String BUCKET = "rehearsal";
 
     private Rehearsal() {}
@@ -29,10 +33,12 @@ public final class Rehearsal {
     public static void main(String[] args) throws IOException {
         PrintWriter nowhere = new PrintWriter(Writer.nullWriter());
         Main.run(nowhere, nowhere, "status", "--help");
+        HeadStart.prepareCompression();
         useStore();
         for (ClassPath.ClassInfo type :
                 ClassPath.from(ClassLoader.getSystemClassLoader()).getAllClasses()) {
-            if (LOADED_UNTRIED.matcher(type.getName()).matches()) {
+            if (LOADED_UNTRIED.matcher(type.getName()).matches()
+                    && !UNUSED.matcher(type.getName()).find()) {
                 load(type);
             }
         }

@@ -3,6 +3,7 @@ package cutline.store;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.time.Duration;
+import javax.net.ssl.TrustManager;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProviderChain;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
@@ -50,12 +51,7 @@ final class S3Clients {
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
                 .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false).expectContinueEnabled(false))
-                .httpClientBuilder(Apache5HttpClient.builder()
-                        .maxConnections(MAX_CONNECTIONS)
-                        .connectionTimeout(CONNECT_TIMEOUT)
-                        .connectionAcquisitionTimeout(SILENCE_TIMEOUT)
-                        .socketTimeout(SILENCE_TIMEOUT)
-                        .expectContinueEnabled(false))
+                .httpClientBuilder(connections(address))
                 .overrideConfiguration(calls ->
                         calls.appId(clientName()).retryStrategy(retries()).apiCallAttemptTimeout(ATTEMPT_TIMEOUT));
         String endpoint = address.endpoint();
@@ -63,6 +59,19 @@ final class S3Clients {
             builder.endpointOverride(URI.create(endpoint)).forcePathStyle(true);
         }
         return builder.build();
+    }
+
+    private static Apache5HttpClient.Builder connections(StoreAddress address) {
+        Apache5HttpClient.Builder http = Apache5HttpClient.builder()
+                .maxConnections(MAX_CONNECTIONS)
+                .connectionTimeout(CONNECT_TIMEOUT)
+                .connectionAcquisitionTimeout(SILENCE_TIMEOUT)
+                .socketTimeout(SILENCE_TIMEOUT)
+                .expectContinueEnabled(false);
+        String endpoint = address.endpoint();
+        boolean plainHttp = endpoint != null && endpoint.startsWith("http://");
+        // Reading the system's certificates is a good part of a short command's time.
+        return plainHttp ? http.tlsTrustManagersProvider(() -> new TrustManager[0]) : http;
     }
 
     /** Goes in the User-Agent header, so that a store's access log tells processes apart. */

@@ -1,5 +1,7 @@
 package cutline.store;
 
+import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
+
 /** Opens the store at an address, with the credentials and the key file of this process. */
 public final class Stores {
     private Stores() {}
@@ -8,9 +10,15 @@ public final class Stores {
      * Sends no request. The result is safe for many threads, and holds connections until it is closed. Its calls throw
      * {@link cutline.base.Refused} if the key file, or the lack of one, does not suit the store.
      */
-    public static ObjectStore open(StoreAddress address) {
+    public static synchronized ObjectStore open(StoreAddress address) {
         return new MarkedStore(
                 new S3Store(address, S3Clients.standardCredentials(address)),
                 KeyFile.fromEnvironment().orElse(null));
+    }
+
+    /** Initialises the SDK's classes, and sends nothing. {@link #open} waits for it rather than race it. */
+    public static synchronized void prepare() {
+        S3Clients.create(new StoreAddress("none", "", "http://127.0.0.1"), AnonymousCredentialsProvider.create())
+                .close();
     }
 }

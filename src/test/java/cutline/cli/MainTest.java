@@ -92,7 +92,7 @@ class MainTest {
     }
 
     private int run(Consumer<Output> body, String... args) {
-        CommandLine command = new CommandLine(new Main()).addSubcommand(new Probe(body));
+        CommandLine command = Main.commandLine("").addSubcommand(new Probe(body));
         return Main.run(command, new PrintWriter(out), new PrintWriter(err), args);
     }
 
