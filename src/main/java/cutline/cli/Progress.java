@@ -31,17 +31,21 @@ public final class Progress implements AutoCloseable {
         lastShown = clock.uptime();
     }
 
-    /** Whether {@link #update} would print now, for a caller whose figures take work to get. */
+    /** Whether {@link #update} would use its figures now, for a caller to whom they cost something. */
     public synchronized boolean due() {
+        return samples.isEmpty() || isTimeToShow();
+    }
+
+    private boolean isTimeToShow() {
         return clock.since(lastShown).compareTo(terminal ? REDRAW_EVERY : PLAIN_LINE_EVERY) >= 0;
     }
 
     /** Any thread may call this, as often as it likes. {@code bytesTotal} is an estimate, or 0 if there is none. */
     public synchronized void update(String doing, long bytesDone, long bytesTotal) {
-        if (samples.isEmpty() || due()) {
+        if (due()) {
             sample(bytesDone);
         }
-        if (!due()) {
+        if (!isTimeToShow()) {
             return;
         }
         lastShown = clock.uptime();

@@ -3,34 +3,17 @@ package cutline.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.base.Clock;
+import cutline.control.ManualClock;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.time.Duration;
-import java.time.Instant;
 import org.junit.jupiter.api.Test;
 
 class ProgressTest {
     private static final long MB = 1_000_000;
 
     private final StringWriter err = new StringWriter();
-    private final Clock clock = new Clock() {
-        private Duration uptime = Duration.ZERO;
-
-        @Override
-        public Instant now() {
-            return Instant.EPOCH.plus(uptime);
-        }
-
-        @Override
-        public Duration uptime() {
-            return uptime;
-        }
-
-        @Override
-        public void sleep(Duration duration) {
-            uptime = uptime.plus(duration);
-        }
-    };
+    private final Clock clock = new ManualClock();
 
     @Test
     void aPipeGetsAPlainLineEveryFewSeconds() {

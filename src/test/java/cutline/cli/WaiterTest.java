@@ -1,0 +1,104 @@
+package cutline.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.reflect.Reflection;
+import com.mongodb.MongoTimeoutException;
+import cutline.archive.Archive;
+import cutline.archive.Outcome;
+import cutline.base.Clock;
+import cutline.base.Failure;
+import cutline.control.Control;
+import cutline.control.ManualClock;
+import cutline.control.MemoryTable;
+import cutline.control.Operation;
+import cutline.control.Result;
+import cutline.control.Silence;
+import cutline.control.Table;
+import cutline.store.MemoryStore;
+import cutline.store.StoreAddress;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.function.LongConsumer;
+import org.bson.BsonDocument;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class WaiterTest {
+    private static final Result DONE = new Result("b1", Operation.Kind.BACKUP, true, null, null, 1, 1);
+
+    private final Clock clock = new ManualClock();
+    private final Table table = new MemoryTable(clock);
+    private final Control control = new Control(table, new Silence());
+    private final MemoryStore store = new MemoryStore();
+    private final StringWriter err = new StringWriter();
+    private boolean configDown;
+
+    @BeforeEach
+    void startBackup() {
+        control.operations()
+                .start(new Operation("b1", Operation.Kind.BACKUP, "ann", Instant.EPOCH, new BsonDocument(), null));
+    }
+
+    @Test
+    void seesAQuickEndAtOnce() {
+        assertThat(await("b1", millis -> finishAfter(millis, 1010))).isEqualTo(DONE);
+
+        assertThat(clock.uptime()).isLessThan(Duration.ofMillis(1060));
+    }
+
+    @Test
+    void outlastsAFailoverAndSaysSoOnce() {
+        Result result = await("b1", millis -> {
+            configDown = millis > 1000 && millis < 15_000;
+            finishAfter(millis, 20_000);
+        });
+
+        assertThat(result).isEqualTo(DONE);
+        assertThat(err.toString()).containsOnlyOnce("does not answer");
+    }
+
+    @Test
+    void findsTheOutcomeInTheStoreWhileTheConfigGroupIsDown() {
+        configDown = true;
+
+        Result result = await("b1", millis -> {
+            if (millis > 5000) {
+                new Archive(store).decide(Outcome.failed("b1", "the config group has no primary", Instant.EPOCH));
+            }
+        });
+
+        assertThat(result.done()).isFalse();
+        assertThat(result.reason()).contains("no primary");
+    }
+
+    @Test
+    void doesNotWaitForWhatNeverRan() {
+        assertThatThrownBy(() -> await("typo", _ -> {}))
+                .isInstanceOf(Failure.class)
+                .hasMessageContaining("'typo'");
+    }
+
+    private void finishAfter(long millis, long end) {
+        if (millis >= end) {
+            control.operations().finish(DONE);
+        }
+    }
+
+    /** {@code world} is told the time before each of the waiter's reads. */
+    private Result await(String id, LongConsumer world) {
+        Table flaky = Reflection.newProxy(Table.class, (_, method, arguments) -> {
+            world.accept(clock.uptime().toMillis());
+            if (configDown) {
+                throw new MongoTimeoutException("no primary");
+            }
+            return method.invoke(table, arguments);
+        });
+        Progress progress = new Progress(new PrintWriter(err), false, clock);
+        return new Waiter(new Control(flaky, new Silence()), _ -> store, clock, progress, id)
+                .await(new StoreAddress("bucket", "", null));
+    }
+}

@@ -1,0 +1,56 @@
+package cutline.monitor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import cutline.base.ClusterTime;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class DoctorTest {
+    private static final long GB = 1L << 30;
+    private static final OplogSize ROOMY = oplog(GB, 50 * GB, Duration.ZERO);
+
+    @Test
+    void aYoungOplogIsJudgedByItsRateAndNotItsAge() {
+        assertThat(troubles(new MemberExam.Seen("a", "s0", "8.0.23", ROOMY, GB, 9 * GB)))
+                .isEmpty();
+    }
+
+    @Test
+    void aSmallOplogGetsTheSizeThatWouldDo() {
+        OplogSize small = oplog(GB, GB, Duration.ZERO);
+
+        assertThat(troubles(new MemberExam.Seen("a", "s0", "8.0.23", small, GB, 9 * GB)))
+                .singleElement()
+                .satisfies(finding -> assertThat(finding.fix()).contains("replSetResizeOplog: 1, size: 7200"));
+        assertThat(small.headroom(ClusterTime.of(1000, 0))).isEqualTo(Duration.ofSeconds(1000));
+    }
+
+    @Test
+    void aMinimumRetentionCounts() {
+        assertThat(oplog(GB, GB, Duration.ofHours(24)).window()).isEqualTo(Duration.ofHours(24));
+    }
+
+    @Test
+    void eachTroubleNamesItsMemberAndAFix() {
+        List<Finding> troubles = troubles(
+                new MemberExam.Seen("old", "s0", "6.0.5", ROOMY, GB, 9 * GB),
+                new MemberExam.Seen("full", "s0", "8.0.23", ROOMY, 9 * GB, 9 * GB),
+                new MemberExam.Denied("locked", "cannot log in"),
+                new MemberExam.Unreachable("gone"));
+
+        assertThat(troubles).hasSize(4).noneMatch(finding -> finding.fix().isEmpty());
+        assertThat(troubles.toString()).contains("old (6.0.5)", "full (9.7 GB free", "locked (cannot log in)", "gone");
+    }
+
+    private static OplogSize oplog(long bytes, long maxBytes, Duration minRetention) {
+        return new OplogSize(ClusterTime.of(0, 1), ClusterTime.of(1024, 1), bytes, maxBytes, minRetention);
+    }
+
+    private static List<Finding> troubles(MemberExam... exams) {
+        return Doctor.members(List.of(exams)).stream()
+                .filter(finding -> finding.level() != Finding.Level.GOOD)
+                .toList();
+    }
+}
