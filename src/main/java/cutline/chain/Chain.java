@@ -143,10 +143,9 @@ public final class Chain<S extends Record, E extends Record> {
             List<Long> reserved = new ArrayList<>(tail.reserved());
             LongStream.range(tail.nextSlot(), nextSlot).forEach(reserved::add);
             long index = tail.index() + 1;
-            links.create(
-                    index,
-                    new Link<>(
-                            index, token, holder, true, tail.appends(), nextSlot, reserved, tail.state(), List.of()));
+            Link<S, E> seal =
+                    new Link<>(index, token, holder, true, tail.appends(), nextSlot, reserved, tail.state(), List.of());
+            links.create(index, seal);
         }
     }
 

@@ -1,0 +1,115 @@
+package cutline.sim;
+
+import com.mongodb.MongoException;
+import cutline.archive.Group;
+import cutline.base.ClusterTime;
+import cutline.run.Key;
+import cutline.run.Version;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.UUID;
+
+/** A replica set: a list of writes on its own clock, and a majority point that can lag or stop. */
+final class FakeGroup {
+    static final int DOCUMENTS = 12;
+    static final UUID COLLECTION = new UUID(1, 1);
+    private static final int CLOCK_ERROR_SECONDS = 4;
+
+    final Group group;
+    private final World world;
+    private final long clockError;
+    private final List<Version> writes = new ArrayList<>();
+    private ClusterTime newest = ClusterTime.MIN;
+    private ClusterTime committed = ClusterTime.MIN;
+    private ClusterTime oplogStart = ClusterTime.MIN;
+    private Duration laggingUntil = Duration.ZERO;
+    private Duration downUntil = Duration.ZERO;
+
+    FakeGroup(World world, Group group) {
+        this.world = world;
+        this.group = group;
+        this.clockError = world.random.nextInt(CLOCK_ERROR_SECONDS);
+    }
+
+    static Key key(int document) {
+        return Key.of(COLLECTION, new byte[] {(byte) document});
+    }
+
+    void writeSomething() {
+        if (!isDown()) {
+            ClusterTime time = tick(ClusterTime.MIN);
+            boolean delete = world.random.nextInt(5) == 0;
+            writes.add(new Version(
+                    key(world.random.nextInt(DOCUMENTS)),
+                    time,
+                    0,
+                    delete ? Version.Kind.DELETE : Version.Kind.REPLACE,
+                    delete ? new byte[0] : time.toString().getBytes(StandardCharsets.UTF_8)));
+        }
+    }
+
+    /** A no-op, later than {@code gossiped}. */
+    ClusterTime tick(ClusterTime gossiped) {
+        if (isDown()) {
+            throw new MongoException(World.INJECTED);
+        }
+        committed();
+        newest = newest.max(gossiped)
+                .max(ClusterTime.of(world.now().getEpochSecond() + clockError, 0))
+                .next();
+        return newest;
+    }
+
+    ClusterTime committed() {
+        if (!isDown() && world.scheduler.now().compareTo(laggingUntil) >= 0) {
+            committed = newest;
+        }
+        return committed;
+    }
+
+    List<Version> writesBetween(ClusterTime after, ClusterTime through) {
+        return writes.stream()
+                .filter(write -> write.time().isAfter(after) && !write.time().isAfter(through))
+                .sorted()
+                .toList();
+    }
+
+    /** What a snapshot read would return. */
+    NavigableMap<Key, String> stateAt(ClusterTime time) {
+        NavigableMap<Key, String> state = new TreeMap<>();
+        for (Version write : writesBetween(ClusterTime.MIN, time)) {
+            if (write.kind() == Version.Kind.DELETE) {
+                state.remove(write.key());
+            } else {
+                state.put(write.key(), new String(write.body(), StandardCharsets.UTF_8));
+            }
+        }
+        return state;
+    }
+
+    boolean hasOplogFrom(ClusterTime time) {
+        return !time.isBefore(oplogStart);
+    }
+
+    void dropOplog() {
+        oplogStart = committed();
+    }
+
+    void lagFor(Duration length) {
+        committed();
+        laggingUntil = world.scheduler.now().plus(length);
+    }
+
+    void loseMajorityFor(Duration length) {
+        committed();
+        downUntil = world.scheduler.now().plus(length);
+    }
+
+    boolean isDown() {
+        return world.scheduler.now().compareTo(downUntil) < 0;
+    }
+}

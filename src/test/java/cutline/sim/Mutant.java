@@ -1,0 +1,79 @@
+package cutline.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.File;
+import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import javax.tools.ToolProvider;
+
+/** The product with one safeguard taken out of its source. */
+enum Mutant {
+    NO_SEAL("chain/Chain.java", "Link<S, E> seal = seal(token, holder, SLOTS_AHEAD);", """
+            Link<S, E> last = tail();
+            long end = last.nextSlot() + SLOTS_AHEAD;
+            List<Long> slots = new ArrayList<>(last.reserved());
+            LongStream.range(last.nextSlot(), end).forEach(slots::add);
+            Link<S, E> seal = new Link<>(last.index(), token, holder, true, last.appends(), end, slots, last.state(), List.of());
+            """),
+    NO_PLUGS("chain/Chain.java", "plug(reserved.subList(0, inherited));", ""),
+    NO_TOKEN_CHECK("chain/Chain.java", "if (tail.token() >= token) {", "if (tail.token() == CLOSED) {"),
+    NO_LOOK_AFTER_SEALING(
+            "chain/Chain.java", "links.create(index, seal);", "if (links.create(index, seal)) { return seal; }"),
+    NO_FLOOR("archive/Ledger.java", "if (time.isBefore(state.floor())) {", "if (false) {"),
+    NO_PINS("retention/Garbage.java", "if (!pins.isEmpty()", "if (false"),
+    NO_FRESH_TIME(
+            "backup/BackupJob.java",
+            "hold.save(new Part(null, fresh));",
+            "hold.save(new Part(null, ClusterTime.MIN));");
+
+    private final String file;
+    private final String safeguard;
+    private final String replacement;
+
+    Mutant(String file, String safeguard, String replacement) {
+        this.file = file;
+        this.safeguard = safeguard;
+        this.replacement = replacement;
+    }
+
+    /** Compiles the changed file into {@code folder}, and loads the whole class path afresh behind it. */
+    URLClassLoader load(Path folder) throws IOException {
+        Path original = Path.of("src/main/java/cutline", file);
+        String source = Files.readString(original);
+        assertThat(source).as("the safeguard that %s removes", this).containsOnlyOnce(safeguard);
+        Path changed =
+                Files.writeString(folder.resolve(original.getFileName()), source.replace(safeguard, replacement));
+        String classPath = System.getProperty("java.class.path");
+        int status = ToolProvider.getSystemJavaCompiler()
+                .run(null, null, null, "-proc:none", "-cp", classPath, "-d", folder.toString(), changed.toString());
+        assertThat(status).as("compiling %s", this).isZero();
+
+        List<URL> urls = new ArrayList<>(List.of(folder.toUri().toURL()));
+        for (String entry : classPath.split(File.pathSeparator, -1)) {
+            urls.add(Path.of(entry).toUri().toURL());
+        }
+        return new ProductFirst(urls.toArray(URL[]::new));
+    }
+
+    /** Libraries stay shared, as a native one can be loaded only once. */
+    private static final class ProductFirst extends URLClassLoader {
+        ProductFirst(URL[] urls) {
+            super(urls, Mutant.class.getClassLoader());
+        }
+
+        @Override
+        protected synchronized Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+            if (!name.startsWith("cutline.")) {
+                return super.loadClass(name, resolve);
+            }
+            Class<?> loaded = findLoadedClass(name);
+            return loaded != null ? loaded : findClass(name);
+        }
+    }
+}

@@ -1,0 +1,58 @@
+package cutline.sim;
+
+import cutline.archive.Archive;
+import cutline.chain.Chain;
+import cutline.control.Lease;
+import cutline.job.Hold;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Promise 2. Once a takeover shows in the lease, the store takes nothing new from an earlier holder of that chain. */
+final class OnlyTheCurrentHolder {
+    private final World world;
+    private final Map<String, Long> shownTokens = new HashMap<>();
+    private final Map<String, byte[]> earlierContents = new HashMap<>();
+
+    OnlyTheCurrentHolder(World world) {
+        this.world = world;
+    }
+
+    void leaseWritten(Lease lease) {
+        // A holder with nothing to copy seals nothing, and its backup names no chunk of that chain.
+        if (lease.active() != null && lease.active().equals(lease.claimed()) && hasChain(lease)) {
+            shownTokens.merge(folderOf(lease), lease.active().token(), Math::max);
+        }
+    }
+
+    void created(String key, byte[] bytes, Hold writer) {
+        byte[] earlier = earlierContents.put(key, bytes);
+        if (writer == null || !key.startsWith(folderOf(writer.lease()) + "/")) {
+            return;
+        }
+        boolean harmless = bytes.length == 0
+                || Arrays.equals(earlier, bytes)
+                || (key.contains(Chain.LINKS) && Chain.isSeal(world.store, key));
+        long shown = shownTokens.getOrDefault(folderOf(writer.lease()), 0L);
+        Violation.unless(
+                harmless || writer.token() >= shown,
+                this,
+                "the store took %s from token %d after token %d had taken over",
+                key,
+                writer.token(),
+                shown);
+    }
+
+    private boolean hasChain(Lease lease) {
+        return lease.isStanding() || lease.progress().note().equals("copying");
+    }
+
+    private String folderOf(Lease lease) {
+        String group = lease.group().id();
+        return switch (lease.job()) {
+            case Lease.LOG -> world.archive.log(group).folder();
+            case Lease.COMPACTION -> world.archive.layers(group).folder();
+            default -> Archive.imageFolder(lease.job(), group);
+        };
+    }
+}

@@ -1,0 +1,60 @@
+package cutline.sim;
+
+import cutline.job.Hold;
+import cutline.store.ObjectStore;
+import cutline.store.StoreUnavailable;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** The world's store, as one process reaches it. */
+record RemoteStore(SimProcess process, World world) implements ObjectStore {
+    @Override
+    public boolean putIfAbsent(String key, byte[] bytes) {
+        Hold writer = SimProcess.hold();
+        return call(() -> {
+            boolean created = world.store.putIfAbsent(key, bytes);
+            if (created) {
+                world.onlyTheCurrentHolder.created(key, bytes, writer);
+            }
+            return created;
+        });
+    }
+
+    @Override
+    public Optional<byte[]> get(String key) {
+        return call(() -> world.store.get(key));
+    }
+
+    @Override
+    public byte[] getRange(String key, long offset, int length) {
+        return call(() -> world.store.getRange(key, offset, length));
+    }
+
+    @Override
+    public List<Listed> list(String prefix, int limit) {
+        return call(() -> world.store.list(prefix, limit));
+    }
+
+    @Override
+    public void delete(String key) {
+        call(() -> {
+            world.store.delete(key);
+            return key;
+        });
+    }
+
+    @Override
+    public <T, R> List<R> each(Collection<T> items, Function<T, R> call) {
+        return items.stream().map(call).toList();
+    }
+
+    @Override
+    public void close() {}
+
+    private <T> T call(Supplier<T> request) {
+        return process.call(request, () -> new StoreUnavailable(World.INJECTED, null));
+    }
+}

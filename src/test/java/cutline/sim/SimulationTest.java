@@ -1,0 +1,61 @@
+package cutline.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import cutline.base.Parallel;
+import java.net.URLClassLoader;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** To replay one seed: {@code -Dsim.first=SEED -Dsim.seeds=1}. */
+class SimulationTest {
+    private static final long FIRST = Long.getLong("sim.first", 0);
+    private static final int CORES = Runtime.getRuntime().availableProcessors();
+    private static final long SEEDS = Long.getLong("sim.seeds", 64L * CORES);
+    private static final int SEEDS_TO_CATCH_A_MUTANT = 4000;
+
+    @Test
+    void everySeedKeepsThePromises() {
+        assertThat(failures(new Simulation.Seeds(), FIRST, FIRST + SEEDS)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aMissingSafeguardBreaksOne(Mutant mutant, @TempDir Path folder) throws Exception {
+        try (URLClassLoader loader = mutant.load(folder)) {
+            LongConsumer seeds = (LongConsumer) loader.loadClass(Simulation.Seeds.class.getName())
+                    .getConstructor()
+                    .newInstance();
+            List<AssertionError> found = List.of();
+            for (long first = 0; found.isEmpty() && first < SEEDS_TO_CATCH_A_MUTANT; first += CORES) {
+                found = failures(seeds, first, first + CORES);
+            }
+            assertThat(found).isNotEmpty();
+            assertThat(found.getFirst().getCause().getClass().getSimpleName()).isEqualTo("Violation");
+            System.out.println(mutant + " is caught by " + found.getFirst().getMessage());
+        }
+    }
+
+    private static List<AssertionError> failures(LongConsumer seeds, long from, long until) {
+        return Parallel.map(CORES, LongStream.range(from, until).boxed().toList(), seed -> failure(seeds, seed))
+                .stream()
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    private static Optional<AssertionError> failure(LongConsumer seeds, long seed) {
+        try {
+            seeds.accept(seed);
+            return Optional.empty();
+        } catch (AssertionError broken) {
+            return Optional.of(broken);
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package cutline.sim;
+
+import cutline.archive.Archive;
+import cutline.archive.Group;
+import cutline.base.Clock;
+import cutline.base.Records;
+import cutline.control.Control;
+import cutline.control.Lease;
+import cutline.control.MemoryTable;
+import cutline.control.Operation;
+import cutline.control.Row;
+import cutline.control.Silence;
+import cutline.store.MemoryStore;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import org.bson.BsonDocument;
+
+/** Everything that is real in one simulated run: the time, the database, the store and the luck. */
+final class World implements Clock {
+    static final String INJECTED = "an injected fault";
+    private static final Instant START = Instant.parse("2027-01-05T14:00:00Z");
+
+    final Scheduler scheduler = new Scheduler();
+    final SplittableRandom random;
+    final MemoryTable table = new MemoryTable(this);
+    final MemoryStore store = new MemoryStore() {
+        @Override
+        public <T, R> List<R> each(Collection<T> items, Function<T, R> call) {
+            return items.stream().map(call).toList();
+        }
+    };
+
+    /** These two reach the table and the store at once and without faults, for checking. */
+    final Control control = new Control(table, new Silence());
+
+    final Archive archive = new Archive(store);
+    final List<FakeGroup> groups;
+    final OnlyTheCurrentHolder onlyTheCurrentHolder = new OnlyTheCurrentHolder(this);
+    final OneOperationAtATime oneOperationAtATime = new OneOperationAtATime(this);
+
+    /** The chance that a request goes astray, and that it pauses, crashes or cuts off its process. */
+    double requestFaults;
+
+    double processFaults;
+
+    World(long seed) {
+        this.random = new SplittableRandom(seed);
+        this.groups = List.of(
+                new FakeGroup(this, new Group("c", "config", Group.CONFIG_SHARD, Group.Role.CONFIG)),
+                new FakeGroup(this, new Group("a", "east", "east", Group.Role.SHARD)),
+                new FakeGroup(this, new Group("b", "west", "west", Group.Role.SHARD)));
+    }
+
+    static boolean isInjected(RuntimeException e) {
+        return INJECTED.equals(e.getMessage());
+    }
+
+    @Override
+    public Instant now() {
+        return START.plus(uptime());
+    }
+
+    @Override
+    public Duration uptime() {
+        return scheduler.now();
+    }
+
+    @Override
+    public void sleep(Duration duration) {
+        scheduler.sleep(duration);
+    }
+
+    FakeGroup config() {
+        return groups.getFirst();
+    }
+
+    List<String> shardNames() {
+        return groups.stream().skip(1).map(group -> group.group.shard()).toList();
+    }
+
+    boolean strikes(double chance) {
+        return random.nextDouble() < chance;
+    }
+
+    Duration upToSeconds(int seconds) {
+        return Duration.ofMillis(random.nextInt(seconds * 1000));
+    }
+
+    void rowWritten(Row<BsonDocument> row) {
+        if (row.id().startsWith("lease/")) {
+            onlyTheCurrentHolder.leaseWritten(Records.fromDocument(row.value(), Lease.class));
+        } else if (row.id().equals("lock")) {
+            oneOperationAtATime.locked(Records.fromDocument(row.value(), Operation.class));
+        }
+    }
+}
