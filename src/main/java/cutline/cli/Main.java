@@ -35,8 +35,12 @@ public final class Main {
             // Restoring
 
             // Looking into the past
+            GetCommand.class,
+            HistoryCommand.class,
+            ExportCommand.class,
 
             // Looking after the store
+            VerifyCommand.class,
             DeleteCommand.class,
             PruneCommand.class,
             KeyCommand.class,

@@ -15,7 +15,7 @@ import org.bson.BsonValue;
 
 /**
  * One collection on one group: a document of {@link Key#CATALOG}. Options are kept in order of name, and indexes too
- * after {@code _id_}, so that an entry has the same bytes whether it was read or folded.
+ * after {@code _id_}, so that an entry that was read equals one that was folded.
  *
  * @param options as {@code listCollections} shows them and {@code create} accepts them
  * @param indexes the finished ones, as {@code listIndexes} shows them; a clustered index is an option instead

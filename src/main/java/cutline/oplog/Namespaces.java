@@ -1,6 +1,7 @@
 package cutline.oplog;
 
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Which collections a group's image and log hold. */
 public final class Namespaces {
@@ -20,6 +21,11 @@ public final class Namespaces {
             "settings",
             "version",
             "system.sharding_ddl_coordinators");
+
+    /** The server's own working collections, not all of which carry the {@code temp} option. */
+    private static final Pattern TEMPORARY = Pattern.compile("system\\.(buckets\\.)?resharding\\..*"
+            + "|(system\\.buckets\\.)?tmp\\.agg_out\\..*"
+            + "|tmp\\w{5}\\.(renameCollection|convertToCapped\\..*)");
 
     private Namespaces() {}
 
@@ -41,6 +47,15 @@ public final class Namespaces {
 
     public static boolean isUserDatabase(String db) {
         return !db.equals("admin") && !db.equals("config") && !db.equals("local");
+    }
+
+    /** False for what is only the server's or a restore's means to an end. A time series' buckets count. */
+    public static boolean isUserCollection(String db, String collection) {
+        return isUserDatabase(db)
+                && isBackedUp(db, collection)
+                && !collection.equals("system.views")
+                && !isStaging(collection)
+                && !TEMPORARY.matcher(collection).matches();
     }
 
     public static boolean isStaging(String collection) {

@@ -14,11 +14,11 @@ import org.bson.BsonDocument;
 
 /** Puts one collection's description together from the config group and the shards that own it. */
 record Assembly(Routing routing, Function<String, GroupCatalog> catalogs) {
-    CollectionAt describe(Named named, String primaryShard) {
+    CollectionAt describe(Named named, Home home) {
         BsonDocument tracked = named.tracked();
         List<Chunk> chunks = tracked == null ? List.of() : routing.chunks(tracked);
         List<String> owners = tracked == null
-                ? List.of(primaryShard)
+                ? List.of(home.shardOfUntracked(named))
                 : chunks.stream().map(Chunk::shard).distinct().toList();
         Sharding sharding = tracked == null || isUnsplittable(tracked)
                 ? null

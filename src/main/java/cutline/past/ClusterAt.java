@@ -202,7 +202,7 @@ public final class ClusterAt {
     }
 
     private CollectionAt describe(Home.Named named, String primaryShard) {
-        return new Assembly(routing.get(), this::catalog).describe(named, primaryShard);
+        return new Assembly(routing.get(), this::catalog).describe(named, home(primaryShard));
     }
 
     private Optional<String> primaryShard(String db) {
@@ -214,7 +214,9 @@ public final class ClusterAt {
 
     private Home readHome(Group group) {
         GroupCatalog catalog = catalog(group.shard());
-        return isSharded() ? Home.ofShard(group.shard(), catalog, routing.get()) : Home.ofReplicaSet(catalog);
+        return isSharded()
+                ? Home.ofShard(group.shard(), catalog, routing.get())
+                : Home.ofReplicaSet(group.shard(), catalog);
     }
 
     private Home home(String shard) {

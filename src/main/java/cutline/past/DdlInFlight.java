@@ -2,41 +2,42 @@ package cutline.past;
 
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
-import org.bson.BsonValue;
 
 /**
  * The drops and renames that one primary shard was in the middle of. They change the groups one after another, so once
  * one has passed its point of no return it is shown as finished, and until then as not begun.
  */
 final class DdlInFlight {
-    private static final Set<String> RENAME_DECIDED =
-            Set.of("blockCrudAndRename", "renameMetadata", "unblockCRUD", "setResponse");
+    /** Before these phases a rename has changed nothing, and after them everything. Both names are locked meanwhile. */
+    private static final Set<String> RENAMING = Set.of("blockCRUDAndRename", "renameMetadata");
 
     private final Set<UUID> dropping = new HashSet<>();
-    private final Set<UUID> replaced = new HashSet<>();
-    private final Map<UUID, String> renamedTo = new HashMap<>();
+    private final Map<String, String> renamedTo = new HashMap<>();
+    private final Map<String, UUID> heirs = new HashMap<>();
+    private final Map<String, String> dataShards = new HashMap<>();
     private final Map<String, BsonDocument> droppedDatabases = new HashMap<>();
 
-    /** {@code coordinators} are the documents of {@code config.system.sharding_ddl_coordinators}. */
-    DdlInFlight(List<BsonDocument> coordinators) {
-        for (BsonDocument coordinator : coordinators) {
+    DdlInFlight(GroupCatalog primary) {
+        for (BsonDocument coordinator :
+                primary.scan("config.system.sharding_ddl_coordinators").toList()) {
             BsonDocument id = coordinator.getDocument("_id");
             String operation = id.getString("operationType").getValue(); // Such as dropCollection_V2.
+            String namespace = id.getString("namespace").getValue();
             String phase = coordinator.getString("phase", new BsonString("")).getValue();
-            if (operation.startsWith("dropCollection")) {
-                uuid(coordinator.getDocument("collInfo", new BsonDocument()), "uuid")
-                        .ifPresent(dropping::add);
+            if (operation.startsWith("dropCollection") && coordinator.isDocument("collInfo")) {
+                dropping.add(Routing.uuid(coordinator.getDocument("collInfo")));
             } else if (operation.startsWith("dropDatabase") && phase.equals("drop")) {
-                droppedDatabases.put(id.getString("namespace").getValue(), coordinator);
-            } else if (operation.startsWith("renameCollection") && RENAME_DECIDED.contains(phase)) {
-                addRename(coordinator);
+                droppedDatabases.put(namespace, coordinator);
+            } else if (operation.startsWith("renameCollection") && RENAMING.contains(phase)) {
+                addRename(namespace, coordinator.getString("to").getValue(), primary);
+            } else if (operation.startsWith("convertToCapped") && coordinator.isString("dataShard")) {
+                dataShards.put(namespace, coordinator.getString("dataShard").getValue());
             }
         }
     }
@@ -46,12 +47,23 @@ final class DdlInFlight {
         return dropping.contains(collection);
     }
 
-    boolean isReplaced(UUID collection) {
-        return replaced.contains(collection);
+    /** Whether the collection is losing its name to another. */
+    boolean isReplaced(String namespace, UUID collection) {
+        return !heirs.getOrDefault(namespace, collection).equals(collection);
     }
 
-    Optional<String> newNamespace(UUID collection) {
-        return Optional.ofNullable(renamedTo.get(collection));
+    /** Whether the collection is getting, or has just got, a new name. */
+    boolean isRenamed(UUID collection) {
+        return heirs.containsValue(collection);
+    }
+
+    /** Where a moved collection is while it becomes capped, when the config group forgets it for a moment. */
+    Optional<String> dataShard(String namespace) {
+        return Optional.ofNullable(dataShards.get(namespace));
+    }
+
+    String finalNamespace(String namespace) {
+        return renamedTo.getOrDefault(namespace, namespace);
     }
 
     /** {@code database} is from {@code config.databases}. Its name may have been taken again since the drop began. */
@@ -62,20 +74,12 @@ final class DdlInFlight {
             return false;
         }
         BsonDocument version = database.getDocument("version");
-        return uuid(coordinator.getDocument("databaseVersion", version), "uuid").equals(uuid(version, "uuid"));
+        return Routing.uuid(coordinator.getDocument("databaseVersion", version)).equals(Routing.uuid(version));
     }
 
-    private void addRename(BsonDocument coordinator) {
-        Optional<UUID> source = uuid(coordinator, "sourceUUID");
-        source.ifPresent(uuid -> renamedTo.put(uuid, coordinator.getString("to").getValue()));
-        uuid(coordinator, "targetUUID")
-                .filter(target -> !source.equals(Optional.of(target)))
-                .ifPresent(replaced::add);
-    }
-
-    private static Optional<UUID> uuid(BsonDocument document, String field) {
-        return Optional.ofNullable(document.get(field))
-                .filter(BsonValue::isBinary)
-                .map(value -> value.asBinary().asUuid());
+    /** The primary shard holds the source under one name or the other. Across databases, the UUID changes with it. */
+    private void addRename(String from, String to, GroupCatalog primary) {
+        renamedTo.put(from, to);
+        primary.entry(from).or(() -> primary.entry(to)).ifPresent(source -> heirs.put(to, source.uuid()));
     }
 }

@@ -4,7 +4,6 @@ import cutline.fold.CatalogEntry;
 import cutline.oplog.Namespaces;
 import java.util.Collection;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -20,9 +19,8 @@ import org.jspecify.annotations.Nullable;
  * group lists means the UUID given there, whatever the shards call it. Any other means the primary's own collection.
  */
 final class Home {
-    private static final List<String> TEMPORARY_PREFIXES =
-            List.of("system.resharding.", "system.buckets.resharding.", "tmp.agg_out.", "system.buckets.tmp.agg_out.");
 
+    private final String shard;
     private final DdlInFlight inFlight;
     private final Set<String> databases;
     private final Map<String, Named> collections = new TreeMap<>();
@@ -35,21 +33,21 @@ final class Home {
         }
     }
 
-    private Home(DdlInFlight inFlight, Set<String> databases) {
+    private Home(String shard, DdlInFlight inFlight, Set<String> databases) {
+        this.shard = shard;
         this.inFlight = inFlight;
         this.databases = databases;
     }
 
     static Home ofShard(String shard, GroupCatalog catalog, Routing routing) {
-        DdlInFlight inFlight = new DdlInFlight(
-                catalog.scan("config.system.sharding_ddl_coordinators").toList());
+        DdlInFlight inFlight = new DdlInFlight(catalog);
         Set<String> databases = new TreeSet<>();
         routing.databases().forEach((name, database) -> {
             if (database.getString("primary").getValue().equals(shard) && !inFlight.isDropped(database)) {
                 databases.add(name);
             }
         });
-        Home home = new Home(inFlight, databases);
+        Home home = new Home(shard, inFlight, databases);
         Set<UUID> tracked = new HashSet<>();
         routing.collections().forEach((namespace, collection) -> {
             tracked.add(Routing.uuid(collection));
@@ -61,9 +59,10 @@ final class Home {
         return home;
     }
 
-    static Home ofReplicaSet(GroupCatalog catalog) {
+    static Home ofReplicaSet(String name, GroupCatalog catalog) {
         Home home = new Home(
-                new DdlInFlight(List.of()),
+                name,
+                new DdlInFlight(catalog),
                 catalog.entries().stream()
                         .map(CatalogEntry::db)
                         .filter(Namespaces::isUserDatabase)
@@ -76,6 +75,11 @@ final class Home {
         return databases;
     }
 
+    /** The shard that held a collection which the config group did not list. */
+    String shardOfUntracked(Named collection) {
+        return inFlight.dataShard(collection.namespace()).orElse(shard);
+    }
+
     Collection<Named> collections() {
         return collections.values();
     }
@@ -86,8 +90,7 @@ final class Home {
 
     private void addLocal(Collection<CatalogEntry> entries) {
         for (CatalogEntry entry : entries) {
-            boolean temporary =
-                    entry.isTemporary() && inFlight.newNamespace(entry.uuid()).isEmpty();
+            boolean temporary = entry.isTemporary() && !inFlight.isRenamed(entry.uuid());
             if (!temporary && !inFlight.isRemnant(entry.uuid())) {
                 add(entry.namespace(), entry.uuid(), null);
             }
@@ -96,17 +99,13 @@ final class Home {
 
     /** The first claim to a name stands. A later one is the old copy of a resharded collection, about to go. */
     private void add(String oldNamespace, UUID uuid, @Nullable BsonDocument tracked) {
-        String namespace = inFlight.newNamespace(uuid).orElse(oldNamespace);
+        String namespace = inFlight.finalNamespace(oldNamespace);
         int dot = namespace.indexOf('.');
         Named named = new Named(namespace.substring(0, dot), namespace.substring(dot + 1), uuid, tracked);
-        if (databases.contains(named.db()) && isUsers(named.name()) && !inFlight.isReplaced(uuid)) {
+        if (databases.contains(named.db())
+                && Namespaces.isUserCollection(named.db(), named.name())
+                && !inFlight.isReplaced(oldNamespace, uuid)) {
             collections.putIfAbsent(namespace, named);
         }
-    }
-
-    private static boolean isUsers(String name) {
-        return !name.equals("system.views")
-                && !Namespaces.isStaging(name)
-                && TEMPORARY_PREFIXES.stream().noneMatch(name::startsWith);
     }
 }

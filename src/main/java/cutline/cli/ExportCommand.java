@@ -1,0 +1,148 @@
+package cutline.cli;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import cutline.archive.Archive;
+import cutline.archive.ArchiveView;
+import cutline.base.ClusterTime;
+import cutline.base.Failure;
+import cutline.base.Refused;
+import cutline.base.Units;
+import cutline.inspect.Export;
+import cutline.past.ClusterAt;
+import cutline.past.CollectionAt;
+import cutline.past.ViewAt;
+import cutline.store.ObjectStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "export",
+        description = "Write collections as they were at a time, for mongorestore to load.",
+        footer = {
+            "%nExamples:",
+            "  cutline export --time 2027-01-05T14:03:07Z --only tollmere.shipments --out dump",
+            "  mongorestore --uri mongodb://localhost:27017 --bypassDocumentValidation dump"
+        })
+final class ExportCommand implements Runnable {
+    @Option(names = "--out", paramLabel = "DIR", required = true, description = "A folder that is new or empty.")
+    Path out;
+
+    @Option(names = "--time", paramLabel = "T", description = "Default: the newest restorable time.")
+    @Nullable
+    ClusterTime time;
+
+    @Option(names = "--backup", paramLabel = "ID", description = "The time of this backup.")
+    @Nullable
+    String backup;
+
+    @Option(names = "--only", paramLabel = "DB[.COLL]", description = "Only this; may be repeated.")
+    List<String> only = new ArrayList<>();
+
+    @Mixin
+    StoreOption store;
+
+    @Mixin
+    Output output;
+
+    @Override
+    public void run() {
+        if (time != null && backup != null) {
+            throw new WrongUsage("give --time or --backup, not both");
+        }
+        try (ObjectStore opened = store.open()) {
+            if (Files.exists(out)
+                    && !(Files.isDirectory(out) && MoreFiles.listFiles(out).isEmpty())) {
+                throw new Refused(out + " is not empty; choose a new folder");
+            }
+            exportWhole(new Archive(opened).view());
+        } catch (IOException e) {
+            throw new Failure("cannot write into " + out + ": " + e, e);
+        }
+    }
+
+    /** A dump that was cut short would load without complaint, so it gets its name only once it is whole. */
+    private void exportWhole(ArchiveView view) throws IOException {
+        ClusterAt cluster = ClusterAt.of(
+                view, backup != null ? Past.timeOfBackup(view, backup) : time != null ? time : Past.newest(view));
+        List<CollectionAt> collections = cluster.collections().stream()
+                .filter(collection -> isWanted(collection.db(), collection.visibleName()))
+                .toList();
+        List<ViewAt> views = cluster.views().stream()
+                .filter(each -> isWanted(each.db(), each.name()))
+                .toList();
+        requireEachFound(cluster, collections, views);
+        Path target = out.toAbsolutePath().normalize();
+        Path partial = Files.createDirectories(target).resolveSibling(target.getFileName() + ".partial");
+        long total = collections.stream()
+                .flatMap(each -> each.parts().stream())
+                .mapToLong(cluster::estimateBytes)
+                .sum();
+        AtomicLong bytes = new AtomicLong();
+        long documents;
+        Files.createDirectory(partial);
+        try (Progress progress = output.progress()) {
+            documents = new Export(cluster, partial, more -> {
+                        long done = bytes.addAndGet(more);
+                        if (progress.due()) {
+                            progress.update("exporting", done, Math.max(done, total));
+                        }
+                    })
+                    .write(collections, views);
+            Files.move(partial, target, StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            if (Files.exists(partial)) {
+                MoreFiles.deleteRecursively(partial, RecursiveDeleteOption.ALLOW_INSECURE);
+            }
+        }
+        output.result(
+                Json.object(
+                        "time",
+                        cluster.time(),
+                        "folder",
+                        target,
+                        "collections",
+                        collections.size(),
+                        "views",
+                        views.size(),
+                        "documents",
+                        documents,
+                        "bytes",
+                        bytes.get()),
+                "Wrote %d documents (%s) of %d collections, and %d views, as of %s into %s."
+                        .formatted(
+                                documents,
+                                Units.bytes(bytes.get()),
+                                collections.size(),
+                                views.size(),
+                                cluster.time().describe(),
+                                out));
+    }
+
+    private boolean isWanted(String db, String name) {
+        return only.isEmpty() || only.stream().anyMatch(scope -> covers(scope, db, name));
+    }
+
+    private void requireEachFound(ClusterAt cluster, List<CollectionAt> collections, List<ViewAt> views) {
+        for (String scope : only) {
+            if (collections.stream().noneMatch(each -> covers(scope, each.db(), each.visibleName()))
+                    && views.stream().noneMatch(each -> covers(scope, each.db(), each.name()))) {
+                throw new Refused("there was nothing named " + scope + " at "
+                        + cluster.time().describe());
+            }
+        }
+    }
+
+    private static boolean covers(String scope, String db, String name) {
+        return scope.strip().equals(db) || scope.strip().equals(db + "." + name);
+    }
+}

@@ -1,0 +1,90 @@
+package cutline.cli;
+
+import com.mongodb.MongoNamespace;
+import cutline.archive.ArchiveView;
+import cutline.base.ClusterTime;
+import cutline.inspect.Lookup;
+import cutline.inspect.Lookup.Found;
+import cutline.inspect.TypedId;
+import cutline.past.ClusterAt;
+import cutline.past.CollectionAt;
+import cutline.store.ObjectStore;
+import java.util.List;
+import org.bson.BsonDocument;
+import org.bson.json.JsonWriterSettings;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "get",
+        description = "Print one document as it was at a time.",
+        footer = {
+            "%nExamples:",
+            "  cutline get tollmere.shipments --id 65a1f0c2e4b0a1b2c3d4e5f6 --time 2027-01-05T14:03:07Z",
+            "  cutline get tollmere.depots --id '{\"city\": \"Leith\"}' --from s3://backups/prod"
+        })
+final class GetCommand implements Runnable {
+    private static final JsonWriterSettings READABLE =
+            JsonWriterSettings.builder().indent(true).build();
+
+    @Mixin
+    DocumentOption document;
+
+    @Option(names = "--time", paramLabel = "T", description = "Default: the newest restorable time.")
+    @Nullable
+    ClusterTime time;
+
+    @Option(names = "--shard", paramLabel = "NAME", description = "Which one, if several shards had this _id.")
+    @Nullable
+    String shard;
+
+    @Mixin
+    StoreOption store;
+
+    @Mixin
+    Output output;
+
+    @Override
+    public void run() {
+        MongoNamespace name = document.name();
+        TypedId id = document.id();
+        try (ObjectStore opened = store.open()) {
+            BsonDocument found = Past.read(opened, view -> find(view, name, id));
+            output.result(found.toJson(DocumentOption.CANONICAL), found.toJson(READABLE));
+        }
+    }
+
+    private BsonDocument find(ArchiveView view, MongoNamespace name, TypedId id) {
+        ClusterAt cluster = ClusterAt.of(view, time != null ? time : Past.newest(view));
+        Lookup lookup = new Lookup(cluster, collection(cluster, name));
+        List<Found> found = lookup.find(id.readings()).stream()
+                .filter(each -> shard == null || each.shard().equals(shard))
+                .toList();
+        if (found.isEmpty()) {
+            throw document.missing(
+                    "at " + cluster.time().describe() + (shard == null ? "" : " on shard " + shard),
+                    lookup.find(id.nearMisses()).stream().map(Found::id).toList());
+        }
+        document.requireOneMeaning(found.stream().map(Found::id).toList());
+        if (found.size() > 1) {
+            throw new WrongUsage("shards " + found.stream().map(Found::shard).toList()
+                    + " each had a document with this _id; choose one with --shard");
+        }
+        return found.getFirst().document();
+    }
+
+    private static CollectionAt collection(ClusterAt cluster, MongoNamespace name) {
+        return cluster.collection(name.getDatabaseName(), name.getCollectionName())
+                .orElseThrow(() -> {
+                    boolean view = cluster.views(name.getDatabaseName()).stream()
+                            .anyMatch(each -> each.name().equals(name.getCollectionName()));
+                    return view
+                            ? new WrongUsage(
+                                    name + " is a view, which holds no documents; name the collection under it")
+                            : new NoSuchDocument("there was no collection " + name + " at "
+                                    + cluster.time().describe());
+                });
+    }
+}

@@ -1,0 +1,162 @@
+package cutline.cli;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.EvictingQueue;
+import com.mongodb.MongoNamespace;
+import cutline.archive.ArchiveView;
+import cutline.archive.Span;
+import cutline.base.ClusterTime;
+import cutline.base.Refused;
+import cutline.inspect.FieldChange;
+import cutline.inspect.History;
+import cutline.inspect.Lookup;
+import cutline.inspect.Revision;
+import cutline.inspect.TypedId;
+import cutline.store.ObjectStore;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.bson.BsonDocument;
+import org.bson.BsonValue;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "history",
+        description = "List one document's versions, with their times and what changed.",
+        footer = {
+            "%nExamples:",
+            "  cutline history tollmere.shipments --id 65a1f0c2e4b0a1b2c3d4e5f6",
+            "  cutline history tollmere.shipments --id 42 --since 2027-01-05T14:00:00Z --json"
+        })
+final class HistoryCommand implements Runnable {
+    private static final int VALUE_WIDTH = 60;
+    private static final int DOCUMENT_WIDTH = 160;
+
+    @Mixin
+    DocumentOption document;
+
+    @Option(names = "--since", paramLabel = "T", description = "Start from the version at this time.")
+    ClusterTime since = ClusterTime.MIN;
+
+    @Option(names = "--until", paramLabel = "T", description = "Stop at this time.")
+    ClusterTime until = ClusterTime.MAX;
+
+    @Option(names = "--limit", paramLabel = "N", description = "Show the newest N. Default: ${DEFAULT-VALUE}.")
+    int limit = 10_000;
+
+    @Mixin
+    StoreOption store;
+
+    @Mixin
+    Output output;
+
+    /** The newest revisions, and a summary of them all. */
+    private static final class Shown {
+        final Queue<Revision> newest;
+        final Set<BsonValue> ids = new LinkedHashSet<>();
+        long total;
+
+        Shown(int limit) {
+            newest = EvictingQueue.create(limit);
+        }
+
+        void add(Revision revision) {
+            newest.add(revision);
+            total++;
+            if (revision.after() != null) {
+                ids.add(Lookup.id(revision.after()));
+            }
+        }
+    }
+
+    @Override
+    public void run() {
+        MongoNamespace name = document.name();
+        TypedId id = document.id();
+        if (limit < 1 || since.isAfter(until)) {
+            throw new WrongUsage(limit < 1 ? "--limit must be at least 1" : "--since is after --until");
+        }
+        try (ObjectStore opened = store.open()) {
+            print(Past.read(opened, view -> find(view, name, id)));
+        }
+    }
+
+    private Shown find(ArchiveView view, MongoNamespace name, TypedId id) {
+        ClusterTime newest = Past.newest(view);
+        if (view.window().spans().stream()
+                .allMatch(span -> span.to().isBefore(since) || span.from().isAfter(until))) {
+            throw new Refused("no time in that range is kept; the newest that is kept is " + newest.describe());
+        }
+        Shown shown = replay(view, name, id.readings());
+        if (shown.total == 0) {
+            throw document.missing("at any time kept", replay(view, name, id.nearMisses()).ids);
+        }
+        document.requireOneMeaning(shown.ids);
+        return shown;
+    }
+
+    private Shown replay(ArchiveView view, MongoNamespace name, List<BsonValue> ids) {
+        Shown shown = new Shown(limit);
+        if (!ids.isEmpty()) {
+            new History(view, name.getDatabaseName(), name.getCollectionName(), ids)
+                    .replay(new Span(since, until), shown::add);
+        }
+        return shown;
+    }
+
+    private void print(Shown shown) {
+        long omitted = shown.total - shown.newest.size();
+        if (omitted > 0) {
+            output.note(omitted + " older versions are not shown; raise --limit, or give --until.");
+        }
+        if (output.json()) {
+            BsonDocument versions = Json.object(
+                    "versions", shown.newest.stream().map(HistoryCommand::json).toList());
+            output.result(versions.toJson(DocumentOption.CANONICAL), "");
+            return;
+        }
+        Columns table = new Columns().row("TIME", "CLUSTER TIME", "CHANGE", "");
+        shown.newest.forEach(each -> table.row(each.time().instant(), each.time(), each.kind(), summary(each)));
+        output.result("", table.toString());
+    }
+
+    private static BsonDocument json(Revision revision) {
+        List<BsonDocument> fields =
+                revision.changes().stream().map(HistoryCommand::json).toList();
+        return Json.object(
+                "time", revision.time(), "change", revision.kind(), "document", revision.after(), "fields", fields);
+    }
+
+    /** A side is left out where the field was absent, since null is a value. */
+    private static BsonDocument json(FieldChange change) {
+        BsonDocument json = Json.object("path", change.path());
+        if (change.before() != null) {
+            json.put("before", change.before());
+        }
+        if (change.after() != null) {
+            json.put("after", change.after());
+        }
+        return json;
+    }
+
+    private static String summary(Revision revision) {
+        if (revision.before() == null || revision.after() == null) {
+            return revision.after() == null
+                    ? ""
+                    : Ascii.truncate(revision.after().toJson(), DOCUMENT_WIDTH, "...");
+        }
+        String changes = revision.changes().stream()
+                .map(change -> change.path() + ": " + brief(change.before()) + " -> " + brief(change.after()))
+                .collect(Collectors.joining(", "));
+        return changes.isEmpty() ? "the order of its fields" : changes;
+    }
+
+    private static String brief(@Nullable BsonValue value) {
+        return value == null ? "(none)" : Ascii.truncate(TypedId.show(value), VALUE_WIDTH, "...");
+    }
+}

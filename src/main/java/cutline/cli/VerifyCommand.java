@@ -1,0 +1,149 @@
+package cutline.cli;
+
+import cutline.archive.Archive;
+import cutline.archive.ArchiveView;
+import cutline.archive.Span;
+import cutline.base.ClusterTime;
+import cutline.base.SystemClock;
+import cutline.base.Units;
+import cutline.inspect.LiveComparison;
+import cutline.inspect.ObjectCheck;
+import cutline.inspect.ObjectCheck.Damage;
+import cutline.inspect.TrialFold;
+import cutline.mongo.Cluster;
+import cutline.mongo.Server;
+import cutline.past.ClusterAt;
+import cutline.store.ObjectStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "verify",
+        description = "Check everything that a backup, or every restorable time, needs; compare it with the cluster.",
+        footer = {
+            "%nExamples:",
+            "  cutline verify",
+            "  cutline verify 20270105-140000-3fa9c1 --from s3://backups/prod   # needs no cluster"
+        })
+final class VerifyCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "ID", arity = "0..1", description = "One backup. Default: every restorable time.")
+    @Nullable
+    String id;
+
+    @Option(names = "--store-only", description = "Do not read the cluster's data. --from implies it.")
+    boolean storeOnly;
+
+    @Mixin
+    StoreOption store;
+
+    @Mixin
+    Output output;
+
+    private final List<String> lines = new ArrayList<>();
+    private final BsonDocument json = new BsonDocument();
+
+    @Override
+    public Integer call() {
+        boolean sound;
+        try (ObjectStore opened = store.open();
+                Progress progress = output.progress()) {
+            Archive archive = new Archive(opened);
+            boolean live = !storeOnly && store.from().isEmpty();
+            sound = checkObjects(archive, progress);
+            if (sound && (id != null || !live)) {
+                fold(opened, progress);
+            }
+            sound = sound && (!live || compare(archive, progress));
+        }
+        BsonDocument result = Json.object("id", id, "state", sound ? "done" : "failed");
+        result.putAll(json);
+        output.result(result, String.join("\n", lines));
+        return sound ? ExitStatus.DONE : ExitStatus.FAILED;
+    }
+
+    private boolean checkObjects(Archive archive, Progress progress) {
+        ObjectCheck check = new ObjectCheck((done, total) -> progress.update("reading the store", done, total));
+        ArchiveView view = archive.view();
+        List<Damage> damage = check.check(view, times(view));
+        if (!damage.isEmpty()) { // Compaction may only have replaced what seems to be missing.
+            view = archive.view();
+            damage = check.check(view, times(view));
+        }
+        json.putAll(Json.object(
+                "objects",
+                check.soundRuns(),
+                "bytes",
+                check.soundBytes(),
+                "damaged",
+                damage.stream().map(VerifyCommand::json).toList()));
+        lines.add("%d stored objects (%s) are sound.".formatted(check.soundRuns(), Units.bytes(check.soundBytes())));
+        for (Damage each : damage) {
+            lines.add("DAMAGED, in group %s: %s".formatted(each.group(), each.problem()));
+            each.times()
+                    .forEach(span -> lines.add("  affects " + span.from().describe() + " to "
+                            + span.to().describe()));
+        }
+        if (!damage.isEmpty()) {
+            lines.add("Run `cutline backup --full`, so that later times do not depend on what is damaged.");
+        }
+        return damage.isEmpty();
+    }
+
+    private void fold(ObjectStore opened, Progress progress) {
+        TrialFold.Result folded = Past.read(
+                opened,
+                view -> TrialFold.run(
+                        ClusterAt.of(view, times(view).getLast().to()),
+                        name -> progress.update("folding " + name, 0, 0)));
+        json.putAll(Json.object("time", folded.time(), "documents", folded.documents()));
+        lines.add("They give %d documents at %s."
+                .formatted(folded.documents(), folded.time().describe()));
+    }
+
+    private boolean compare(Archive archive, Progress progress) {
+        try (Cluster cluster = store.cluster().connect()) {
+            Server router = cluster.router(cluster.connector().hosts());
+            LiveComparison.Result result = new LiveComparison(
+                            archive, router, new SystemClock(), LiveComparison.PIECE_BYTES)
+                    .run(name -> progress.update("comparing " + name, 0, 0));
+            json.put(
+                    "live",
+                    Json.object(
+                            "documents",
+                            result.documents(),
+                            "differences",
+                            result.differences(),
+                            "skipped",
+                            result.skipped()));
+            lines.add(result.documents() + " documents equal the cluster's own snapshot, byte for byte.");
+            result.skipped().forEach(skipped -> lines.add("Not compared: " + skipped));
+            result.differences().forEach(difference -> lines.add("DIFFERENT: " + difference));
+            return result.differences().isEmpty();
+        }
+    }
+
+    private List<Span> times(ArchiveView view) {
+        ClusterTime time = id == null ? Past.newest(view) : Past.timeOfBackup(view, id);
+        view.groupsAt(time); // Refuses a backup whose time can no longer be restored.
+        return id == null ? view.window().spans() : List.of(new Span(time, time));
+    }
+
+    private static BsonDocument json(Damage damage) {
+        return Json.object(
+                "object",
+                damage.object(),
+                "group",
+                damage.group(),
+                "problem",
+                damage.problem(),
+                "times",
+                StatusJson.spans(damage.times()));
+    }
+}

@@ -1,0 +1,119 @@
+package cutline.inspect;
+
+import cutline.archive.GroupView;
+import cutline.archive.Sources;
+import cutline.archive.Span;
+import cutline.base.ClusterTime;
+import cutline.fold.CatalogEntry;
+import cutline.fold.Fold;
+import cutline.past.CollectionAt.Part;
+import cutline.run.Cursor;
+import cutline.run.Key;
+import cutline.run.KeyRange;
+import cutline.run.RunReader;
+import cutline.run.RunRef;
+import cutline.run.Version;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.bson.BsonValue;
+import org.jspecify.annotations.Nullable;
+
+/** What happened on one group, during one restorable span, to the collections that had a name and to some of their ids. */
+final class GroupTrail {
+    private static final Set<String> ROUTING = Set.of("config.databases", "config.collections", "config.chunks");
+
+    private final RunReader reader;
+    private final String shard;
+    private final Span span;
+    private final Fold fold;
+    private final List<RunRef> log;
+    private final List<RunRef> runs;
+    private final Map<Key, Life> lives = new HashMap<>();
+
+    /** Something that may change what users saw. With no {@code key} it is a change to the collection as a whole. */
+    record Event(ClusterTime time, Part part, @Nullable Key key, byte @Nullable [] document, boolean dropsPart) {}
+
+    /** One collection's names from the span's start on, and when its catalog entry changed. */
+    private record Life(UUID uuid, List<String> names, List<Event> events) {}
+
+    GroupTrail(RunReader reader, GroupView group, Span span) {
+        Sources first = group.sourcesAt(span.from());
+        ClusterTime end = span.to()
+                .min(group.coverage().epochAt(span.from()).orElseThrow().settled());
+        this.reader = reader;
+        this.shard = group.group().shard();
+        this.span = span;
+        this.fold = new Fold(first.from(), end);
+        this.log = group.logRuns(first.from(), end);
+        this.runs = Stream.concat(first.baseRuns().stream(), log.stream()).toList();
+        try (Cursor<Fold.State> states = fold.states(reader.scan(runs, KeyRange.of(Key.CATALOG)))) {
+            states.forEachRemaining(this::noteCatalogChange);
+        }
+    }
+
+    /** The collections that had one of these names here. */
+    List<UUID> named(Set<String> namespaces) {
+        return lives.values().stream()
+                .filter(life -> life.names().stream().anyMatch(namespaces::contains))
+                .map(Life::uuid)
+                .toList();
+    }
+
+    /** Streams of events, each in order of time. */
+    List<Cursor<Event>> events(Set<UUID> collections, List<BsonValue> ids) {
+        List<Cursor<Event>> streams = new ArrayList<>();
+        for (UUID collection : collections) {
+            Life life = lives.get(Key.ofCatalogEntry(collection));
+            if (life != null && !life.names().isEmpty()) {
+                streams.add(Cursor.of(life.events()));
+                Lookup.keys(collection, ids).forEach(key -> streams.add(statesOf(key)));
+            }
+        }
+        return streams;
+    }
+
+    /** On the config group, the times at which a name or a range may have moved to another shard. */
+    SortedSet<ClusterTime> routingChanges() {
+        SortedSet<ClusterTime> times = new TreeSet<>();
+        for (UUID table : named(ROUTING)) {
+            try (Cursor<Version> versions = reader.scan(log, KeyRange.of(table))) {
+                versions.forEachRemaining(version -> times.add(version.time()));
+            }
+        }
+        return times;
+    }
+
+    private Cursor<Event> statesOf(Key key) {
+        Part part = new Part(shard, key.collection());
+        return fold.states(reader.lookup(runs, List.of(key)))
+                .map(state -> new Event(state.cause().time(), part, key, state.document(), false));
+    }
+
+    private void noteCatalogChange(Fold.State state) {
+        byte[] bytes = state.document();
+        CatalogEntry entry = bytes == null ? null : CatalogEntry.fromBytes(bytes);
+        Key key = state.cause().key();
+        if (entry != null) {
+            lives.putIfAbsent(key, new Life(entry.uuid(), new ArrayList<>(), new ArrayList<>()));
+        }
+        Life life = lives.get(key);
+        if (life == null) {
+            return;
+        }
+        ClusterTime time = state.cause().time();
+        if (!time.isAfter(span.from())) {
+            life.names().clear();
+        }
+        if (entry != null) {
+            life.names().add(entry.namespace());
+        }
+        life.events().add(new Event(time, new Part(shard, life.uuid()), null, null, entry == null));
+    }
+}

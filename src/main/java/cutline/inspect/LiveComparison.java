@@ -1,0 +1,180 @@
+package cutline.inspect;
+
+import com.google.common.collect.Iterables;
+import com.mongodb.MongoCommandException;
+import com.mongodb.MongoNamespace;
+import com.mongodb.client.model.Filters;
+import cutline.archive.Archive;
+import cutline.archive.ArchiveView;
+import cutline.base.Clock;
+import cutline.base.ClusterTime;
+import cutline.fold.Folded;
+import cutline.mongo.RawCursor;
+import cutline.mongo.Server;
+import cutline.oplog.Namespaces;
+import cutline.past.ClusterAt;
+import cutline.past.CollectionAt;
+import cutline.past.CollectionAt.Part;
+import cutline.run.Cursor;
+import cutline.store.MissingObject;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.bson.BsonDocument;
+import org.bson.BsonString;
+
+/**
+ * Compares the fold with snapshot reads of the live cluster, byte for byte. A snapshot lasts five minutes, so each
+ * piece of a collection is compared at a recent restorable time of its own. For one use.
+ */
+public final class LiveComparison {
+    public static final long PIECE_BYTES = 256 << 20;
+
+    private static final Duration TIME_STAYS_FRESH = Duration.ofSeconds(30);
+    private static final Duration UNTIL_A_NEWER_TIME = Duration.ofSeconds(3);
+    private static final int TRIES = 3;
+
+    private final Archive archive;
+    private final Server router;
+    private final Clock clock;
+    private final long pieceBytes;
+    private final List<String> differences = new ArrayList<>();
+    private final List<String> skipped = new ArrayList<>();
+    private ClusterAt recent;
+    private Duration takenAt;
+    private long documents;
+
+    /** {@code skipped} says what the server would not read at a snapshot, and why. */
+    public record Result(long documents, List<String> differences, List<String> skipped) {}
+
+    public LiveComparison(Archive archive, Server router, Clock clock, long pieceBytes) {
+        this.archive = archive;
+        this.router = router;
+        this.clock = clock;
+        this.pieceBytes = pieceBytes;
+        this.recent = newest();
+        this.takenAt = clock.uptime();
+    }
+
+    public Result run(Consumer<String> onCollection) {
+        for (String namespace : namespaces()) {
+            onCollection.accept(namespace);
+            MongoNamespace name = new MongoNamespace(namespace);
+            ClusterAt cluster = recent();
+            for (IdRange range : find(cluster, name)
+                    .map(found -> IdRange.cut(cluster, found, pieceBytes))
+                    .orElse(List.of(IdRange.ALL))) {
+                compareWithRetries(name, range);
+            }
+        }
+        return new Result(documents, differences, skipped);
+    }
+
+    /** The live names too, so that a collection which the store lacks altogether is noticed. */
+    private Set<String> namespaces() {
+        Set<String> namespaces = new TreeSet<>();
+        recent.collections().forEach(collection -> namespaces.add(collection.namespace()));
+        for (String db : Iterables.filter(router.client().listDatabaseNames(), Namespaces::isUserDatabase)) {
+            for (String name :
+                    router.client().getDatabase(db).listCollectionNames().filter(Filters.eq("type", "collection"))) {
+                if (Namespaces.isUserCollection(db, name)) {
+                    namespaces.add(db + "." + name);
+                }
+            }
+        }
+        return namespaces;
+    }
+
+    /** DDL makes the server refuse older snapshots, and one in flight shows half done, so those get a newer time. */
+    private void compareWithRetries(MongoNamespace name, IdRange range) {
+        String obstacle = "it kept being dropped or renamed";
+        for (int attempt = 0; attempt < TRIES; attempt++) {
+            try {
+                ClusterAt cluster = recent();
+                Optional<String> difference = compare(cluster, name, range);
+                if (difference.isEmpty()) {
+                    return;
+                }
+                refreshLater();
+                if (find(cluster, name)
+                        .map(CollectionAt::uuid)
+                        .equals(find(recent, name).map(CollectionAt::uuid))) {
+                    differences.add(difference.get());
+                    return;
+                }
+            } catch (MongoCommandException e) {
+                obstacle = e.getErrorMessage();
+                refreshLater();
+            } catch (MissingObject e) { // Compaction has replaced it.
+                obstacle = String.valueOf(e.getMessage());
+                refreshLater();
+            }
+        }
+        skipped.add(name + range.describe() + ": " + obstacle);
+    }
+
+    private Optional<String> compare(ClusterAt cluster, MongoNamespace name, IdRange range) {
+        Tally live = read(name, range, cluster.time());
+        Tally folded = new Tally();
+        find(cluster, name).ifPresent(collection -> {
+            for (Part part : collection.parts()) {
+                try (Cursor<Folded> cursor = cluster.documents(collection, part, range.keysIn(part.uuid()))) {
+                    cursor.forEachRemaining(document -> folded.add(document.bytes()));
+                }
+            }
+        });
+        if (live.matches(folded)) {
+            documents += live.documents();
+            return Optional.empty();
+        }
+        return Optional.of("%s%s differs at %s: the cluster has %d documents, and the store gives %s"
+                .formatted(
+                        name,
+                        range.describe(),
+                        cluster.time().describe(),
+                        live.documents(),
+                        live.documents() == folded.documents() ? "as many with other content" : folded.documents()));
+    }
+
+    private Tally read(MongoNamespace name, IdRange range, ClusterTime time) {
+        BsonDocument snapshot =
+                new BsonDocument("level", new BsonString("snapshot")).append("atClusterTime", time.bson());
+        BsonDocument find =
+                new BsonDocument("find", new BsonString(name.getCollectionName())).append("readConcern", snapshot);
+        Tally tally = new Tally();
+        try (RawCursor cursor = router.open(name.getDatabaseName(), range.limit(find))) {
+            cursor.forEach(tally::add);
+        }
+        return tally;
+    }
+
+    private static Optional<CollectionAt> find(ClusterAt cluster, MongoNamespace name) {
+        return cluster.collection(name.getDatabaseName(), name.getCollectionName());
+    }
+
+    private ClusterAt recent() {
+        if (clock.since(takenAt).compareTo(TIME_STAYS_FRESH) > 0) {
+            refresh();
+        }
+        return recent;
+    }
+
+    private void refreshLater() {
+        clock.sleep(UNTIL_A_NEWER_TIME);
+        refresh();
+    }
+
+    private void refresh() {
+        recent = newest();
+        takenAt = clock.uptime();
+    }
+
+    private ClusterAt newest() {
+        ArchiveView view = archive.view();
+        return ClusterAt.of(view, view.window().spans().getLast().to());
+    }
+}

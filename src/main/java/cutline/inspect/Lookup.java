@@ -1,0 +1,48 @@
+package cutline.inspect;
+
+import cutline.base.Parallel;
+import cutline.bson.SortKey;
+import cutline.past.ClusterAt;
+import cutline.past.CollectionAt;
+import cutline.past.CollectionAt.Part;
+import cutline.run.Key;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import org.bson.BsonDocument;
+import org.bson.BsonValue;
+import org.bson.RawBsonDocument;
+
+/** Finds documents by id in one collection at one time. */
+public record Lookup(ClusterAt cluster, CollectionAt collection) {
+    public record Found(String shard, BsonDocument document) {
+        public BsonValue id() {
+            return Lookup.id(document);
+        }
+    }
+
+    /** One id can have a document on each shard, as shards do not compare ids. */
+    public List<Found> find(List<BsonValue> ids) {
+        return Parallel.map(collection.parts().size(), collection.parts(), part -> findIn(part, ids)).stream()
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    private List<Found> findIn(Part part, List<BsonValue> ids) {
+        return cluster.lookup(collection, part, keys(part.uuid(), ids))
+                .map(folded -> new Found(part.shard(), new RawBsonDocument(folded.bytes())))
+                .toList();
+    }
+
+    public static BsonValue id(BsonDocument document) {
+        return Objects.requireNonNull(document.get("_id"));
+    }
+
+    static List<Key> keys(UUID collection, List<BsonValue> ids) {
+        return ids.stream()
+                .map(id -> Key.of(collection, SortKey.of(id)))
+                .distinct()
+                .sorted()
+                .toList();
+    }
+}

@@ -1,0 +1,146 @@
+package cutline.inspect;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import cutline.archive.ArchiveView;
+import cutline.archive.Base;
+import cutline.archive.Coverage;
+import cutline.archive.Epoch;
+import cutline.archive.GroupView;
+import cutline.archive.Layer;
+import cutline.archive.Span;
+import cutline.base.ClusterTime;
+import cutline.base.Damaged;
+import cutline.base.Parallel;
+import cutline.run.RunReader;
+import cutline.run.RunRef;
+import cutline.store.MissingObject;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+
+/** Reads every stored object that some times need, and says of each bad one which of those times it spoils. */
+public final class ObjectCheck {
+    private static final int RUNS_AT_ONCE = 4;
+
+    private final Set<String> sound = ConcurrentHashMap.newKeySet();
+    private final AtomicLong soundBytes = new AtomicLong();
+    private final BiConsumer<Long, Long> onProgress;
+
+    public record Damage(String object, String group, String problem, List<Span> times) {}
+
+    private record Needed(RunRef run, String group, RangeSet<ClusterTime> times) {}
+
+    /** {@code onProgress} is told the stored bytes done and in all. */
+    public ObjectCheck(BiConsumer<Long, Long> onProgress) {
+        this.onProgress = onProgress;
+    }
+
+    /** A second call, with a newer view, reads only what has not been found sound. */
+    public List<Damage> check(ArchiveView view, List<Span> times) {
+        List<Damage> damage = Collections.synchronizedList(new ArrayList<>());
+        List<Needed> needed = new ArrayList<>();
+        view.groups().forEach(group -> needed.addAll(new Plan(group, uses(group, times), damage).runs()));
+        needed.removeIf(each -> sound.contains(each.run().object()));
+        long total = soundBytes.get()
+                + RunRef.storedBytes(needed.stream().map(Needed::run).toList());
+        RunReader reader = new RunReader(view.store());
+        Parallel.forEach(
+                RUNS_AT_ONCE,
+                needed,
+                each -> read(each.group(), each.times(), damage, () -> {
+                    reader.check(each.run());
+                    sound.add(each.run().object());
+                    onProgress.accept(soundBytes.addAndGet(each.run().storedBytes()), total);
+                    return List.of();
+                }));
+        return damage.stream().sorted(Comparator.comparing(Damage::object)).toList();
+    }
+
+    public long soundRuns() {
+        return sound.size();
+    }
+
+    public long soundBytes() {
+        return soundBytes.get();
+    }
+
+    /** For each base, those of {@code times} that would be folded from it. */
+    private static Map<Base, RangeSet<ClusterTime>> uses(GroupView group, List<Span> times) {
+        Coverage coverage = group.coverage();
+        Map<Base, RangeSet<ClusterTime>> uses = new LinkedHashMap<>();
+        for (Epoch epoch : coverage.epochs()) {
+            RangeSet<ClusterTime> left = TreeRangeSet.create();
+            times.forEach(
+                    span -> left.add(Range.closedOpen(span.from(), span.to().next())));
+            left.remove(Range.atLeast(epoch.settled().next()));
+            for (Base base : coverage.basesIn(epoch).reversed()) {
+                Base chosen = coverage.baseFor(base.time()).orElse(base);
+                RangeSet<ClusterTime> its = TreeRangeSet.create(left.subRangeSet(Range.atLeast(base.time())));
+                left.removeAll(its);
+                if (!its.isEmpty()) {
+                    uses.put(chosen, its);
+                }
+            }
+        }
+        return uses;
+    }
+
+    private static List<RunRef> read(
+            String group, RangeSet<ClusterTime> times, List<Damage> damage, Supplier<List<RunRef>> reading) {
+        try {
+            return times.isEmpty() ? List.of() : reading.get();
+        } catch (Damaged e) {
+            damage.add(new Damage(e.key(), group, String.valueOf(e.getMessage()), spans(times)));
+        } catch (MissingObject e) {
+            damage.add(new Damage(e.key(), group, String.valueOf(e.getMessage()), spans(times)));
+        }
+        return List.of();
+    }
+
+    private static List<Span> spans(RangeSet<ClusterTime> times) {
+        return times.asRanges().stream()
+                .map(range ->
+                        new Span(range.lowerEndpoint(), range.upperEndpoint().previous()))
+                .toList();
+    }
+
+    /** Lists one group's runs, reading the manifests and links that name them. */
+    private record Plan(GroupView group, Map<Base, RangeSet<ClusterTime>> uses, List<Damage> damage) {
+        List<Needed> runs() {
+            String name = group.group().name();
+            List<Needed> needed = new ArrayList<>();
+            uses.forEach((base, times) -> read(name, times, damage, () -> group.runsOf(base.manifest()))
+                    .forEach(run -> needed.add(new Needed(run, name, times))));
+            List<RunRef> log = new ArrayList<>();
+            for (Layer layer : group.layers().layers()) {
+                log.addAll(read(
+                        name, needing(layer.oldest(), layer.newest()), damage, () -> group.runsOf(layer.manifest())));
+            }
+            log.addAll(read(name, needing(ClusterTime.MIN, ClusterTime.MAX), damage, group::unmergedSlices));
+            log.forEach(run -> needed.add(new Needed(run, name, needing(run.oldest(), run.newest()))));
+            needed.removeIf(each -> each.times().isEmpty());
+            return needed;
+        }
+
+        /** The times whose fold reads changes from {@code oldest} to {@code newest}. */
+        private RangeSet<ClusterTime> needing(ClusterTime oldest, ClusterTime newest) {
+            RangeSet<ClusterTime> needing = TreeRangeSet.create();
+            uses.forEach((base, times) -> {
+                if (newest.isAfter(base.from())) {
+                    needing.addAll(times.subRangeSet(Range.atLeast(oldest)));
+                }
+            });
+            return needing;
+        }
+    }
+}

@@ -1,0 +1,311 @@
+package cutline.past;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+
+import com.mongodb.MongoException;
+import com.mongodb.client.ClientSession;
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoCollection;
+import com.mongodb.client.model.Filters;
+import com.mongodb.client.model.Updates;
+import cutline.archive.Group;
+import cutline.base.ClusterTime;
+import cutline.base.Failure;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.LocalCluster;
+import cutline.lab.sandbox.ReplicaSet;
+import cutline.run.KeyRange;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.assertj.core.api.SoftAssertions;
+import org.bson.BsonDateTime;
+import org.bson.BsonDocument;
+import org.bson.BsonInt32;
+import org.bson.Document;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The cluster at a logged time equals what a router shows, through migrations and inside every kind of sharded DDL. */
+@ParameterizedClass
+@ValueSource(strings = {"7.0.34", "8.0.23", "8.3.7"})
+class ClusterAtIT {
+    private static final int PARCELS = 100;
+    private static final int DUPLICATE_KEY = 11000;
+    private static LocalCluster cluster;
+
+    @Parameter
+    String version;
+
+    private final Map<Group, Recording> recordings = new LinkedHashMap<>();
+    private final SoftAssertions softly = new SoftAssertions();
+    private MongoClient router;
+
+    /** On 8.3 the config group is the second shard. */
+    @BeforeParameterizedClassInvocation
+    static void start(String version, @TempDir Path folder) {
+        ClusterSpec spec = version.startsWith("8.3") ? ClusterSpec.sharded(1).configShard() : ClusterSpec.sharded(2);
+        cluster = LocalCluster.start(
+                spec.members(1)
+                        .version(version)
+                        .mongodArguments(
+                                "--setParameter=orphanCleanupDelaySecs=0",
+                                "--setParameter=reshardingMinimumOperationDurationMillis=0",
+                                "--setParameter=reshardingDelayBeforeRemainingOperationTimeQueryMillis=0"),
+                folder);
+    }
+
+    @AfterParameterizedClassInvocation
+    static void stop() {
+        cluster.close();
+    }
+
+    @BeforeEach
+    void record() {
+        router = cluster.client();
+        router.getDatabase("a").drop();
+        router.getDatabase("b").drop();
+        for (ReplicaSet set : cluster.groups()) {
+            Group.Role role = set.equals(cluster.config()) ? Group.Role.CONFIG : Group.Role.SHARD;
+            recordings.put(
+                    new Group(set.name(), set.name(), set.name(), role),
+                    new Recording(set.primary().client()));
+        }
+        run("admin {enableSharding: 'a', primaryShard: 'shard0'}");
+        run("admin {enableSharding: 'b', primaryShard: 'shard0'}");
+    }
+
+    @AfterEach
+    void report() {
+        softly.assertAll();
+    }
+
+    @Test
+    void migrationsUnderTransactionsAndShardKeyUpdates() {
+        spread("ranged");
+        run("admin {shardCollection: 'a.hashed', key: {n: 'hashed', _id: 1}}");
+        fill("hashed");
+        ClusterTime start = catchUp().getLast();
+        AtomicBoolean done = new AtomicBoolean();
+        CompletableFuture<Integer> writer = CompletableFuture.supplyAsync(() -> writeUntil(done));
+        for (String to : List.of("shard0", "OTHER", "shard0", "OTHER")) {
+            run("admin {moveChunk: 'a.ranged', find: {n: 99}, to: '" + to + "', _waitForDelete: true}");
+            run("admin {moveChunk: 'a.hashed', find: {n: 1, _id: 1}, to: '" + to + "', _waitForDelete: true}");
+        }
+        done.set(true);
+        assertThat(writer.join()).isPositive();
+        List<ClusterTime> times =
+                new ArrayList<>(catchUp().stream().filter(start::isBefore).toList());
+        Collections.shuffle(times, new Random(3));
+        int withOrphans = 0;
+        for (ClusterTime time : times.stream().limit(400).toList()) {
+            ClusterAt then = at(time);
+            for (CollectionAt collection : then.collections()) {
+                assertThat(Picture.documents(then, collection))
+                        .as("%s at %s", collection.name(), time)
+                        .isEqualTo(Picture.documents(router, "a", collection.name(), time));
+                withOrphans += hasOrphans(then, collection) ? 1 : 0;
+            }
+        }
+        assertThat(withOrphans).isPositive();
+    }
+
+    @Test
+    void oneIdOnTwoShardsAndZones() {
+        spread("p");
+        router.getDatabase("a").getCollection("p").insertOne(new Document("_id", 1).append("n", 77));
+        run("admin {addShardToZone: 'shard0', zone: 'north'}");
+        run("admin {updateZoneKeyRange: 'a.p', min: {n: 0}, max: {n: 50}, zone: 'north'}");
+        ClusterAt now = at(catchUp().getLast());
+        CollectionAt collection = now.collection("a", "p").orElseThrow();
+        assertThat(now.find(collection, List.of(new BsonInt32(1)))).hasSize(2);
+        assertThat(collection.sharding().zones())
+                .extracting(CollectionAt.Zone::name)
+                .containsExactly("north");
+        assertThat(now.shards()).contains(new ShardAt("shard0", List.of("north")));
+        assertThat(now.databases()).contains(new DatabaseAt("a", "shard0"));
+        assertThat(version).startsWith(now.version());
+    }
+
+    @Test
+    void dropsAndRenamesAreWholeOrAbsent() {
+        List.of("p", "q", "r", "s", "t", "u").forEach(this::spread);
+        List.of("plain", "other", "third").forEach(this::fill);
+        run("a {create: 'view', viewOn: 'u', pipeline: []}");
+        """
+        a {drop: 'p'}
+        admin {renameCollection: 'a.q', to: 'a.p'}
+        admin {renameCollection: 'a.p', to: 'a.r', dropTarget: true}
+        admin {renameCollection: 'a.plain', to: 'a.s', dropTarget: true}
+        admin {renameCollection: 'a.t', to: 'a.other', dropTarget: true}
+        admin {renameCollection: 'a.third', to: 'b.third'}
+        admin {renameCollection: 'b.third', to: 'a.r', dropTarget: true}
+        a {aggregate: 'u', pipeline: [{$out: 'out'}], cursor: {}}
+        a {aggregate: 'u', pipeline: [{$limit: 5}, {$out: 'out'}], cursor: {}}
+        a {createIndexes: 'u', indexes: [{key: {n: 1, x: 1}, name: 'nx', unique: true}]}
+        a {dropIndexes: 'u', index: 'nx'}
+        a {collMod: 'u', validator: {n: {$gt: 5}}}
+        admin {movePrimary: 'a', to: 'OTHER'}
+        a {dropDatabase: 1}
+        """.lines().forEach(this::checkWholeOrAbsent);
+    }
+
+    @Test
+    void changesOfShardKeyAreWholeOrAbsent() {
+        spread("p");
+        fill("q");
+        run("a {createIndexes: 'p', indexes: [{key: {n: 1, x: 1}, name: 'nx'}]}");
+        run("a {create: 'heat', timeseries: {timeField: 't', metaField: 'n'}}");
+        run("admin {shardCollection: 'a.heat', key: {n: 1, t: 1}}");
+        router.getDatabase("a")
+                .getCollection("heat")
+                .insertMany(IntStream.range(0, PARCELS)
+                        .mapToObj(n -> new Document("t", new BsonDateTime(n * 1_000L)).append("n", n % 10))
+                        .toList());
+        """
+        admin {shardCollection: 'a.q', key: {_id: 1}}
+        admin {refineCollectionShardKey: 'a.p', key: {n: 1, x: 1}}
+        admin {reshardCollection: 'a.p', key: {_id: 1}, numInitialChunks: 4}
+        admin {split: 'a.system.buckets.heat', middle: {meta: 5, 'control.min.t': {$minKey: 1}}}
+        admin {moveChunk: 'a.system.buckets.heat', find: {meta: 7, 'control.min.t': {$minKey: 1}}, to: 'OTHER'}
+        a {drop: 'heat'}
+        """.lines().forEach(this::checkWholeOrAbsent);
+    }
+
+    @Test
+    void movedCollectionsAreWholeOrAbsent() {
+        assumeFalse(version.startsWith("7"), "7.0 cannot move a collection");
+        spread("p");
+        fill("q");
+        """
+        admin {unshardCollection: 'a.p', toShard: 'OTHER'}
+        admin {moveCollection: 'a.q', toShard: 'OTHER'}
+        a {convertToCapped: 'q', size: 100000}
+        admin {renameCollection: 'a.p', to: 'b.p'}
+        b {drop: 'p'}
+        """.lines().forEach(this::checkWholeOrAbsent);
+    }
+
+    /** Every time logged during the command shows the state before it or after it, and never goes back. */
+    private void checkWholeOrAbsent(String command) {
+        Map<String, String> before = Picture.of(router);
+        ClusterTime start = catchUp().getLast();
+        run(command);
+        Map<String, String> after = Picture.of(router);
+        List<Map<String, String>> states = new ArrayList<>();
+        for (ClusterTime time :
+                catchUp().stream().filter(time -> !time.isBefore(start)).toList()) {
+            Map<String, String> state = pictureAt(time);
+            if (states.isEmpty() || !states.getLast().equals(state)) {
+                states.add(state);
+            }
+        }
+        softly.assertThat(states)
+                .as(command)
+                .isEqualTo(before.equals(after) ? List.of(before) : List.of(before, after));
+    }
+
+    private Map<String, String> pictureAt(ClusterTime time) {
+        try {
+            return Picture.of(at(time));
+        } catch (Failure failure) {
+            return Map.of("failure", failure.getMessage());
+        }
+    }
+
+    private int writeUntil(AtomicBoolean done) {
+        Random random = new Random(4);
+        MongoCollection<Document> ranged = router.getDatabase("a").getCollection("ranged");
+        MongoCollection<Document> hashed = router.getDatabase("a").getCollection("hashed");
+        int committed = 0;
+        while (!done.get()) {
+            try (ClientSession session = router.startSession()) {
+                session.startTransaction();
+                Document parcel = ranged.find(session, Filters.eq(random.nextInt(PARCELS)))
+                        .first();
+                ranged.updateOne(session, parcel, Updates.set("n", random.nextInt(PARCELS)));
+                hashed.updateMany(session, Filters.mod("_id", 20, random.nextInt(20)), Updates.inc("scans", 1));
+                session.commitTransaction();
+                committed++;
+            } catch (MongoException e) { // A shard-key update is refused if it meets its own orphan.
+                assertThat(e)
+                        .matches(_ -> e.getCode() == DUPLICATE_KEY
+                                || e.hasErrorLabel(MongoException.TRANSIENT_TRANSACTION_ERROR_LABEL));
+            }
+        }
+        return committed;
+    }
+
+    private static boolean hasOrphans(ClusterAt then, CollectionAt collection) {
+        int held = then.groups().stream()
+                .mapToInt(group -> then.group(group.shard())
+                        .documents(KeyRange.of(collection.uuid()))
+                        .toList()
+                        .size())
+                .sum();
+        return !Picture.documents(then, collection).startsWith(held + " ");
+    }
+
+    private void spread(String name) {
+        run("admin {shardCollection: 'a." + name + "', key: {n: 1}}");
+        run("admin {split: 'a." + name + "', middle: {n: 50}}");
+        run("admin {moveChunk: 'a." + name + "', find: {n: 50}, to: 'OTHER', _waitForDelete: true}");
+        fill(name);
+    }
+
+    private void fill(String name) {
+        MongoCollection<Document> collection = router.getDatabase("a").getCollection(name);
+        collection.insertMany(IntStream.range(0, PARCELS)
+                .mapToObj(n -> new Document("_id", n).append("n", n).append("of", name))
+                .toList());
+        collection.insertOne(new Document("_id", "no shard key"));
+    }
+
+    private void run(String line) {
+        int space = line.indexOf(' ');
+        String command = line.substring(space).replace("OTHER", cluster.shards().size() == 1 ? "config" : "shard1");
+        router.getDatabase(line.substring(0, space)).runCommand(BsonDocument.parse(command));
+    }
+
+    /** Every time logged so far that all groups have passed, in order. */
+    private List<ClusterTime> catchUp() {
+        recordings.values().forEach(group -> recordings.values().forEach(group::hearFrom));
+        recordings.values().forEach(Recording::catchUp);
+        ClusterTime first = recordings.values().stream()
+                .map(group -> group.times().getFirst())
+                .reduce(ClusterTime::max)
+                .orElseThrow();
+        ClusterTime last = recordings.values().stream()
+                .map(Recording::settled)
+                .reduce(ClusterTime::min)
+                .orElseThrow();
+        return recordings.values().stream()
+                .flatMap(group -> group.times().stream())
+                .filter(time -> !time.isBefore(first) && !time.isAfter(last))
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    private ClusterAt at(ClusterTime time) {
+        return new ClusterAt(
+                time,
+                List.copyOf(recordings.keySet()),
+                group -> recordings.get(group).at(time));
+    }
+}
