@@ -55,11 +55,16 @@ need_mongodb() {
 maven() {
   need_java
   need_program mvn maven
-  (cd "$root" && mvn --batch-mode --no-transfer-progress "$@")
+  # Some Mavens print a colour reset even in batch mode.
+  (cd "$root" && MAVEN_OPTS="-Djansi.noreset=true ${MAVEN_OPTS:-}" mvn --batch-mode --no-transfer-progress "$@")
 }
 
 build() {
   maven --quiet -Dmaven.test.skip package >&2
+  cache_startup
+}
+
+cache_startup() {
   make_startup_cache "$JAVA_HOME/bin/java" "$root/target/cutline.jar" ||
     echo "There is no start-up cache, so commands will start more slowly." >&2
 }
