@@ -15,7 +15,7 @@
     <mongodb.version>5.15.0</mongodb.version>
     <argLine>--enable-native-access=ALL-UNNAMED -Xmx3g</argLine>
     <it.forks>1</it.forks>
-    <it.tags>!soak</it.tags>
+    <test.tags>!soak</test.tags>
   </properties>
 
   <dependencies>
@@ -194,6 +194,9 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.6</version>
+        <configuration>
+          <groups>${test.tags}</groups>
+        </configuration>
       </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
@@ -205,7 +208,7 @@
           <forkCount>${it.forks}</forkCount>
           <!-- A JVM for each class, so that nothing one class started can outlive it. -->
           <reuseForks>false</reuseForks>
-          <groups>${it.tags}</groups>
+          <groups>${test.tags}</groups>
           <!-- The keys of the local stores, in place of any real ones. -->
           <environmentVariables>
             <AWS_ACCESS_KEY_ID>cutline-test</AWS_ACCESS_KEY_ID>
