@@ -7,6 +7,7 @@ import cutline.control.Board;
 import cutline.control.Lease;
 import cutline.job.Site;
 import cutline.mongo.MemberStatus;
+import cutline.restore.Restores;
 import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.util.Optional;
@@ -51,6 +52,7 @@ final class Chores implements AutoCloseable {
         if (site.group().leads()) {
             Ticks ticks = new Ticks(site.control(), site.member().host());
             every(OFTEN, () -> tick(ticks));
+            every(SOMETIMES, new Restores(site.cluster(), site.archives(), site.clock())::repair);
             every(RARELY, site.control().operations()::forgetOldResults);
         }
     }

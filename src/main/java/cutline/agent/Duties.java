@@ -11,6 +11,7 @@ import cutline.control.Settings;
 import cutline.job.Job;
 import cutline.job.Site;
 import cutline.log.LogJob;
+import cutline.restore.RestoreJob;
 import cutline.store.StoreAddress;
 import java.util.HashMap;
 import java.util.Map;
@@ -40,6 +41,9 @@ record Duties(Site site, BooleanSupplier inCluster) {
         }
         if (operation.kind() == Operation.Kind.BACKUP && settings != null) {
             duties.put(new Duty(operation.id(), null, true), () -> backup(operation, archive(settings)));
+        }
+        if (operation.kind() == Operation.Kind.RESTORE) {
+            duties.put(new Duty(operation.id(), null, false), () -> new RestoreJob(site, operation));
         }
         return duties;
     }

@@ -2,10 +2,12 @@ package cutline.cli;
 
 import cutline.backup.Backups;
 import cutline.base.Refused;
+import cutline.base.SystemClock;
 import cutline.control.Control;
 import cutline.control.Operation;
 import cutline.control.Result;
 import cutline.mongo.Cluster;
+import cutline.restore.Restores;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -40,7 +42,7 @@ final class CancelCommand implements Runnable {
             if (id != null && !id.strip().equals(operation.id())) {
                 throw new Refused("'" + id + "' is not running; " + operation.describe() + " is");
             }
-            Result result = Failovers.outlast(() -> cancel(operation, control, stores));
+            Result result = Failovers.outlast(() -> cancel(operation, connected, stores));
             if (result.done()) {
                 throw new Refused(operation.kind().label() + " " + operation.id() + " finished first");
             }
@@ -48,7 +50,8 @@ final class CancelCommand implements Runnable {
         }
     }
 
-    private static Result cancel(Operation operation, Control control, OpenStores stores) {
+    private static Result cancel(Operation operation, Cluster connected, OpenStores stores) {
+        Control control = connected.control();
         return switch (operation.kind()) {
             case BACKUP ->
                 Backups.cancel(
@@ -57,7 +60,7 @@ final class CancelCommand implements Runnable {
                         operation.id(),
                         User.name(),
                         Instant.now());
-            case RESTORE -> throw new Refused("a restore cannot be cancelled");
+            case RESTORE -> new Restores(connected, stores, new SystemClock()).cancel(operation, User.name());
         };
     }
 }

@@ -33,6 +33,8 @@ public final class Main {
             CancelCommand.class,
 
             // Restoring
+            RestoreCommand.class,
+            ResumeTtlCommand.class,
 
             // Looking into the past
             GetCommand.class,

@@ -36,13 +36,13 @@ public final class Outcomes {
             text = "See what happened with: cutline events " + result.id();
         }
         output.result(json(result), text);
-        return result.done() ? ExitStatus.DONE : ExitStatus.FAILED;
+        return result.done() ? ExitStatus.DONE : result.refused() ? ExitStatus.REFUSED : ExitStatus.FAILED;
     }
 
     static String describe(Result result) {
         String name = result.kind().label() + " " + result.id();
         if (!result.done()) {
-            return name + " failed: " + result.reason();
+            return name + (result.refused() ? " was refused: " : " failed: ") + result.reason();
         }
         return name + " is done"
                 + (result.time() == null ? "" : ", at " + result.time().describe())
@@ -51,7 +51,7 @@ public final class Outcomes {
     }
 
     static BsonDocument json(Result result) {
-        String state = result.done() ? "done" : "failed";
+        String state = result.done() ? "done" : result.refused() ? "refused" : "failed";
         return json(result.id(), state, result.time(), result.reason(), result.bytesRead(), result.bytesStored());
     }
 

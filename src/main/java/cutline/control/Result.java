@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  * How an operation ended. For a backup it mirrors the outcome in the store.
  *
  * @param reason why it failed, or what the operator should know of its success
+ * @param refused whether it turned out to be impossible, and changed nothing
  */
 public record Result(
         String id,
@@ -15,4 +16,16 @@ public record Result(
         @Nullable ClusterTime time,
         @Nullable String reason,
         long bytesRead,
-        long bytesStored) {}
+        long bytesStored,
+        boolean refused) {
+    public Result(
+            String id,
+            Operation.Kind kind,
+            boolean done,
+            @Nullable ClusterTime time,
+            @Nullable String reason,
+            long bytesRead,
+            long bytesStored) {
+        this(id, kind, done, time, reason, bytesRead, bytesStored, false);
+    }
+}

@@ -1,0 +1,148 @@
+package cutline.cli;
+
+import cutline.archive.Archive;
+import cutline.archive.Outcome;
+import cutline.base.ClusterTime;
+import cutline.base.Refused;
+import cutline.base.SystemClock;
+import cutline.control.Operation;
+import cutline.mongo.Cluster;
+import cutline.restore.Restores;
+import cutline.restore.plan.Request;
+import cutline.restore.plan.Scope;
+import cutline.store.StoreAddress;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "restore",
+        description = {
+            "Put the cluster, or part of it, back as it was, and wait.",
+            "Live data changes only in a short last step, and a restore can itself be undone."
+        },
+        footer = {
+            "%nExamples:",
+            "  cutline restore --time 2027-01-05T14:03:07Z --yes",
+            "  cutline restore --backup ID --from s3://backups/old-cluster --yes",
+            "  cutline restore --time T --only shop.orders --as shop.orders_before --yes"
+        })
+final class RestoreCommand implements Callable<Integer> {
+    enum Method {
+        AUTO,
+        LOAD,
+        REWIND
+    }
+
+    static final class When {
+        @Option(names = "--time", paramLabel = "TIME", description = "Like 2027-01-05T14:03:07Z, or 1799157787,4.")
+        @Nullable
+        ClusterTime time;
+
+        @Option(names = "--backup", paramLabel = "ID", description = "The time of this backup.")
+        @Nullable
+        String backup;
+    }
+
+    @ArgGroup(multiplicity = "1")
+    When when;
+
+    @Mixin
+    RestoreScope part;
+
+    @Option(names = "--method", paramLabel = "auto|load|rewind", description = "The route. Default: auto.")
+    Method method = Method.AUTO;
+
+    @Option(names = "--users", description = "Restore users and roles too. The agents' own stay as they are.")
+    boolean users;
+
+    @Option(names = "--keep-ttl-paused", description = "Let no restored document expire until 'cutline resume-ttl'.")
+    boolean keepTtlPaused;
+
+    @Option(names = "--no-undo", description = "Do not wait until the state being replaced can itself be restored.")
+    boolean noUndo;
+
+    @Option(
+            names = {"--yes", "-y"},
+            description = "Go ahead without asking.")
+    boolean yes;
+
+    @Option(names = "--no-wait", description = "Print the restore's id and return.")
+    boolean noWait;
+
+    @Mixin
+    StoreOption store;
+
+    @Mixin
+    Output output;
+
+    @Override
+    public Integer call() {
+        Scope scope = part.scope();
+        StoreAddress from = store.from().orElse(null);
+        try (Cluster cluster = store.cluster().connect();
+                OpenStores stores = new OpenStores()) {
+            Restores restores = new Restores(cluster, stores, new SystemClock());
+            Request request = Failovers.outlast(() -> {
+                restores.requireIdle();
+                Request asked = request(cluster, restores.source(from), scope, from);
+                restores.check(asked);
+                return asked;
+            });
+            if (!yes) {
+                throw new WrongUsage("this would replace " + scope + " with its state at "
+                        + request.time().describe() + "; add --yes to go ahead");
+            }
+            return run(cluster, request);
+        }
+    }
+
+    private Request request(Cluster cluster, Archive source, Scope scope, @Nullable StoreAddress from) {
+        return new Request(
+                time(source),
+                from,
+                scope,
+                method == Method.REWIND ? Request.Method.REWIND : Request.Method.LOAD,
+                List.of(),
+                users,
+                keepTtlPaused,
+                !noUndo,
+                cluster.connector().hosts());
+    }
+
+    private ClusterTime time(Archive source) {
+        if (when.backup == null) {
+            return Objects.requireNonNull(when.time);
+        }
+        String id = when.backup.strip();
+        Outcome backup = source.contents().backups().stream()
+                .filter(outcome -> outcome.id().equals(id))
+                .findAny()
+                .orElseThrow(
+                        () -> new Refused("the store has no finished backup '" + id + "'; 'cutline list' shows them"));
+        if (backup.time() == null) {
+            throw new Refused("backup " + id + " failed: " + backup.reason());
+        }
+        return backup.time();
+    }
+
+    private int run(Cluster cluster, Request request) {
+        Operation restore = Restores.operation(request, User.name(), Instant.now());
+        Failovers.outlast(() -> {
+            cluster.control().operations().start(restore);
+            return restore;
+        });
+        if (noWait) {
+            return Outcomes.running(output, restore.id(), request.time());
+        }
+        output.note("Started restore " + restore.id() + " to " + request.time().describe()
+                + ". It goes on if you stop waiting.");
+        return Outcomes.await(output, cluster.control(), restore.id(), null);
+    }
+}

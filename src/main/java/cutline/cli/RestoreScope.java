@@ -1,0 +1,64 @@
+package cutline.cli;
+
+import com.mongodb.MongoNamespace;
+import cutline.oplog.Namespaces;
+import cutline.restore.plan.Name;
+import cutline.restore.plan.Scope;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that choose part of the cluster to restore. */
+final class RestoreScope {
+    @Option(
+            names = "--only",
+            paramLabel = "DB[.COLL]",
+            description = "Only this, with the rest of the cluster live. May be repeated.")
+    List<String> only = new ArrayList<>();
+
+    @Option(names = "--as", paramLabel = "DB[.COLL]", description = "Under this new name, leaving the original alone.")
+    @Nullable
+    String as;
+
+    Scope scope() {
+        List<String> entries =
+                only.stream().map(entry -> name("--only", entry)).distinct().toList();
+        if (as == null) {
+            return new Scope(entries, null);
+        }
+        String target = name("--as", as);
+        if (entries.size() != 1) {
+            throw new WrongUsage("--as needs exactly one --only");
+        }
+        if (Scope.namesDatabase(target) != Scope.namesDatabase(entries.getFirst())) {
+            throw new WrongUsage(
+                    Scope.namesDatabase(target)
+                            ? "--as needs a database and a collection, like " + Scope.db(entries.getFirst()) + "."
+                                    + target
+                            : "--only names a database, so --as must name one too");
+        }
+        if (!Scope.namesDatabase(target) && !Name.parse(target).ordinary()) {
+            throw new WrongUsage("--as cannot be " + target + ", a name that MongoDB or Cutline keeps for itself");
+        }
+        return new Scope(entries, target.equals(entries.getFirst()) ? null : target);
+    }
+
+    /** {@code DB.*} is how other tools spell a whole database. */
+    private static String name(String option, String typed) {
+        String entry = typed.strip().replaceFirst("^([^.]*)\\.\\*$", "$1");
+        String db = Scope.db(entry);
+        try {
+            MongoNamespace.checkDatabaseNameValidity(db);
+        } catch (IllegalArgumentException wrong) {
+            throw new WrongUsage(option + " '" + typed + "' is not DB or DB.COLLECTION");
+        }
+        if (entry.endsWith(".") || entry.contains("$")) {
+            throw new WrongUsage(option + " '" + typed + "' is not DB or DB.COLLECTION");
+        }
+        if (!Namespaces.isUserDatabase(db)) {
+            throw new WrongUsage("the " + db + " database is not restored as data; for users and roles give --users");
+        }
+        return Scope.namesDatabase(entry) ? entry : Name.parse(entry).visible().toString();
+    }
+}

@@ -1,0 +1,37 @@
+package cutline.cli;
+
+import cutline.base.SystemClock;
+import cutline.mongo.Cluster;
+import cutline.restore.Restores;
+import cutline.restore.plan.Name;
+import java.util.List;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+        name = "resume-ttl",
+        description = "Let documents expire again after 'restore --keep-ttl-paused'.",
+        footer = {"%nExample:", "  cutline resume-ttl"})
+final class ResumeTtlCommand implements Runnable {
+    @Mixin
+    ClusterOption cluster;
+
+    @Mixin
+    Output output;
+
+    @Override
+    public void run() {
+        try (Cluster connected = cluster.connect();
+                OpenStores stores = new OpenStores()) {
+            List<Name> resumed = new Restores(connected, stores, new SystemClock()).resumeExpiry();
+            output.result(
+                    Json.object("resumed", resumed),
+                    resumed.isEmpty()
+                            ? "Expiry was not paused anywhere."
+                            : resumed.stream()
+                                    .map(Name::toString)
+                                    .collect(Collectors.joining(", ", "Expiry has resumed on ", ".")));
+        }
+    }
+}

@@ -1,0 +1,96 @@
+package cutline.restore;
+
+import cutline.archive.Archive;
+import cutline.archive.ArchiveView;
+import cutline.base.Failure;
+import cutline.base.Records;
+import cutline.base.Refused;
+import cutline.control.Operation;
+import cutline.job.Hold;
+import cutline.job.Job;
+import cutline.job.Site;
+import cutline.past.ClusterAt;
+import cutline.restore.documents.DocumentsRoute;
+import cutline.restore.load.LoadRoute;
+import cutline.restore.plan.Blueprint;
+import cutline.restore.plan.Placement;
+import cutline.restore.plan.Request;
+import cutline.restore.steps.Dirty;
+import cutline.restore.steps.Ending;
+import cutline.restore.steps.History;
+import cutline.restore.steps.Leader;
+import cutline.restore.steps.Route;
+import cutline.restore.steps.State;
+import cutline.restore.steps.Worker;
+import cutline.restore.target.Assignment;
+import cutline.restore.target.Hosts;
+import cutline.restore.target.MongoTarget;
+import org.jspecify.annotations.Nullable;
+
+/** One group's part of a restore. The leading group's holder leads it. */
+public final class RestoreJob implements Job {
+    private final Site site;
+    private final Operation operation;
+    private final Request request;
+    private final Restores restores;
+
+    public RestoreJob(Site site, Operation operation) {
+        this.site = site;
+        this.operation = operation;
+        this.request = Records.fromDocument(operation.request(), Request.class);
+        this.restores = new Restores(site.cluster(), site.archives(), site.clock());
+    }
+
+    @Override
+    public void run(Hold hold) {
+        Hosts hosts = new Hosts(site.cluster(), request.routers(), hold::progressed);
+        History history = restores.history();
+        if (site.group().leads()) {
+            Leader.run(
+                    hold,
+                    request,
+                    new MongoTarget(hosts),
+                    history,
+                    dirty -> hold.waiting(() -> check(hosts, dirty)),
+                    state -> new FreshViews(() -> hold.waiting(() -> route(state, hosts, history, hold))));
+        } else {
+            Worker.run(
+                    site.control(),
+                    hold,
+                    site.clock(),
+                    state -> new FreshViews(() -> hold.waiting(() -> route(state, hosts, history, hold))).opened());
+        }
+    }
+
+    /** A shard's holder leaves its failure for the leader, which alone knows what state the cluster is in. */
+    @Override
+    public void fail(Hold hold, Failure failure) {
+        if (site.group().leads()) {
+            Hosts hosts = new Hosts(site.cluster(), request.routers(), hold::progressed);
+            new Ending(new MongoTarget(hosts), restores.history())
+                    .fail(operation, hold.token(), String.valueOf(failure.getMessage()), failure instanceof Refused);
+        } else {
+            Worker.fail(hold, failure);
+        }
+    }
+
+    private Placement check(Hosts hosts, @Nullable Dirty dirty) {
+        Archive source = restores.source(request.from());
+        if (request.from() == null) {
+            source.ledger().pin(operation.id(), request.time());
+        }
+        return restores.check(request, hosts, dirty).placement();
+    }
+
+    private Route route(State state, Hosts hosts, History history, Hold hold) {
+        ArchiveView view = restores.source(request.from()).view();
+        Blueprint blueprint =
+                Blueprint.of(ClusterAt.of(view, request.time()), request.scope(), state.placement(), hosts.isSharded());
+        Assignment job = new Assignment(request, view, blueprint, hosts, history, site, hold);
+        return switch (request.method()) {
+            case LOAD -> new LoadRoute(job);
+            case DOCUMENTS -> new DocumentsRoute(job);
+            case REWIND -> throw new Refused("this agent cannot rewind; use --method load");
+        };
+    }
+}

@@ -1,0 +1,115 @@
+package cutline.restore;
+
+import cutline.archive.Archive;
+import cutline.base.Clock;
+import cutline.base.Records;
+import cutline.base.Refused;
+import cutline.control.Control;
+import cutline.control.Operation;
+import cutline.control.Operations;
+import cutline.control.Result;
+import cutline.control.Rows;
+import cutline.mongo.Cluster;
+import cutline.past.ClusterAt;
+import cutline.restore.documents.DocumentsRoute;
+import cutline.restore.plan.Blueprint;
+import cutline.restore.plan.Name;
+import cutline.restore.plan.Request;
+import cutline.restore.steps.Dirty;
+import cutline.restore.steps.Ending;
+import cutline.restore.steps.History;
+import cutline.restore.steps.State;
+import cutline.restore.target.Expiry;
+import cutline.restore.target.Fit;
+import cutline.restore.target.Hosts;
+import cutline.restore.target.MongoTarget;
+import cutline.store.MissingObject;
+import cutline.store.StoreAddress;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** What commands and agents do about restores without holding a lease. {@code archives} opens a store and keeps it open. */
+public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives, Clock clock) {
+    /** Refuses what the leader would refuse, and changes nothing. The result is what the target would hold. */
+    public Blueprint check(Request request) {
+        Dirty dirty = State.rows(control()).value(Rows.ONLY).map(State::dirty).orElse(null);
+        return check(request, hosts(request.routers()), dirty);
+    }
+
+    /** Once this holds the lock, the agents do the rest. */
+    public static Operation operation(Request request, String startedBy, Instant now) {
+        return new Operation(
+                Operation.newId(now), Operation.Kind.RESTORE, startedBy, now, Records.toDocument(request), null);
+    }
+
+    /** A conflict is the first thing to tell the operator, and the quickest to find. Only taking the lock decides it. */
+    public void requireIdle() {
+        Operations operations = control().operations();
+        operations
+                .running()
+                .filter(running -> operations.result(running.id()).isEmpty())
+                .ifPresent(running -> {
+                    throw new Refused(running.describe() + " is running; wait for it, or cancel it");
+                });
+    }
+
+    /** Leaves the cluster as it was and frees the lock. It is refused once live data has begun to change. */
+    public Result cancel(Operation restore, String cancelledBy) {
+        ending(Records.fromDocument(restore.request(), Request.class)).cancel(restore, "cancelled by " + cancelledBy);
+        return control().operations().result(restore.id()).orElseThrow();
+    }
+
+    /** See {@link Ending#repair}. It costs a few small reads when there is nothing to do. */
+    public void repair() {
+        State.rows(control())
+                .value(Rows.ONLY)
+                .ifPresent(state -> ending(state.request()).repair());
+    }
+
+    /** Lets documents expire again after a restore that kept expiry paused. Returns the collections concerned. */
+    public List<Name> resumeExpiry() {
+        requireIdle();
+        return new Expiry(hosts(cluster.connector().hosts()), control()).resume();
+    }
+
+    /** The store to read: {@code from}, or else the cluster's own. */
+    public Archive source(@Nullable StoreAddress from) {
+        return archives.apply(from == null ? control().requireSettings().store() : from);
+    }
+
+    Blueprint check(Request request, Hosts hosts, @Nullable Dirty dirty) {
+        try {
+            return checkOnce(request, hosts, dirty);
+        } catch (MissingObject perhapsCompacted) {
+            return checkOnce(request, hosts, dirty);
+        }
+    }
+
+    History history() {
+        return new History(
+                control(), control().settings().value(Rows.ONLY).map(own -> archives.apply(own.store())), clock);
+    }
+
+    private Blueprint checkOnce(Request request, Hosts hosts, @Nullable Dirty dirty) {
+        Blueprint blueprint =
+                new Fit(hosts, request, ClusterAt.of(source(request.from()).view(), request.time())).check(dirty);
+        if (request.method() == Request.Method.DOCUMENTS) {
+            DocumentsRoute.check(request, blueprint, hosts);
+        }
+        return blueprint;
+    }
+
+    private Ending ending(Request request) {
+        return new Ending(new MongoTarget(hosts(request.routers())), history());
+    }
+
+    private Hosts hosts(List<String> routers) {
+        return new Hosts(cluster, routers, () -> {});
+    }
+
+    private Control control() {
+        return cluster.control();
+    }
+}

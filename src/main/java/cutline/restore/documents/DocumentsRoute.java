@@ -1,0 +1,174 @@
+package cutline.restore.documents;
+
+import com.mongodb.MongoCommandException;
+import com.mongodb.ReadConcern;
+import com.mongodb.TransactionOptions;
+import com.mongodb.WriteConcern;
+import com.mongodb.client.ClientSession;
+import cutline.base.ClusterTime;
+import cutline.base.Failure;
+import cutline.base.Refused;
+import cutline.mongo.Server;
+import cutline.restore.plan.Blueprint;
+import cutline.restore.plan.Name;
+import cutline.restore.plan.Planned;
+import cutline.restore.plan.Request;
+import cutline.restore.steps.Crew;
+import cutline.restore.steps.Route;
+import cutline.restore.steps.Shift;
+import cutline.restore.steps.Swap;
+import cutline.restore.target.Assignment;
+import cutline.restore.target.Endpoint;
+import cutline.restore.target.Expiry;
+import cutline.restore.target.Fields;
+import cutline.restore.target.Hosts;
+import cutline.restore.target.MongoTarget;
+import cutline.restore.target.Rejected;
+import cutline.restore.target.ServerErrors;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import org.bson.BsonDocument;
+import org.bson.BsonValue;
+import org.bson.RawBsonDocument;
+
+/**
+ * Replaces a few documents in one transaction, so the cluster is never in a mixed state. The transaction also uses up
+ * a ticket, so however many leaders try it, it commits at most once, and never after the restore has failed.
+ */
+public final class DocumentsRoute implements Route {
+    private static final String TICKETS = "cutline.tickets";
+    private static final String OPEN = "open";
+    private static final String USED = "used";
+    private static final TransactionOptions DURABLE = TransactionOptions.builder()
+            .readConcern(ReadConcern.LOCAL)
+            .writeConcern(WriteConcern.MAJORITY)
+            .build();
+
+    private final Assignment job;
+    private final Planned collection;
+
+    public DocumentsRoute(Assignment job) {
+        this.job = job;
+        this.collection = job.blueprint().collections().getFirst();
+    }
+
+    public static void check(Request request, Blueprint blueprint, Hosts hosts) {
+        String name = request.scope().toString();
+        if (blueprint.collections().size() != 1
+                || blueprint.collections().getFirst().source().isCapped()
+                || blueprint.collections().getFirst().source().isTimeSeries()) {
+            throw new Refused(name + " is a view, a capped collection or a time series, whose documents cannot be put"
+                    + " back one by one; restore all of it");
+        }
+        liveUuid(hosts, blueprint.collections().getFirst().name());
+    }
+
+    @Override
+    public boolean blocksWrites() {
+        return false;
+    }
+
+    @Override
+    public void prepare(Crew crew) {
+        BsonDocument ticket = Fields.of("_id", job.operation(), "state", OPEN);
+        Rejected.unless(
+                () -> job.hosts()
+                        .leading()
+                        .configure(Server.ADMIN, Fields.of("insert", TICKETS, "documents", List.of(ticket))),
+                Rejected.DUPLICATE_KEY);
+    }
+
+    @Override
+    public List<Swap> plan(Crew crew, ClusterTime blockedAt) {
+        return List.of(Swap.keep(collection.name(), liveUuid(job.hosts(), collection.name())));
+    }
+
+    @Override
+    public void change(Crew crew, ClusterTime blockedAt) {
+        Endpoint router = job.hosts().router();
+        try {
+            List<BsonValue> ids =
+                    job.request().ids().stream().map(id -> id.get("_id")).toList();
+            List<RawBsonDocument> documents = job.blueprint().past().find(collection.source(), ids).stream()
+                    .map(document -> new RawBsonDocument(document.bytes()))
+                    .toList();
+            job.hold().waiting(() -> router.server().inSession(session -> replace(router, session, ids, documents)));
+        } catch (Failure failure) {
+            if (!wasTicketUsed()) {
+                throw failure;
+            }
+        }
+    }
+
+    @Override
+    public void finish(Crew crew, ClusterTime blockedAt) {}
+
+    @Override
+    public List<String> remarks() {
+        return Expiry.rulesOf(collection.source()).isEmpty()
+                ? List.of()
+                : List.of(
+                        "The collection has a TTL index: a document that is past its time goes again within a minute.");
+    }
+
+    @Override
+    public void work(Shift shift) {
+        throw new IllegalStateException("this route gives out no task");
+    }
+
+    /** A delete and an insert, as a replacement could neither change the shard key nor keep every odd field name. */
+    private boolean replace(
+            Endpoint router, ClientSession session, List<BsonValue> ids, List<RawBsonDocument> documents) {
+        Name name = collection.name();
+        session.startTransaction(DURABLE);
+        if (write(router, session, Server.ADMIN, takeTicket(USED)) == 0) {
+            session.abortTransaction();
+            throw new Failure("an earlier leader could not put the documents back");
+        }
+        BsonDocument matching = Fields.of("q", Fields.of("_id", Fields.of("$in", ids)), "limit", 0);
+        write(router, session, name.db(), Fields.of("delete", name.collection(), "deletes", List.of(matching)));
+        for (RawBsonDocument document : documents) {
+            BsonDocument insert = Fields.of("insert", name.collection(), "documents", List.of(document));
+            insert.putAll(Fields.of("bypassDocumentValidation", true, "bypassEmptyTsReplacement", true));
+            write(router, session, name.db(), insert);
+        }
+        session.commitTransaction();
+        return true;
+    }
+
+    /** Voids the ticket unless it was. The write waits for a majority, so the answer cannot be rolled back. */
+    private boolean wasTicketUsed() {
+        Endpoint leading = job.hosts().leading();
+        leading.configure(Server.ADMIN, takeTicket("void"));
+        return !leading.find(Server.ADMIN, TICKETS, Fields.of("_id", job.operation(), "state", USED))
+                .isEmpty();
+    }
+
+    private BsonDocument takeTicket(String state) {
+        BsonDocument update = Fields.of(
+                "q",
+                Fields.of("_id", job.operation(), "state", OPEN),
+                "u",
+                Fields.of("$set", Fields.of("state", state)));
+        return Fields.of("update", TICKETS, "updates", List.of(update));
+    }
+
+    private static int write(Endpoint router, ClientSession session, String db, BsonDocument command) {
+        try {
+            BsonDocument reply = router.server().run(session, db, command);
+            ServerErrors.requireWritten(reply, db, command, Set.of());
+            return reply.getNumber("n").intValue();
+        } catch (MongoCommandException e) {
+            throw ServerErrors.judge(e, db, command);
+        }
+    }
+
+    private static UUID liveUuid(Hosts hosts, Name name) {
+        UUID uuid = new MongoTarget(hosts).collections(name.db()::equals).get(name);
+        if (uuid == null) {
+            throw new Refused(name + " no longer exists; restore all of it, without --id");
+        }
+        return uuid;
+    }
+}

@@ -1,0 +1,107 @@
+package cutline.restore.load;
+
+import cutline.base.Parallel;
+import cutline.past.CollectionAt;
+import cutline.past.CollectionAt.Part;
+import cutline.restore.load.FillProgress.Open;
+import cutline.restore.target.Assignment;
+import cutline.restore.target.Indexes;
+import java.util.ArrayList;
+import java.util.List;
+import org.bson.BsonDocument;
+
+/** Fills one staging collection on one group, builds its indexes and verifies it. */
+final class CollectionFill {
+    private static final int BATCHES_IN_FLIGHT = 8;
+
+    /** Below this, keeping indexes up to date costs less than the rounds of a replicated index build. */
+    private static final long SMALL_BYTES = 4 << 20;
+
+    private final Assignment job;
+    private final StagingCopy copy;
+    private final Tally tally;
+    private final Throttle throttle;
+    private final CollectionAt source;
+    private final List<Part> parts;
+    private final Indexes indexes;
+    private final List<BsonDocument> specs;
+
+    CollectionFill(Assignment job, StagingCopy copy, Tally tally, Throttle throttle) {
+        this.job = job;
+        this.copy = copy;
+        this.tally = tally;
+        this.throttle = throttle;
+        this.source = copy.planned().source();
+        this.parts = job.blueprint().partsFor(copy.planned(), job.shard());
+        this.indexes = copy.indexes();
+        this.specs = Indexes.specsOf(source);
+    }
+
+    void run(Open from) {
+        Open position = from;
+        boolean indexed = false;
+        if (!position.inserted()) {
+            indexes.dropOthers(specs);
+            indexed = indexesComeFirst();
+            if (indexed) {
+                indexes.build(specs);
+            }
+            while (position.part() < parts.size()) {
+                position = insert(position);
+            }
+            position = new Open(position.collection(), position.part(), null, position.fingerprint(), true);
+            tally.inserted(
+                    position,
+                    FillProgress.weigh(copy.planned(), position.fingerprint().documents()));
+        }
+        finish(position.fingerprint(), indexed);
+        tally.verified(
+                position,
+                parts.stream()
+                        .mapToLong(part -> FillProgress.mark(copy.uuid(), part))
+                        .sum());
+    }
+
+    /** An index that is being made unique refuses new duplicates, though it may hold old ones. */
+    private boolean indexesComeFirst() {
+        return specs.stream().noneMatch(spec -> spec.containsKey("prepareUnique"))
+                && parts.stream()
+                                .mapToLong(job.blueprint().past()::estimateBytes)
+                                .sum()
+                        < SMALL_BYTES;
+    }
+
+    /** Inserts the rest of one part, and returns the start of the next. A capped one is taken in order, and all at once. */
+    private Open insert(Open from) {
+        boolean inOrder = source.isCapped();
+        try (Batches batches = job.hold()
+                        .waiting(() -> Batches.of(job.blueprint().past(), source, parts.get(from.part()), from));
+                InFlight<Open> inFlight =
+                        new InFlight<>(inOrder ? 1 : BATCHES_IN_FLIGHT, inOrder ? _ -> {} : tally::reached)) {
+            while (job.hold().waiting(batches::hasNext)) {
+                List<byte[]> batch = job.hold().waiting(batches::next);
+                job.hold()
+                        .addBytesRead(batch.stream()
+                                .mapToLong(document -> document.length)
+                                .sum());
+                inFlight.add(throttle.admit(batch, () -> copy.insert(batch, parts.size() > 1)), batches.position());
+            }
+            inFlight.drain();
+            return new Open(
+                    from.collection(), from.part() + 1, null, batches.position().fingerprint(), false);
+        }
+    }
+
+    /** One build uses one core, so each index gets its own, and the documents are read back meanwhile. */
+    private void finish(Fingerprint expected, boolean indexed) {
+        copy.restoreCap();
+        List<Runnable> steps = new ArrayList<>();
+        steps.add(() -> throttle.reading(() -> copy.verify(expected)));
+        if (!indexed) {
+            job.hold().note("building indexes and verifying");
+            steps.add(() -> indexes.build(specs));
+        }
+        Parallel.forEach(steps.size(), steps, Runnable::run);
+        indexes.requireOnly(specs);
+    }
+}

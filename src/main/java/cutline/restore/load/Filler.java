@@ -1,0 +1,65 @@
+package cutline.restore.load;
+
+import cutline.base.Parallel;
+import cutline.past.CollectionAt.Part;
+import cutline.restore.load.FillProgress.Open;
+import cutline.restore.plan.Name;
+import cutline.restore.plan.Planned;
+import cutline.restore.steps.Shift;
+import cutline.restore.target.Assignment;
+import cutline.restore.target.Catalog;
+import cutline.restore.target.Endpoint;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+
+/** One group's part of the fill: several collections at a time, so that one's index builds run beside another's inserts. */
+final class Filler {
+    private static final int COLLECTIONS_AT_ONCE = 6;
+
+    private final Assignment job;
+    private final List<Planned> collections;
+    private final Tally tally;
+
+    Filler(Assignment job, List<Planned> collections, Shift shift) {
+        this.job = job;
+        this.collections = collections;
+        this.tally = new Tally(shift, job.site().clock(), collections.size());
+    }
+
+    void run() {
+        boolean holdsData = job.blueprint().placement().targets().contains(job.shard());
+        Endpoint group = new Endpoint(job.site().place().primary(), job.hold()::progressed);
+        // Only ever by staging name: the UUID outlives the rename, and would lead a stale holder to the live
+        // collection.
+        Map<Name, UUID> here = holdsData
+                ? Catalog.read(group, job.blueprint().scope()::touches).collections()
+                : Map.of();
+        job.hold().note("filling");
+        tally.expect(job.hold().waiting(() -> expectedBytes(here)));
+        Throttle throttle = new Throttle(job, group);
+        Parallel.forEach(COLLECTIONS_AT_ONCE, Collections.nCopies(COLLECTIONS_AT_ONCE, here), _ -> {
+            for (Optional<Open> next = tally.take(); next.isPresent(); next = tally.take()) {
+                Planned collection = collections.get(next.get().collection());
+                UUID uuid = here.get(collection.staging(job.operation()));
+                if (uuid == null) {
+                    tally.verified(next.get(), 0);
+                } else {
+                    new CollectionFill(job, new StagingCopy(job, group, collection, uuid), tally, throttle)
+                            .run(next.get());
+                }
+            }
+        });
+        tally.save();
+    }
+
+    private long expectedBytes(Map<Name, UUID> here) {
+        List<Part> parts = collections.stream()
+                .filter(collection -> here.containsKey(collection.staging(job.operation())))
+                .flatMap(collection -> job.blueprint().partsFor(collection, job.shard()).stream())
+                .toList();
+        return parts.stream().mapToLong(job.blueprint().past()::estimateBytes).sum();
+    }
+}

@@ -1,0 +1,21 @@
+package cutline.restore.load;
+
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
+import cutline.bson.RawDocument;
+
+/** Sums up some documents, byte for byte. */
+public record Fingerprint(long documents, long bytes, long hash) {
+    public static final Fingerprint NOTHING = new Fingerprint(0, 0, 0);
+
+    private static final HashFunction HASH = Hashing.farmHashFingerprint64();
+    private static final long ODD_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
+
+    /** With {@code ordered}, as for a capped collection, the result also depends on the documents' order. */
+    Fingerprint with(RawDocument document, boolean ordered) {
+        long added = HASH.hashBytes(document.bytes(), document.offset(), document.length())
+                .asLong();
+        return new Fingerprint(
+                documents + 1, bytes + document.length(), (ordered ? hash * ODD_MULTIPLIER : hash) + added);
+    }
+}

@@ -1,0 +1,58 @@
+package cutline.restore.load;
+
+import com.google.common.base.Throwables;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
+
+/** Runs a few calls side by side, and reports each one's position once it and all before it have succeeded. */
+final class InFlight<P> implements AutoCloseable {
+    private final int limit;
+    private final Consumer<P> reached;
+    private final Deque<Call<P>> calls = new ArrayDeque<>();
+
+    private record Call<P>(FutureTask<Boolean> task, P position) {}
+
+    InFlight(int limit, Consumer<P> reached) {
+        this.limit = limit;
+        this.reached = reached;
+    }
+
+    void add(Runnable call, P position) {
+        while (calls.size() >= limit
+                || (!calls.isEmpty() && calls.getFirst().task().isDone())) {
+            awaitOldest();
+        }
+        FutureTask<Boolean> task = new FutureTask<>(call, true);
+        calls.add(new Call<>(task, position));
+        Thread.startVirtualThread(task);
+    }
+
+    void drain() {
+        while (!calls.isEmpty()) {
+            awaitOldest();
+        }
+    }
+
+    @Override
+    public void close() {
+        calls.forEach(call -> call.task().cancel(true));
+    }
+
+    private void awaitOldest() {
+        try {
+            calls.getFirst().task().get();
+        } catch (ExecutionException e) {
+            Throwables.throwIfUnchecked(Objects.requireNonNull(e.getCause()));
+            throw new IllegalStateException(e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new CancellationException("interrupted");
+        }
+        reached.accept(calls.removeFirst().position());
+    }
+}

@@ -1,0 +1,157 @@
+package cutline.restore.load;
+
+import cutline.base.Parallel;
+import cutline.bson.ShardKey;
+import cutline.mongo.Server;
+import cutline.past.CollectionAt;
+import cutline.past.CollectionAt.Chunk;
+import cutline.past.CollectionAt.Sharding;
+import cutline.past.CollectionAt.Zone;
+import cutline.restore.plan.Name;
+import cutline.restore.plan.Planned;
+import cutline.restore.target.Assignment;
+import cutline.restore.target.Fields;
+import cutline.restore.target.Furnishing;
+import cutline.restore.target.Hosts;
+import cutline.restore.target.Indexes;
+import cutline.restore.target.Rejected;
+import cutline.restore.target.Zones;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.bson.BsonDocument;
+
+/** Creates empty staging collections, with each range on the shard that will fill it and migrations forbidden. */
+final class Stager {
+    /** The largest cap there is. A time just before an eviction holds more than the real cap allows. */
+    private static final long NO_CAP = 1L << 50;
+
+    private final Assignment job;
+    private final Hosts hosts;
+    private final Zones zones;
+    private final String prefix;
+
+    Stager(Assignment job) {
+        this.job = job;
+        this.hosts = job.hosts();
+        this.zones = new Zones(hosts);
+        this.prefix = Name.stagingPrefix(job.operation());
+    }
+
+    void stage(List<Planned> collections) {
+        new Furnishing(job).createDatabases();
+        List<String> shards = collections.stream()
+                .flatMap(collection -> collection.ranges().stream())
+                .map(Chunk::shard)
+                .distinct()
+                .toList();
+        Parallel.forEach(Hosts.SIDE_BY_SIDE, shards, shard -> zones.addShard(shard, prefix + shard));
+        Parallel.forEach(Hosts.SIDE_BY_SIDE, collections, this::stage);
+    }
+
+    /** The zones are needed only while collections are sharded. */
+    void removeZones() {
+        zones.removeStaging(zone -> zone.collection().startsWith(prefix));
+    }
+
+    private void stage(Planned collection) {
+        Name staging = collection.staging(job.operation());
+        BsonDocument create = Fields.of("create", staging.visible().collection());
+        create.putAll(options(collection.source()));
+        if (!collection.isSharded()) {
+            create(staging, create);
+            return;
+        }
+        StagingKey key = new StagingKey(collection.source());
+        if (hosts.config("collections", Fields.of("_id", staging)).isEmpty()) {
+            create(staging, create);
+            shard(collection, staging, key);
+        }
+        zones.clear(staging, () -> true);
+        if (!key.takesZones() && migrationsAllowed(staging)) {
+            moveRanges(collection, staging);
+        }
+        hosts.router().change(Server.ADMIN, Fields.of("setAllowMigrations", staging, "allowMigrations", false));
+    }
+
+    private void create(Name staging, BsonDocument create) {
+        Rejected.unless(() -> hosts.router().change(staging.db(), create), Rejected.NAMESPACE_EXISTS);
+    }
+
+    /** Zones that cover every value give exactly those ranges on those shards, and no migration runs. */
+    private void shard(Planned collection, Name staging, StagingKey key) {
+        key.index(prefix)
+                .ifPresent(index -> hosts.homeOf(staging.db())
+                        .change(
+                                staging.db(),
+                                Fields.of("createIndexes", staging.collection(), "indexes", List.of(index))));
+        if (key.takesZones()) {
+            zones.set(
+                    staging,
+                    collection.ranges().stream()
+                            .map(range -> new Zone(range.min(), range.max(), prefix + range.shard()))
+                            .toList());
+        }
+        hosts.router().change(Server.ADMIN, key.shardCollection(staging));
+    }
+
+    private boolean migrationsAllowed(Name staging) {
+        return hosts.config("collections", Fields.of("_id", staging, "permitMigrations", false))
+                .isEmpty();
+    }
+
+    /** The slow way, for a key that zones cannot lay out: each empty range is split off and moved. */
+    private void moveRanges(Planned collection, Name staging) {
+        Sharding sharding = Objects.requireNonNull(collection.source().sharding());
+        ShardKey key = ShardKey.of(sharding.key());
+        TreeMap<byte[], Chunk> wanted = new TreeMap<>(Arrays::compareUnsigned);
+        collection.ranges().forEach(range -> wanted.put(key.ofBound(range.min()), range));
+        TreeMap<byte[], Chunk> unsplit = new TreeMap<>(wanted);
+        chunks(staging).forEach(chunk -> unsplit.remove(key.ofBound(chunk.getDocument("min"))));
+        for (Chunk range : unsplit.values()) {
+            hosts.router().send(Server.ADMIN, Fields.of("split", staging, "middle", range.min()));
+        }
+        for (BsonDocument chunk : chunks(staging)) {
+            BsonDocument min = chunk.getDocument("min");
+            String shard = Objects.requireNonNull(wanted.floorEntry(key.ofBound(min)))
+                    .getValue()
+                    .shard();
+            if (!shard.equals(Fields.text(chunk, "shard"))) {
+                hosts.router()
+                        .change(
+                                Server.ADMIN,
+                                Fields.of(
+                                        "moveRange",
+                                        staging,
+                                        "min",
+                                        min,
+                                        "max",
+                                        chunk.getDocument("max"),
+                                        "toShard",
+                                        shard));
+            }
+        }
+    }
+
+    private List<BsonDocument> chunks(Name staging) {
+        BsonDocument tracked =
+                hosts.config("collections", Fields.of("_id", staging)).getFirst();
+        return hosts.config("chunks", Fields.of("uuid", tracked.getBinary("uuid")));
+    }
+
+    /** Nothing may expire or be evicted from staging. The server derives a time series' validator and clustering itself. */
+    private static BsonDocument options(CollectionAt source) {
+        BsonDocument options = Indexes.withoutCollationVersion(source.options());
+        options.remove("expireAfterSeconds");
+        if (source.isTimeSeries()) {
+            options.remove("validator");
+            options.remove("clusteredIndex");
+        }
+        if (source.isCapped()) {
+            options.remove("max");
+            options.putAll(Fields.of("size", NO_CAP));
+        }
+        return options;
+    }
+}

@@ -1,0 +1,113 @@
+package cutline.restore.load;
+
+import cutline.base.Failure;
+import cutline.base.Parallel;
+import cutline.past.CollectionAt.Part;
+import cutline.restore.plan.Name;
+import cutline.restore.plan.Planned;
+import cutline.restore.steps.Crew;
+import cutline.restore.steps.Ending;
+import cutline.restore.steps.Shift;
+import cutline.restore.steps.Swap;
+import cutline.restore.target.Assignment;
+import cutline.restore.target.Fields;
+import cutline.restore.target.Hosts;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.bson.BsonDocument;
+
+/**
+ * Builds {@code collections} beside the live ones and verifies them, for any route.
+ *
+ * @param task names this work among the restore's tasks
+ * @param collections the same list on every holder
+ */
+public record Staging(Assignment job, String task, List<Planned> collections) {
+    /** For the leader. When it returns, a majority of every group holds the verified documents and their indexes. */
+    public void build(Crew crew) {
+        Stager stager = new Stager(job);
+        if (!crew.hasStarted(task)) {
+            job.hold().note("creating staging collections");
+            discardLeftovers(crew);
+            stager.stage(collections);
+        }
+        crew.start(task);
+        stager.removeZones();
+        crew.await(task, FillProgress.class, FillProgress::inserted);
+        requireCounts(crew);
+        crew.awaitDone(task);
+    }
+
+    /** For the leader, after {@link #build}: the very collections that the groups verified. */
+    public List<Swap.Staged> built(Crew crew, Map<Name, UUID> live) {
+        List<Swap.Staged> staged =
+                collections.stream().map(collection -> staged(collection, live)).toList();
+        long expected = 0;
+        for (int i = 0; i < staged.size(); i++) {
+            for (Part part : collections.get(i).source().parts()) {
+                expected += FillProgress.mark(staged.get(i).uuid(), part);
+            }
+        }
+        if (expected
+                != progress(crew).stream().mapToLong(FillProgress::verified).sum()) {
+            throw new Failure("something else dropped or moved a staging collection while it was filled");
+        }
+        return staged;
+    }
+
+    /** For every group's holder, when it is given {@link #task}. */
+    public void fill(Shift shift) {
+        new Filler(job, collections, shift).run();
+    }
+
+    private Swap.Staged staged(Planned collection, Map<Name, UUID> live) {
+        Name staging = collection.staging(job.operation());
+        UUID uuid = live.get(staging);
+        if (uuid == null) {
+            throw new Failure("something else dropped " + staging + ", the staging copy of " + collection.name());
+        }
+        return new Swap.Staged(collection.name(), staging, uuid);
+    }
+
+    /** Each leftover is dropped only if this leader still led after it was listed, so it cannot be a later restore's. */
+    private void discardLeftovers(Crew crew) {
+        String own = Name.stagingPrefix(job.operation());
+        Ending.discard(job.target(), name -> {
+            boolean foreign = !name.visible().collection().startsWith(own);
+            if (foreign) {
+                crew.check();
+            }
+            return foreign;
+        });
+    }
+
+    /** A shard accepts documents that it does not own, and a router hides them. It runs beside the index builds. */
+    private void requireCounts(Crew crew) {
+        List<Planned> sharded = collections.stream().filter(Planned::isSharded).toList();
+        long found = Parallel.map(Hosts.SIDE_BY_SIDE, sharded, c -> FillProgress.weigh(c, count(c))).stream()
+                .mapToLong(Long::longValue)
+                .sum();
+        if (found != progress(crew).stream().mapToLong(FillProgress::counted).sum()) {
+            throw new Failure("a router counts other documents in staging than the shards were given");
+        }
+    }
+
+    private long count(Planned collection) {
+        Name staging = collection.staging(job.operation());
+        BsonDocument count = Fields.of(
+                "aggregate",
+                staging.collection(),
+                "pipeline",
+                List.of(Fields.of("$count", "n")),
+                "cursor",
+                Fields.of());
+        return job.hosts().router().run(staging.db(), count).getDocument("cursor").getArray("firstBatch").stream()
+                .mapToLong(result -> result.asDocument().getNumber("n").longValue())
+                .sum();
+    }
+
+    private List<FillProgress> progress(Crew crew) {
+        return crew.saved(task, FillProgress.class);
+    }
+}

@@ -1,0 +1,112 @@
+package cutline.restore.load;
+
+import cutline.archive.LogPosition;
+import cutline.archive.LogState;
+import cutline.base.Clock;
+import cutline.base.ClusterTime;
+import cutline.base.Failure;
+import cutline.base.Units;
+import cutline.mongo.Server;
+import cutline.restore.target.Assignment;
+import cutline.restore.target.Endpoint;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.Semaphore;
+import org.bson.BsonDocument;
+
+/** Keeps one group's fill within the agent's memory and the primary's disk, and from outrunning the group's own log. */
+final class Throttle {
+    private static final int BYTES_IN_FLIGHT = 32 << 20;
+    private static final int READS_AT_ONCE = 3;
+    private static final long DISK_RESERVE_BYTES = 1L << 30;
+    private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
+    private static final Duration LOG_PAUSE = Duration.ofMillis(200);
+    private static final long LOG_LAG_SECONDS = 6;
+
+    /** A log that stands still for this long has other trouble, and recovery does not wait for it. */
+    private static final Duration LOG_PATIENCE = Duration.ofSeconds(20);
+
+    private final Assignment job;
+    private final Endpoint group;
+    private final Clock clock;
+    private final Semaphore bytesInFlight = new Semaphore(BYTES_IN_FLIGHT, true);
+    private final Semaphore reads = new Semaphore(READS_AT_ONCE, true);
+    private Duration lastLooked;
+    private ClusterTime logged = ClusterTime.MIN;
+    private Duration logMovedAt;
+
+    Throttle(Assignment job, Endpoint group) {
+        this.job = job;
+        this.group = group;
+        this.clock = job.site().clock();
+        this.lastLooked = clock.uptime();
+        this.logMovedAt = lastLooked;
+    }
+
+    /** Waits until there is room for {@code batch}. The result runs {@code insert} and then frees that room. */
+    Runnable admit(List<byte[]> batch, Runnable insert) {
+        lookAround();
+        int bytes = batch.stream().mapToInt(document -> document.length).sum();
+        acquire(bytesInFlight, bytes);
+        return () -> runThenRelease(insert, bytesInFlight, bytes);
+    }
+
+    void reading(Runnable read) {
+        acquire(reads, 1);
+        runThenRelease(read, reads, 1);
+    }
+
+    private synchronized void lookAround() {
+        if (clock.since(lastLooked).compareTo(LOOK_EVERY) < 0) {
+            return;
+        }
+        BsonDocument stats = group.run(Server.ADMIN, Server.command("dbStats"));
+        long free = stats.getNumber("fsTotalSize").longValue()
+                - stats.getNumber("fsUsedSize").longValue();
+        if (free < DISK_RESERVE_BYTES) {
+            throw new Failure("the primary has only " + Units.bytes(free) + " of disk left, and a load needs room for"
+                    + " a second copy; free some, or restore a part at a time with --only");
+        }
+        ClusterTime now = ClusterTime.of(stats.getTimestamp("operationTime"));
+        while (isLogBehind(now)) {
+            job.hold().note("waiting for the log to catch up");
+            job.hold().pause(LOG_PAUSE);
+        }
+        job.hold().note("filling");
+        lastLooked = clock.uptime();
+    }
+
+    private boolean isLogBehind(ClusterTime now) {
+        Optional<ClusterTime> read = job.history()
+                .archive()
+                .map(own -> own.log(job.site().group().id()).tail().state())
+                .map(LogState::position)
+                .map(LogPosition::time);
+        if (read.isPresent() && read.get().isAfter(logged)) {
+            logged = read.get();
+            logMovedAt = clock.uptime();
+        }
+        return read.isPresent()
+                && now.seconds() - logged.seconds() > LOG_LAG_SECONDS
+                && clock.since(logMovedAt).compareTo(LOG_PATIENCE) < 0;
+    }
+
+    private static void acquire(Semaphore semaphore, int permits) {
+        try {
+            semaphore.acquire(permits);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new CancellationException("interrupted");
+        }
+    }
+
+    private static void runThenRelease(Runnable call, Semaphore semaphore, int permits) {
+        try {
+            call.run();
+        } finally {
+            semaphore.release(permits);
+        }
+    }
+}

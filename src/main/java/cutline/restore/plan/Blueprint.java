@@ -1,0 +1,78 @@
+package cutline.restore.plan;
+
+import cutline.past.ClusterAt;
+import cutline.past.CollectionAt;
+import cutline.past.CollectionAt.Chunk;
+import cutline.past.ViewAt;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * What the target must hold within a restore's scope, under the target's names. Every holder works out the same one.
+ *
+ * @param collections in order of name
+ * @param views without those of time series
+ * @param scripts each database's {@code system.js}
+ * @param primaryShards for each database, where to create it if the target lacks it
+ */
+public record Blueprint(
+        ClusterAt past,
+        Scope scope,
+        Placement placement,
+        List<Planned> collections,
+        Map<Name, ViewAt> views,
+        Map<Name, CollectionAt> scripts,
+        Map<String, String> primaryShards) {
+    public static final String SCRIPTS = "system.js";
+
+    public static Blueprint of(ClusterAt past, Scope scope, Placement placement, boolean targetIsSharded) {
+        Map<String, String> sourcePrimaries = new HashMap<>();
+        past.databases().forEach(database -> sourcePrimaries.put(database.name(), database.primaryShard()));
+        Map<String, String> primaries = new TreeMap<>();
+        Map<Name, Planned> collections = new TreeMap<>();
+        Map<Name, CollectionAt> scripts = new TreeMap<>();
+        Map<Name, ViewAt> views = new TreeMap<>();
+        for (CollectionAt collection : past.collections()) {
+            scope.place(new Name(collection.db(), collection.name())).ifPresent(name -> {
+                primaries.put(name.db(), placement.targetOf(sourcePrimaries.getOrDefault(collection.db(), "")));
+                if (name.collection().equals(SCRIPTS)) {
+                    scripts.put(name, collection);
+                } else {
+                    List<Chunk> ranges = targetIsSharded ? ranges(collection, placement) : List.of();
+                    collections.put(name, new Planned(name, collection, ranges));
+                }
+            });
+        }
+        for (ViewAt view : past.views()) {
+            scope.place(new Name(view.db(), view.name())).ifPresent(name -> {
+                primaries.put(name.db(), placement.targetOf(sourcePrimaries.getOrDefault(view.db(), "")));
+                views.put(name, view);
+            });
+        }
+        return new Blueprint(past, scope, placement, List.copyOf(collections.values()), views, scripts, primaries);
+    }
+
+    /** The parts of the backup that {@code shard} takes, given that it holds the collection at all. */
+    public List<CollectionAt.Part> partsFor(Planned collection, String shard) {
+        return collection.source().parts().stream()
+                .filter(part -> !collection.isSharded()
+                        || placement.targetOf(part.shard()).equals(shard))
+                .toList();
+    }
+
+    private static List<Chunk> ranges(CollectionAt collection, Placement placement) {
+        List<Chunk> ranges = new ArrayList<>();
+        for (Chunk chunk : Optional.ofNullable(collection.sharding())
+                .map(CollectionAt.Sharding::chunks)
+                .orElse(List.of())) {
+            String shard = placement.targetOf(chunk.shard());
+            boolean continues = !ranges.isEmpty() && ranges.getLast().shard().equals(shard);
+            ranges.add(new Chunk(continues ? ranges.removeLast().min() : chunk.min(), chunk.max(), shard));
+        }
+        return ranges;
+    }
+}

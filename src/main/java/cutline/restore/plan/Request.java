@@ -1,0 +1,38 @@
+package cutline.restore.plan;
+
+import cutline.base.ClusterTime;
+import cutline.store.StoreAddress;
+import java.util.List;
+import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the operator asked for. It is saved with the operation.
+ *
+ * @param from another cluster's store, which is only read; null for the target's own
+ * @param ids for {@link Method#DOCUMENTS}, each as {@code {_id: value}}
+ * @param users whether users and roles are restored too
+ * @param keepTtlPaused whether documents still do not expire after the restore
+ * @param undoable whether to wait until the state that is replaced can itself be restored
+ * @param routers the addresses that the command was given, which the agents try first
+ */
+public record Request(
+        ClusterTime time,
+        @Nullable StoreAddress from,
+        Scope scope,
+        Method method,
+        List<BsonDocument> ids,
+        boolean users,
+        boolean keepTtlPaused,
+        boolean undoable,
+        List<String> routers) {
+    public enum Method {
+        LOAD,
+        REWIND,
+        DOCUMENTS
+    }
+
+    public Request by(Method other) {
+        return new Request(time, from, scope, other, ids, users, keepTtlPaused, undoable, routers);
+    }
+}

@@ -1,0 +1,5 @@
+/** What a restore was asked for, and what the target must hold when it is done. Nothing here touches the target. */
+@NullMarked
+package cutline.restore.plan;
+
+import org.jspecify.annotations.NullMarked;

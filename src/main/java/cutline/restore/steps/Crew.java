@@ -1,0 +1,113 @@
+package cutline.restore.steps;
+
+import cutline.base.Clock;
+import cutline.base.Failure;
+import cutline.base.Records;
+import cutline.base.Refused;
+import cutline.control.Control;
+import cutline.control.Lease;
+import cutline.control.Row;
+import cutline.job.Hold;
+import cutline.job.Patience;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/** The holders of all the target's groups, as the leader directs them. A task's name holds no dot. */
+public final class Crew {
+    private final Control control;
+    private final Hold hold;
+    private final Clock clock;
+    private final Command command;
+    private final Route route;
+
+    Crew(Control control, Hold hold, Clock clock, Command command, Route route) {
+        this.control = control;
+        this.hold = hold;
+        this.clock = clock;
+        this.command = command;
+        this.route = route;
+    }
+
+    /** Has every group do {@code task}, and waits for them. A group does a task once, however often it is asked. */
+    public void run(String task) {
+        start(task);
+        awaitDone(task);
+    }
+
+    /** Whether this leader or an earlier one has given out {@code task}. */
+    public boolean hasStarted(String task) {
+        return command.state().tasks().contains(task);
+    }
+
+    /** Gives out {@code task}, and does the leading group's own part of it. */
+    public void start(String task) {
+        if (!hasStarted(task)) {
+            command.advance(state -> state.withTask(task));
+        }
+        new Shift(hold, task).serve(route);
+    }
+
+    public void awaitDone(String task) {
+        await(task, report -> report.done().contains(task));
+    }
+
+    /** Waits until what each group has saved for {@code task} passes {@code enough}. */
+    public <T extends Record> void await(String task, Class<T> type, Predicate<T> enough) {
+        await(
+                task,
+                report -> report.saved().containsKey(task)
+                        && enough.test(Records.fromDocument(report.saved().get(task), type)));
+    }
+
+    /** What the groups have saved for {@code task}. */
+    public <T extends Record> List<T> saved(String task, Class<T> type) {
+        return reports().values().stream()
+                .map(report -> report.saved().get(task))
+                .filter(Objects::nonNull)
+                .map(saved -> Records.fromDocument(saved, type))
+                .toList();
+    }
+
+    /** Throws unless this leader still leads. It narrows the window for a command that the server cannot fence. */
+    public void check() {
+        command.check();
+    }
+
+    private void await(String task, Predicate<Report> enough) {
+        Patience patience = new Patience(hold, clock);
+        while (true) {
+            Map<String, Report> reports = reports();
+            reports.forEach(Crew::raiseFailure);
+            List<String> behind = reports.keySet().stream()
+                    .filter(shard -> !enough.test(Objects.requireNonNull(reports.get(shard))))
+                    .toList();
+            if (behind.isEmpty()) {
+                return;
+            }
+            patience.pause("waiting for " + String.join(", ", behind) + " to " + task);
+            command.check();
+        }
+    }
+
+    private Map<String, Report> reports() {
+        Map<String, Report> reports = new TreeMap<>();
+        command.state().placement().targets().forEach(shard -> reports.put(shard, Report.NOTHING));
+        for (Row<Lease> row : control.leases().of(command.state().operation())) {
+            Lease lease = row.value();
+            if (lease.group().leads() || reports.containsKey(lease.group().shard())) {
+                reports.put(lease.group().shard(), lease.saved(Report.class).orElse(Report.NOTHING));
+            }
+        }
+        return reports;
+    }
+
+    private static void raiseFailure(String shard, Report report) {
+        if (report.failure() != null) {
+            String reason = "on " + shard + ", " + report.failure();
+            throw report.refused() ? new Refused(reason) : new Failure(reason);
+        }
+    }
+}

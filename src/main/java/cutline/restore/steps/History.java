@@ -1,0 +1,93 @@
+package cutline.restore.steps;
+
+import cutline.archive.Archive;
+import cutline.archive.Coverage;
+import cutline.archive.Epoch;
+import cutline.archive.Window;
+import cutline.base.Clock;
+import cutline.base.ClusterTime;
+import cutline.base.Failure;
+import cutline.control.Control;
+import cutline.control.DirtyMark;
+import cutline.control.Rows;
+import cutline.job.Hold;
+import cutline.job.Patience;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** Keeps the target's own backups true across a restore. {@code archive} is empty if the target has no store. */
+public record History(Control control, Optional<Archive> archive, Clock clock) {
+    private static final Duration LOG_PATIENCE = Duration.ofMinutes(2);
+
+    /** Waits until {@code time} can be restored. False if it never will be, because some group's log or image is missing. */
+    boolean awaitRestorable(String operation, ClusterTime time, Hold hold) {
+        if (archive.isEmpty()) {
+            return false;
+        }
+        control.operations().publishCut(operation, time);
+        Duration start = clock.uptime();
+        for (Patience patience = new Patience(hold, clock);
+                ;
+                patience.pause("waiting for the log to reach the present")) {
+            Window window = hold.waiting(() -> archive.get().view().window());
+            if (window.contains(time) || !willCover(window, time)) {
+                return window.contains(time);
+            }
+            if (clock.since(start).compareTo(LOG_PATIENCE) > 0) {
+                throw new Failure("the log has not reached the present in " + LOG_PATIENCE.toSeconds()
+                        + " s, so the restore could not be undone; see `cutline status`, or pass --no-undo");
+            }
+        }
+    }
+
+    void markDirty(Dirty dirty, ClusterTime after) {
+        control.dirtyMark().put(Rows.ONLY, new DirtyMark(dirty.operation(), dirty.describe()));
+        archive.ifPresent(own -> own.ledger().beginDirty(dirty.operation(), after));
+    }
+
+    /** Makes the mark that backups read agree with {@code state}, whose outcome is decided. */
+    void mirror(State state) {
+        Dirty dirty = state.dirty();
+        Optional<DirtyMark> wanted =
+                Optional.ofNullable(dirty).map(mark -> new DirtyMark(mark.operation(), mark.describe()));
+        if (control.dirtyMark().value(Rows.ONLY).equals(wanted)) {
+            return;
+        }
+        if (wanted.isPresent()) {
+            control.dirtyMark().put(Rows.ONLY, wanted.get());
+        } else {
+            // The state is read again after the mark, so a mark that a later restore has set is left alone.
+            control.dirtyMark()
+                    .deleteIf(
+                            Rows.ONLY,
+                            mark -> State.rows(control)
+                                    .value(Rows.ONLY)
+                                    .filter(latest -> latest.dirty() == null)
+                                    .isPresent());
+        }
+    }
+
+    void markClean(ClusterTime cleanAt) {
+        archive.ifPresent(own -> own.ledger().endDirty(cleanAt));
+    }
+
+    void unpin(State state) {
+        if (state.request().from() == null) {
+            archive.ifPresent(own -> own.ledger().unpin(state.operation()));
+        }
+    }
+
+    private static boolean willCover(Window window, ClusterTime time) {
+        List<Coverage> covering =
+                window.groups().stream().filter(group -> group.willCover(time)).toList();
+        return covering.stream()
+                .filter(group -> group.group().leads())
+                .map(leader -> leader.epochs().getLast())
+                .map(Epoch::shards)
+                .anyMatch(shards -> shards.stream()
+                        .filter(shard -> shard.holdsAt(time))
+                        .allMatch(shard -> covering.stream()
+                                .anyMatch(group -> group.group().shard().equals(shard.shard()))));
+    }
+}

@@ -1,0 +1,144 @@
+package cutline.restore.steps;
+
+import cutline.base.ClusterTime;
+import cutline.base.Failure;
+import cutline.base.Refused;
+import cutline.control.Control;
+import cutline.job.Hold;
+import cutline.restore.plan.Placement;
+import cutline.restore.plan.Request;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Takes a restore through its {@link Phase}s. It keeps nothing in memory that its successor could not read back. */
+public final class Leader {
+    private final Control control;
+    private final Hold hold;
+    private final Target target;
+    private final History history;
+    private final Command command;
+    private final Route route;
+    private final Crew crew;
+
+    private Leader(Hold hold, Target target, History history, Command command, Route route) {
+        this.control = history.control();
+        this.hold = hold;
+        this.target = target;
+        this.history = history;
+        this.command = command;
+        this.route = route;
+        this.crew = new Crew(control, hold, history.clock(), command, route);
+    }
+
+    /**
+     * Returns once the restore has ended. If it throws {@link Failure}, call {@link Ending#fail}.
+     *
+     * @param check runs only for the restore's first leader: it pins what will be read, and may refuse
+     */
+    public static void run(
+            Hold hold,
+            Request request,
+            Target target,
+            History history,
+            Function<@Nullable Dirty, Placement> check,
+            Function<State, Route> routes) {
+        String operation = hold.lease().job();
+        Command command = Command.take(history.control(), operation, hold.token(), previous -> {
+            Placement placement = check.apply(previous == null ? null : previous.dirty());
+            return State.begin(operation, request, placement, previous);
+        });
+        hold.activate();
+        if (!command.state().phase().isDecided()) {
+            new Leader(hold, target, history, command, routes.apply(command.state())).decide();
+        }
+        new Ending(target, history).complete(operation);
+    }
+
+    private void decide() {
+        try {
+            while (!state().phase().isDecided()) {
+                switch (state().phase()) {
+                    case PREPARING -> prepare();
+                    case BLOCKING -> blockAndFreeze();
+                    case CHANGING -> change();
+                    default -> switchOver();
+                }
+            }
+        } catch (Failure failure) {
+            command.advance(state -> state.failed(String.valueOf(failure.getMessage()), failure instanceof Refused));
+        }
+    }
+
+    private void prepare() {
+        route.prepare(crew);
+        Dirty inherited = state().dirty();
+        boolean leftBlocked = inherited != null && inherited.blocked();
+        boolean asked = route.blocksWrites() || leftBlocked;
+        State.Block block = new State.Block(asked && !leftBlocked && blockedByOperator(), asked, null);
+        command.advance(state -> state.with(block).in(Phase.BLOCKING));
+    }
+
+    private boolean blockedByOperator() {
+        new WriteBlock(control, target).repair();
+        return target.writesBlocked();
+    }
+
+    private void blockAndFreeze() {
+        State.Block block = state().block();
+        if (block.asked()) {
+            announce("blocking user writes");
+            new WriteBlock(control, target).apply();
+        }
+        if (block.at() == null) {
+            State.Block timed = new State.Block(block.byOperator(), block.asked(), target.now());
+            command.advance(state -> state.with(timed));
+        }
+
+        boolean undoable = state().request().undoable()
+                && state().dirty() == null
+                && history.awaitRestorable(state().operation(), blockedAt(), hold);
+        List<Swap> swaps = route.plan(crew, blockedAt());
+        int pages = new FrozenPlans(control).save(state(), swaps);
+        State.Frozen frozen = new State.Frozen(hold.token(), pages, target.now(), undoable);
+        command.advance(state -> state.changing(frozen));
+    }
+
+    private void change() {
+        announce("changing live data");
+        Dirty dirty = state().dirty();
+        if (dirty != null) {
+            history.markDirty(dirty, blockedAt());
+        }
+        route.change(crew, blockedAt());
+        command.advance(state -> state.in(Phase.SWITCHING));
+    }
+
+    private void switchOver() {
+        announce("switching");
+        State.Frozen frozen = Objects.requireNonNull(state().frozen());
+        Switch swaps = new Switch(target, state().request().scope(), new FrozenPlans(control).load(state(), frozen));
+        swaps.perform();
+        route.finish(crew, blockedAt());
+        ClusterTime cleanAt = target.now();
+        if (route.blocksWrites()) {
+            swaps.requireNames();
+            swaps.requireNoWrites(frozen);
+        }
+        command.advance(state -> state.succeeded(cleanAt, Remarks.onSuccess(state, cleanAt, route.remarks())));
+    }
+
+    private void announce(String step) {
+        hold.note(step);
+        hold.post(step);
+    }
+
+    private ClusterTime blockedAt() {
+        return Objects.requireNonNull(state().block().at());
+    }
+
+    private State state() {
+        return command.state();
+    }
+}

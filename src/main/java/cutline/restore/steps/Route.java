@@ -1,0 +1,35 @@
+package cutline.restore.steps;
+
+import cutline.base.ClusterTime;
+import java.util.List;
+
+/**
+ * One way to bring the target to the time asked for. The leader calls the steps in the order given here. A successor
+ * repeats the step that was cut short, so each must be safe to repeat, also while a stale holder still runs it.
+ * Throwing {@link cutline.base.Failure} fails the restore.
+ */
+public interface Route {
+    /** Whether user writes are blocked from {@link #plan} until the outcome is recorded. */
+    boolean blocksWrites();
+
+    /** Clients are still writing. It may change nothing live. */
+    void prepare(Crew crew);
+
+    /**
+     * Says what becomes of every collection in the restore's scope; one that is not listed fails the proof. It may change
+     * nothing live. The target's own log, if it keeps one, is stored through {@code blockedAt}.
+     */
+    List<Swap> plan(Crew crew, ClusterTime blockedAt);
+
+    /** Live changes that come before the swaps. The cluster is marked dirty. */
+    void change(Crew crew, ClusterTime blockedAt);
+
+    /** Live changes that come after the swaps, and any proof of the route's own. */
+    void finish(Crew crew, ClusterTime blockedAt);
+
+    /** Sentences for the operator, once the restore has succeeded. */
+    List<String> remarks();
+
+    /** One group's part of a task that a step gave to the {@link Crew}. Every group's holder runs it, the leader too. */
+    void work(Shift shift);
+}

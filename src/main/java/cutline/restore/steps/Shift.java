@@ -1,0 +1,52 @@
+package cutline.restore.steps;
+
+import cutline.base.Failure;
+import cutline.base.Records;
+import cutline.job.Hold;
+import java.util.Optional;
+
+/** One holder's turn at one task for its group. Any thread may use it. */
+public final class Shift {
+    private final Hold hold;
+    private final String task;
+
+    Shift(Hold hold, String task) {
+        this.hold = hold;
+        this.task = task;
+    }
+
+    public Hold hold() {
+        return hold;
+    }
+
+    public String task() {
+        return task;
+    }
+
+    /** What this group's holders last saved for this task. */
+    public <T extends Record> Optional<T> saved(Class<T> type) {
+        return Optional.ofNullable(report().saved().get(task)).map(saved -> Records.fromDocument(saved, type));
+    }
+
+    /** Succeeds only while this holder has the highest token. {@code progress} must not grow with the data. */
+    public synchronized void save(Record progress) {
+        hold.save(report().saving(task, Records.toDocument(progress)));
+    }
+
+    /** Does the task, unless the group has done it or has failed. A failure is left for the leader to act on. */
+    void serve(Route route) {
+        if (report().done().contains(task) || report().failure() != null) {
+            return;
+        }
+        try {
+            route.work(this);
+            hold.save(report().finishing(task));
+        } catch (Failure failure) {
+            Worker.fail(hold, failure);
+        }
+    }
+
+    private Report report() {
+        return hold.saved(Report.class).orElse(Report.NOTHING);
+    }
+}

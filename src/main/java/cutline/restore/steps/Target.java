@@ -1,0 +1,39 @@
+package cutline.restore.steps;
+
+import cutline.base.ClusterTime;
+import cutline.restore.plan.Name;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** What the leader's steps need of the cluster. A call that throws may or may not take effect, then or later. */
+public interface Target {
+    /** How many renames or drops to send side by side. With 1 the steps start no thread. */
+    int parallelism();
+
+    boolean writesBlocked();
+
+    /** The server has no fence for this. Only {@link WriteBlock} may call it. */
+    void blockWrites(boolean blocked);
+
+    /** A time after every write that any group has acknowledged. */
+    ClusterTime now();
+
+    /** The collections, staging ones included, of the user databases that pass {@code databases}. */
+    Map<Name, UUID> collections(Predicate<String> databases);
+
+    /** Does nothing unless {@code from} is {@code incoming} and {@code to} is {@code outgoing}, or free if that is null. */
+    void rename(Name from, UUID incoming, Name to, @Nullable UUID outgoing);
+
+    /** Does nothing unless {@code name} is {@code uuid}. */
+    void drop(Name name, UUID uuid);
+
+    /** Describes a write to a document of one of {@code collections} after {@code time}, if there was one. */
+    Optional<String> writeSince(ClusterTime time, Set<UUID> collections);
+
+    /** Removes what is left of staging once its collections are gone, for the names that pass {@code staging}. */
+    void clearStagingTraces(Predicate<Name> staging);
+}

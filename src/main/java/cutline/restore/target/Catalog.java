@@ -1,0 +1,63 @@
+package cutline.restore.target;
+
+import cutline.base.Parallel;
+import cutline.mongo.Server;
+import cutline.oplog.Namespaces;
+import cutline.restore.plan.Name;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Predicate;
+import org.bson.BsonDocument;
+
+/**
+ * What a router or a group lists in its user databases.
+ *
+ * @param views with those of time series, each with its options
+ */
+public record Catalog(Map<Name, UUID> collections, Map<Name, BsonDocument> views) {
+    private record Listed(Name name, BsonDocument entry) {}
+
+    public static List<String> databases(Endpoint endpoint) {
+        return endpoint
+                .run(Server.ADMIN, Fields.of("listDatabases", 1, "nameOnly", true))
+                .getArray("databases")
+                .stream()
+                .map(database -> Fields.text(database.asDocument(), "name"))
+                .filter(Namespaces::isUserDatabase)
+                .toList();
+    }
+
+    public static Catalog read(Endpoint endpoint, Predicate<String> databases) {
+        List<String> chosen = databases(endpoint).stream().filter(databases).toList();
+        Catalog catalog = new Catalog(new TreeMap<>(), new TreeMap<>());
+        Parallel.map(Hosts.SIDE_BY_SIDE, chosen, db -> list(endpoint, db, new BsonDocument()))
+                .forEach(catalog::add);
+        return catalog;
+    }
+
+    public static boolean holds(Endpoint endpoint, Name name, UUID uuid) {
+        Catalog catalog = new Catalog(new TreeMap<>(), new TreeMap<>());
+        catalog.add(list(endpoint, name.db(), Fields.of("name", name.collection())));
+        return uuid.equals(catalog.collections.get(name));
+    }
+
+    private static List<Listed> list(Endpoint endpoint, String db, BsonDocument filter) {
+        return endpoint.all(db, Fields.of("listCollections", 1, "filter", filter)).stream()
+                .map(entry -> new Listed(new Name(db, Fields.text(entry, "name")), entry))
+                .toList();
+    }
+
+    private void add(List<Listed> listing) {
+        for (Listed listed : listing) {
+            if (Fields.text(listed.entry(), "type").equals("collection")) {
+                collections.put(
+                        listed.name(),
+                        listed.entry().getDocument("info").getBinary("uuid").asUuid());
+            } else {
+                views.put(listed.name(), listed.entry().getDocument("options"));
+            }
+        }
+    }
+}

@@ -1,0 +1,189 @@
+package cutline.restore.target;
+
+import com.google.common.base.Suppliers;
+import com.google.common.base.Throwables;
+import com.mongodb.MongoCommandException;
+import com.mongodb.MongoException;
+import cutline.bson.RawDocument;
+import cutline.mongo.RawCursor;
+import cutline.mongo.Server;
+import dev.failsafe.Failsafe;
+import dev.failsafe.RetryPolicy;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.bson.BsonBoolean;
+import org.bson.BsonDocument;
+import org.bson.BsonValue;
+
+/**
+ * A router or a group's primary, as a restore talks to it. Commands must be safe to repeat: passing errors are retried
+ * for a while, and the rest are {@link Rejected}. A command may take any time while its server still answers.
+ */
+public final class Endpoint {
+    private static final BsonDocument MAJORITY = Fields.of("w", "majority");
+    private static final Duration WATCH_EVERY = Duration.ofSeconds(1);
+    private static final Duration HELLO_LIMIT = Duration.ofSeconds(4);
+    private static final RetryPolicy<Object> RETRY = RetryPolicy.builder()
+            .handleIf(ServerErrors::passes)
+            .withBackoff(Duration.ofMillis(50), Duration.ofSeconds(1))
+            .withMaxAttempts(-1)
+            .withMaxDuration(Duration.ofSeconds(5))
+            .build();
+
+    private final Server server;
+    private final Runnable pulse;
+    private final Supplier<Boolean> anonymous = Suppliers.memoize(this::isAnonymous);
+
+    /** {@code pulse} runs before each command and during long ones, and may throw to stop them. */
+    public Endpoint(Server server, Runnable pulse) {
+        this.server = server;
+        this.pulse = pulse;
+    }
+
+    public Server server() {
+        return server;
+    }
+
+    /** For a read, or a command that takes no write concern because it always waits for a majority. */
+    public BsonDocument run(String db, BsonDocument command) {
+        return retrying(() -> send(db, command));
+    }
+
+    /**
+     * Changes user data or its definition, at majority, past the write block. Through a router it is known to work for
+     * create, drop, collMod, rename and the sharding commands; {@code createIndexes} would crash mongos 8.0.
+     */
+    public BsonDocument change(String db, BsonDocument command) {
+        return change(db, command, Set.of());
+    }
+
+    /** Write errors with a {@code tolerated} code are left in the reply. */
+    public BsonDocument change(String db, BsonDocument command, Set<Integer> tolerated) {
+        BsonDocument durable = bypassing(command).append("writeConcern", MAJORITY);
+        return retrying(() -> write(db, durable, tolerated));
+    }
+
+    /** Changes, at majority, something that the write block does not cover. */
+    public BsonDocument configure(String db, BsonDocument command) {
+        return retrying(() -> configureOnce(db, command));
+    }
+
+    /** For a command that fails if it is repeated. */
+    public BsonDocument configureOnce(String db, BsonDocument command) {
+        return write(db, copy(command).append("writeConcern", MAJORITY), Set.of());
+    }
+
+    /** A copy of {@code command} that the write block lets through. With a login, its privileges see to that instead. */
+    public BsonDocument bypassing(BsonDocument command) {
+        return anonymous.get() ? copy(command).append("mayBypassWriteBlocking", BsonBoolean.TRUE) : copy(command);
+    }
+
+    public List<BsonDocument> find(String db, String collection, BsonDocument filter) {
+        return all(db, Fields.of("find", collection, "filter", filter));
+    }
+
+    /** Everything that a command's cursor returns. */
+    public List<BsonDocument> all(String db, BsonDocument command) {
+        return retrying(() -> {
+            List<BsonDocument> documents = new ArrayList<>();
+            scan(db, command, document -> documents.add(RawDocument.of(document).decode()));
+            return documents;
+        });
+    }
+
+    /** Visits what a command's cursor returns, a batch of the command's {@code batchSize} at a time. It does not retry. */
+    public void scan(String db, BsonDocument command, Consumer<byte[]> visitor) {
+        BsonValue batchSize = command.get("batchSize");
+        BsonDocument more = batchSize == null ? new BsonDocument() : new BsonDocument("batchSize", batchSize);
+        try (RawCursor cursor = watched(() -> server.open(db, command))) {
+            cursor.batch().forEach(visitor);
+            while (cursor.hasMore()) {
+                watched(() -> {
+                    cursor.advance(more);
+                    return cursor;
+                });
+                cursor.batch().forEach(visitor);
+            }
+        } catch (MongoCommandException e) {
+            throw ServerErrors.judge(e, db, command);
+        }
+    }
+
+    private BsonDocument write(String db, BsonDocument command, Set<Integer> tolerated) {
+        BsonDocument reply = send(db, command);
+        ServerErrors.requireWritten(reply, db, command, tolerated);
+        return reply;
+    }
+
+    /** For a caller that must know whether an earlier try may still arrive. */
+    public BsonDocument send(String db, BsonDocument command) {
+        try {
+            return watched(() -> server.run(db, command, Duration.ZERO));
+        } catch (MongoCommandException e) {
+            throw ServerErrors.judge(e, db, command);
+        }
+    }
+
+    /** A frozen process would hold a call with no time limit for ever, so the call ends when another one takes its place. */
+    private <T> T watched(Supplier<T> call) {
+        pulse.run();
+        FutureTask<T> task = new FutureTask<>(call::get);
+        Thread.startVirtualThread(task);
+        try {
+            BsonValue addressee = null;
+            while (true) {
+                try {
+                    return task.get(WATCH_EVERY.toMillis(), TimeUnit.MILLISECONDS);
+                } catch (TimeoutException stillRunning) {
+                    BsonValue answering = process();
+                    if (addressee != null && !addressee.equals(answering)) {
+                        throw new MongoException("another server has taken the place of the one that was asked");
+                    }
+                    addressee = answering;
+                    pulse.run();
+                }
+            }
+        } catch (ExecutionException e) {
+            Throwables.throwIfUnchecked(Objects.requireNonNull(e.getCause()));
+            throw new IllegalStateException(e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new CancellationException("interrupted");
+        } finally {
+            task.cancel(true);
+        }
+    }
+
+    private BsonValue process() {
+        return server.run(Server.ADMIN, Server.command("hello"), HELLO_LIMIT)
+                .getDocument("topologyVersion")
+                .getObjectId("processId");
+    }
+
+    private boolean isAnonymous() {
+        return run(Server.ADMIN, Server.command("connectionStatus"))
+                .getDocument("authInfo")
+                .getArray("authenticatedUsers")
+                .isEmpty();
+    }
+
+    private static <T> T retrying(Supplier<T> call) {
+        return Failsafe.with(RETRY).get(call::get);
+    }
+
+    private static BsonDocument copy(BsonDocument command) {
+        BsonDocument copy = new BsonDocument();
+        copy.putAll(command);
+        return copy;
+    }
+}

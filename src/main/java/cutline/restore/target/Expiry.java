@@ -1,0 +1,110 @@
+package cutline.restore.target;
+
+import cutline.base.Parallel;
+import cutline.control.Control;
+import cutline.control.Row;
+import cutline.control.Rows;
+import cutline.fold.CatalogEntry;
+import cutline.past.CollectionAt;
+import cutline.restore.plan.Name;
+import cutline.restore.plan.Planned;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import org.bson.BsonDocument;
+import org.bson.BsonInt32;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps restored documents from expiring: TTL indexes are built with a time of 68 years, and get their own at the end. */
+public final class Expiry {
+    static final String SECONDS = "expireAfterSeconds";
+    private static final BsonInt32 NEVER = new BsonInt32(Integer.MAX_VALUE);
+
+    private final Hosts hosts;
+    private final Rows<Paused> paused;
+
+    /** @param index null for the expiry of a clustered or time-series collection itself */
+    public record Rule(@Nullable String index, long seconds) {}
+
+    /** The rules of one collection whose expiry was kept paused. */
+    public record Paused(UUID collection, List<Rule> rules) {}
+
+    public Expiry(Hosts hosts, Control control) {
+        this.hosts = hosts;
+        this.paused = new Rows<>(control.table(), "restore/paused-ttl/", Paused.class);
+    }
+
+    public static List<Rule> rulesOf(CollectionAt collection) {
+        List<Rule> rules = new ArrayList<>();
+        if (collection.options().isNumber(SECONDS)) {
+            rules.add(new Rule(null, collection.options().getNumber(SECONDS).longValue()));
+        }
+        for (BsonDocument spec : collection.indexes()) {
+            if (spec.isNumber(SECONDS)) {
+                rules.add(new Rule(
+                        CatalogEntry.indexName(spec), spec.getNumber(SECONDS).longValue()));
+            }
+        }
+        return rules;
+    }
+
+    static BsonDocument held(BsonDocument indexSpec) {
+        indexSpec.replace(SECONDS, NEVER);
+        return indexSpec;
+    }
+
+    /** Gives a restored collection its own expiry times, or with {@code keepPaused} saves them for {@link #resume}. */
+    void settle(Planned collection, UUID uuid, boolean keepPaused) {
+        List<Rule> rules = rulesOf(collection.source());
+        if (rules.isEmpty()) {
+            return;
+        }
+        if (keepPaused) {
+            paused.put(uuid.toString(), new Paused(uuid, rules));
+        }
+        rules.forEach(rule -> apply(collection.name(), uuid, rule, keepPaused));
+        if (!keepPaused) {
+            paused.deleteIf(uuid.toString(), _ -> true);
+        }
+    }
+
+    /** Returns the collections whose documents now expire again. */
+    public List<Name> resume() {
+        Map<UUID, Name> names = new HashMap<>();
+        Catalog.read(hosts.router(), db -> true).collections().forEach((name, uuid) -> names.put(uuid, name));
+        List<Row<Paused>> rows = paused.list();
+        Parallel.forEach(Hosts.SIDE_BY_SIDE, rows, row -> {
+            Name name = names.get(row.value().collection());
+            if (name != null) {
+                row.value().rules().forEach(rule -> apply(name, row.value().collection(), rule, false));
+            }
+            paused.table().delete(row);
+        });
+        return rows.stream()
+                .map(row -> names.get(row.value().collection()))
+                .filter(Objects::nonNull)
+                .map(Name::visible)
+                .sorted()
+                .toList();
+    }
+
+    private void apply(Name name, UUID uuid, Rule rule, boolean pause) {
+        BsonDocument collMod = Fields.of("collMod", name.visible().collection());
+        if (!name.holdsBuckets()) {
+            collMod.putAll(Fields.of("collectionUUID", uuid));
+        }
+        collMod.putAll(
+                rule.index() == null
+                        ? Fields.of(SECONDS, pause ? "off" : rule.seconds())
+                        : Fields.of("index", Fields.of("name", rule.index(), SECONDS, pause ? NEVER : rule.seconds())));
+        // On a live cluster, a client may have dropped the index or the collection since.
+        Rejected.unless(
+                () -> hosts.router().change(name.db(), collMod),
+                Rejected.INDEX_NOT_FOUND,
+                Rejected.NAMESPACE_NOT_FOUND,
+                Rejected.UUID_MISMATCH);
+    }
+}

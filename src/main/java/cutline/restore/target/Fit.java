@@ -1,0 +1,120 @@
+package cutline.restore.target;
+
+import cutline.base.Refused;
+import cutline.mongo.Server;
+import cutline.mongo.Shard;
+import cutline.past.ClusterAt;
+import cutline.past.ShardAt;
+import cutline.restore.plan.Blueprint;
+import cutline.restore.plan.Name;
+import cutline.restore.plan.Placement;
+import cutline.restore.plan.Planned;
+import cutline.restore.plan.Request;
+import cutline.restore.plan.Scope;
+import cutline.restore.steps.Dirty;
+import java.lang.module.ModuleDescriptor.Version;
+import java.util.List;
+import java.util.stream.Stream;
+import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
+
+/** Refuses, by name, a restore that the target cannot take. It changes nothing. */
+public record Fit(Hosts hosts, Request request, ClusterAt past) {
+    /** {@code dirty} is what an earlier restore has left unfinished. */
+    public Blueprint check(@Nullable Dirty dirty) {
+        requireVersion();
+        if (dirty != null) {
+            dirty.requireRepairedBy(request);
+        }
+        Blueprint blueprint = Blueprint.of(past, request.scope(), placement(), hosts.isSharded());
+        requireNamesExisted(blueprint);
+        blueprint.collections().forEach(this::requireRestorable);
+        requireDatabaseNames(blueprint);
+        if (request.scope().as() != null && dirty == null) {
+            requireFree(request.scope());
+        }
+        return blueprint;
+    }
+
+    private Placement placement() {
+        List<String> sources = past.shards().stream().map(ShardAt::name).toList();
+        if (!hosts.isSharded()) {
+            List<String> self =
+                    List.of(Fields.text(hosts.leading().run(Server.ADMIN, Server.command("hello")), "setName"));
+            return Placement.of(sources, self, self);
+        }
+        return Placement.of(
+                sources,
+                hosts.shards().stream().map(Shard::name).toList(),
+                hosts.shards().stream()
+                        .filter(shard -> !shard.draining())
+                        .map(Shard::name)
+                        .toList());
+    }
+
+    private void requireVersion() {
+        BsonDocument feature = hosts.leading()
+                .find(Server.ADMIN, "system.version", Fields.of("_id", "featureCompatibilityVersion"))
+                .getFirst();
+        String target = Fields.text(feature, "version");
+        if (Version.parse(target).compareTo(Version.parse(past.version())) < 0) {
+            throw new Refused("the backup comes from MongoDB " + past.version() + ", and the target's feature"
+                    + " compatibility version is the older " + target + "; upgrade the target first");
+        }
+    }
+
+    /** A mistyped name must not be taken for something to drop. */
+    private void requireNamesExisted(Blueprint blueprint) {
+        Scope scope = request.scope();
+        for (int i = 0; i < scope.only().size(); i++) {
+            String replaced = scope.replaced().get(i);
+            Stream<Name> names = Stream.of(
+                            blueprint.collections().stream().map(Planned::name),
+                            blueprint.views().keySet().stream(),
+                            blueprint.scripts().keySet().stream())
+                    .flatMap(some -> some);
+            if (names.noneMatch(name -> Scope.matches(replaced, name))) {
+                throw new Refused(scope.only().get(i) + " did not exist at "
+                        + request.time().describe());
+            }
+        }
+    }
+
+    private void requireRestorable(Planned collection) {
+        Name name = collection.name();
+        if (!name.ordinary()) {
+            throw new Refused(name + " is a system collection that cannot be restored; choose the rest with --only");
+        }
+        if (collection.source().options().containsKey("encryptedFields")) {
+            throw new Refused(name + " uses Queryable Encryption, and the server cannot rename such a collection into"
+                    + " place; choose the rest with --only");
+        }
+    }
+
+    private void requireDatabaseNames(Blueprint blueprint) {
+        List<String> present = hosts.isSharded()
+                ? hosts.config("databases", new BsonDocument()).stream()
+                        .map(database -> Fields.text(database, "_id"))
+                        .toList()
+                : Catalog.databases(hosts.leading());
+        for (String wanted : blueprint.primaryShards().keySet()) {
+            for (String other : present) {
+                if (other.equalsIgnoreCase(wanted) && !other.equals(wanted)) {
+                    throw new Refused("the database " + wanted + " cannot exist beside the target's " + other
+                            + ", which differs only in case; drop that first");
+                }
+            }
+        }
+    }
+
+    private void requireFree(Scope scope) {
+        Catalog live = Catalog.read(hosts.router(), scope::touches);
+        Stream.concat(live.collections().keySet().stream(), live.views().keySet().stream())
+                .filter(scope::covers)
+                .findFirst()
+                .ifPresent(taken -> {
+                    throw new Refused(
+                            taken.visible() + " exists, and --as never overwrites; drop it or choose another name");
+                });
+    }
+}

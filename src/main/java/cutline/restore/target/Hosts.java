@@ -1,0 +1,94 @@
+package cutline.restore.target;
+
+import com.google.common.base.Suppliers;
+import cutline.base.Failure;
+import cutline.mongo.Cluster;
+import cutline.mongo.Server;
+import cutline.mongo.Shard;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.bson.BsonDocument;
+
+/** The target's servers. A plain replica set's primary stands for all of them. Threads may share it. */
+public final class Hosts {
+    /** How many commands on different collections go out side by side. */
+    public static final int SIDE_BY_SIDE = 16;
+
+    private final Cluster cluster;
+    private final Runnable pulse;
+    private final Endpoint leading;
+    private final Supplier<Endpoint> router;
+    private final Supplier<List<Shard>> shards;
+    private final Map<String, Endpoint> primaries = new ConcurrentHashMap<>();
+
+    /** See {@link Cluster#router} for {@code routerHints}, and {@link Endpoint} for {@code pulse}. */
+    public Hosts(Cluster cluster, List<String> routerHints, Runnable pulse) {
+        this.cluster = cluster;
+        this.pulse = pulse;
+        this.leading = new Endpoint(cluster.config(), pulse);
+        this.router = Suppliers.memoize(() -> new Endpoint(cluster.router(routerHints), pulse));
+        this.shards = Suppliers.memoize(cluster::shards);
+    }
+
+    public boolean isSharded() {
+        return cluster.isSharded();
+    }
+
+    public Endpoint router() {
+        return router.get();
+    }
+
+    /** Holds the {@code admin} and {@code config} databases. */
+    public Endpoint leading() {
+        return leading;
+    }
+
+    public List<Shard> shards() {
+        return shards.get();
+    }
+
+    public Endpoint shard(String name) {
+        if (!isSharded()) {
+            return leading;
+        }
+        Shard shard = shards().stream()
+                .filter(candidate -> candidate.name().equals(name))
+                .findAny()
+                .orElseThrow(() -> new Failure("shard " + name + " has been removed from the target"));
+        return primaries.computeIfAbsent(name, _ -> new Endpoint(cluster.primaryOf(shard), pulse));
+    }
+
+    /** The primary of every group that can hold user data. */
+    public List<Endpoint> dataGroups() {
+        return isSharded() ? shards().stream().map(shard -> shard(shard.name())).toList() : List.of(leading);
+    }
+
+    public List<Endpoint> allGroups() {
+        return Stream.concat(Stream.of(leading), dataGroups().stream())
+                .distinct()
+                .toList();
+    }
+
+    /** The group that holds a database's views and unsharded collections. */
+    public Endpoint homeOf(String db) {
+        if (!isSharded()) {
+            return leading;
+        }
+        return shard(primaryShard(db).orElseThrow(() -> new Failure("something else dropped the database " + db)));
+    }
+
+    public Optional<String> primaryShard(String db) {
+        return config("databases", Fields.of("_id", db)).stream()
+                .map(database -> Fields.text(database, "primary"))
+                .findAny();
+    }
+
+    /** Empty for a plain replica set. */
+    public List<BsonDocument> config(String table, BsonDocument filter) {
+        return isSharded() ? leading.find(Server.CONFIG, table, filter) : List.of();
+    }
+}

@@ -1,0 +1,119 @@
+package cutline.restore.target;
+
+import cutline.base.Failure;
+import cutline.fold.CatalogEntry;
+import cutline.past.CollectionAt;
+import cutline.restore.plan.Name;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.bson.BsonDocument;
+import org.bson.BsonInt64;
+
+/** The secondary indexes of one collection on one group. Every change is fenced by {@code uuid}. */
+public record Indexes(Endpoint group, Name name, UUID uuid) {
+    private static final int CANNOT_DROP_SHARD_KEY_INDEX = 366;
+    private static final String COLLATION = "collation";
+
+    /** What to build for {@code source}. Documents do not expire by these; see {@link Expiry}. */
+    public static List<BsonDocument> specsOf(CollectionAt source) {
+        return source.indexes().stream()
+                .filter(Indexes::isSecondary)
+                .map(spec -> Expiry.held(portable(spec, source.options().containsKey(COLLATION))))
+                .toList();
+    }
+
+    /** Builds what is missing, and waits for any build that an earlier holder began. */
+    public void build(List<BsonDocument> specs) {
+        if (!specs.isEmpty()) {
+            // By default a build waits for every voting member, and so for ever if one is down.
+            group.change(
+                    name.db(),
+                    Fields.of(
+                            "createIndexes",
+                            name.collection(),
+                            "indexes",
+                            specs,
+                            "commitQuorum",
+                            "majority",
+                            "collectionUUID",
+                            uuid));
+        }
+    }
+
+    /** Drops those that are not among {@code specs}, or are defined otherwise, unless the shard key still needs them. */
+    public void dropOthers(List<BsonDocument> specs) {
+        for (BsonDocument present : list()) {
+            if (specs.stream().noneMatch(spec -> isSame(spec, present))) {
+                BsonDocument drop = Fields.of(
+                        "dropIndexes", name.collection(), "index", present.getString("name"), "collectionUUID", uuid);
+                Rejected.unless(
+                        () -> group.change(name.db(), drop), Rejected.INDEX_NOT_FOUND, CANNOT_DROP_SHARD_KEY_INDEX);
+            }
+        }
+    }
+
+    /** Once {@code specs} are built: drops any index of another name, and fails unless exactly those are left. */
+    public void requireOnly(List<BsonDocument> specs) {
+        List<BsonDocument> present = list();
+        Set<String> wanted = names(specs);
+        if (!names(present).equals(wanted)) {
+            dropOthers(present.stream()
+                    .filter(spec -> wanted.contains(CatalogEntry.indexName(spec)))
+                    .toList());
+            Set<String> left = names(list());
+            if (!left.equals(wanted)) {
+                throw new Failure(name + " has the indexes " + left + " instead of " + wanted);
+            }
+        }
+    }
+
+    /** The target fills in its own version of the collation library. */
+    public static BsonDocument withoutCollationVersion(BsonDocument definition) {
+        BsonDocument copy = definition.clone();
+        if (copy.isDocument(COLLATION)) {
+            copy.getDocument(COLLATION).remove("version");
+        }
+        return copy;
+    }
+
+    private List<BsonDocument> list() {
+        return group.all(name.db(), Fields.of("listIndexes", name.collection())).stream()
+                .filter(Indexes::isSecondary)
+                .toList();
+    }
+
+    private static Set<String> names(List<BsonDocument> specs) {
+        return specs.stream().map(CatalogEntry::indexName).collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private static boolean isSecondary(BsonDocument spec) {
+        return !CatalogEntry.indexName(spec).equals(CatalogEntry.ID_INDEX) && !spec.containsKey("clustered");
+    }
+
+    /** A stored index with no collation compares bytes, but a new one would take its collection's. */
+    private static BsonDocument portable(BsonDocument stored, boolean collectionHasCollation) {
+        BsonDocument spec = withoutCollationVersion(stored);
+        spec.remove("ns");
+        if (collectionHasCollation && !spec.containsKey(COLLATION)) {
+            spec.put(COLLATION, Fields.of("locale", "simple"));
+        }
+        return spec;
+    }
+
+    private static boolean isSame(BsonDocument one, BsonDocument other) {
+        return comparable(one).equals(comparable(other))
+                && List.copyOf(one.getDocument("key").keySet())
+                        .equals(List.copyOf(other.getDocument("key").keySet()));
+    }
+
+    /** An index is not rebuilt for its expiry time, which can be changed in place. */
+    private static BsonDocument comparable(BsonDocument spec) {
+        BsonDocument plain = portable(spec, true);
+        plain.remove("background");
+        plain.replace(Expiry.SECONDS, new BsonInt64(0));
+        return plain;
+    }
+}

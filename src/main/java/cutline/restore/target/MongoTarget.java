@@ -1,0 +1,91 @@
+package cutline.restore.target;
+
+import cutline.base.ClusterTime;
+import cutline.base.Parallel;
+import cutline.mongo.NoOp;
+import cutline.mongo.Server;
+import cutline.restore.plan.Name;
+import cutline.restore.steps.Target;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Predicate;
+import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
+
+/** The real {@link Target}. */
+public record MongoTarget(Hosts hosts) implements Target {
+    @Override
+    public int parallelism() {
+        return Hosts.SIDE_BY_SIDE;
+    }
+
+    @Override
+    public boolean writesBlocked() {
+        return !hosts.leading()
+                .find(Server.CONFIG, "user_writes_critical_sections", Fields.of("blockUserWrites", true))
+                .isEmpty();
+    }
+
+    @Override
+    public void blockWrites(boolean blocked) {
+        hosts.router().send(Server.ADMIN, Fields.of("setUserWriteBlockMode", 1, "global", blocked));
+    }
+
+    @Override
+    public ClusterTime now() {
+        return Collections.max(
+                Parallel.map(Hosts.SIDE_BY_SIDE, hosts.allGroups(), group -> NoOp.write(group.server())));
+    }
+
+    @Override
+    public Map<Name, UUID> collections(Predicate<String> databases) {
+        return Catalog.read(hosts.router(), databases).collections();
+    }
+
+    @Override
+    public void rename(Name from, UUID incoming, Name to, @Nullable UUID outgoing) {
+        // The server will not rename over a name that has zone ranges.
+        new Zones(hosts).clear(to, () -> Catalog.holds(hosts.router(), from, incoming));
+        BsonDocument rename = Fields.of("renameCollection", from, "to", to, "collectionUUID", incoming);
+        if (outgoing != null) {
+            rename.putAll(Fields.of("dropTarget", outgoing));
+        }
+        Rejected.unless(
+                () -> hosts.router().change(Server.ADMIN, rename),
+                Rejected.UUID_MISMATCH,
+                Rejected.NAMESPACE_NOT_FOUND,
+                Rejected.NAMESPACE_EXISTS);
+    }
+
+    @Override
+    public void drop(Name name, UUID uuid) {
+        Rejected.unless(
+                () -> hosts.router().change(name.db(), Fields.of("drop", name.collection(), "collectionUUID", uuid)),
+                Rejected.UUID_MISMATCH,
+                Rejected.NAMESPACE_NOT_FOUND);
+    }
+
+    @Override
+    public Optional<String> writeSince(ClusterTime time, Set<UUID> collections) {
+        return Parallel.map(
+                        Hosts.SIDE_BY_SIDE, hosts.dataGroups(), group -> OplogWrites.first(group, time, collections))
+                .stream()
+                .flatMap(Optional::stream)
+                .findFirst();
+    }
+
+    @Override
+    public void clearStagingTraces(Predicate<Name> staging) {
+        for (Name view : Catalog.read(hosts.router(), db -> true).views().keySet()) {
+            if (view.inStaging() && staging.test(view)) {
+                Rejected.unless(
+                        () -> hosts.router().change(view.db(), Fields.of("drop", view.collection())),
+                        Rejected.NAMESPACE_NOT_FOUND);
+            }
+        }
+        new Zones(hosts).removeStaging(staging);
+    }
+}

@@ -1,0 +1,55 @@
+package cutline.restore.target;
+
+import cutline.base.ClusterTime;
+import cutline.base.Failure;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import org.bson.BsonDocument;
+import org.bson.BsonRegularExpression;
+
+/** Looks in a group's oplog for writes that should not be there. */
+final class OplogWrites {
+    private static final String LOCAL = "local";
+    private static final String OPLOG = "oplog.rs";
+
+    private OplogWrites() {}
+
+    /** Describes the first write after {@code time} to one of {@code collections}. A migration only moves documents. */
+    static Optional<String> first(Endpoint group, ClusterTime time, Set<UUID> collections) {
+        BsonDocument write = Fields.of(
+                "op", new BsonRegularExpression("^[iud]$"),
+                "ui", Fields.of("$in", collections),
+                "fromMigrate", Fields.of("$ne", true));
+        BsonDocument filter = Fields.of(
+                "ts", Fields.of("$gt", time.bson()),
+                "fromMigrate", Fields.of("$ne", true),
+                "$or", List.of(write, Fields.of("o.applyOps", Fields.of("$elemMatch", write))));
+        BsonDocument names = Fields.of("ts", 1, "ns", 1, "o.applyOps.ns", 1);
+        Optional<BsonDocument> found = oldest(group, filter, names);
+        if (found.isEmpty()
+                && timeOf(oldest(group, new BsonDocument(), names).orElseThrow())
+                        .isAfter(time)) {
+            throw new Failure("an oplog wrapped during the switch, so it cannot show that no client wrote");
+        }
+        return found.map(entry -> "a write to " + namespace(entry) + " at " + timeOf(entry));
+    }
+
+    private static Optional<BsonDocument> oldest(Endpoint group, BsonDocument filter, BsonDocument projection) {
+        return group
+                .all(LOCAL, Fields.of("find", OPLOG, "filter", filter, "projection", projection, "limit", 1))
+                .stream()
+                .findFirst();
+    }
+
+    private static ClusterTime timeOf(BsonDocument entry) {
+        return ClusterTime.of(entry.getTimestamp("ts"));
+    }
+
+    private static String namespace(BsonDocument entry) {
+        BsonDocument body = entry.getDocument("o", new BsonDocument());
+        return Fields.text(
+                body.isArray("applyOps") ? body.getArray("applyOps").get(0).asDocument() : entry, "ns");
+    }
+}

@@ -1,0 +1,93 @@
+package cutline.restore.target;
+
+import com.google.common.collect.Lists;
+import cutline.mongo.Server;
+import cutline.oplog.Namespaces;
+import cutline.past.CollectionAt.Zone;
+import cutline.restore.plan.Name;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.bson.BsonArray;
+import org.bson.BsonDocument;
+import org.bson.BsonRegularExpression;
+import org.bson.BsonValue;
+
+/** Zones and their ranges. Ranges go straight into {@code config.tags}, 30 times faster than by a command for each. */
+public record Zones(Hosts hosts) {
+    private static final String TAGS = "tags";
+    private static final int RANGES_IN_COMMAND = 1000;
+    private static final int ZONE_STILL_IN_USE = 171;
+
+    public void addShard(String shard, String zone) {
+        hosts.router().run(Server.ADMIN, Fields.of("addShardToZone", shard, "zone", zone));
+    }
+
+    /** Makes {@code wanted} the collection's only zone ranges. */
+    public void set(Name collection, List<Zone> wanted) {
+        List<BsonDocument> present = rangesOf(collection);
+        Set<Zone> wantedSet = new HashSet<>(wanted);
+        Set<Zone> presentSet = new HashSet<>(Lists.transform(present, Zones::zone));
+        delete(present.stream().filter(tag -> !wantedSet.contains(zone(tag))).toList());
+        List<BsonDocument> missing = wanted.stream()
+                .filter(zone -> !presentSet.contains(zone))
+                .map(zone -> Fields.of("ns", collection, "min", zone.min(), "max", zone.max(), "tag", zone.name()))
+                .toList();
+        for (List<BsonDocument> some : Lists.partition(missing, RANGES_IN_COMMAND)) {
+            Rejected.unless(
+                    () -> hosts.leading()
+                            .configure(Server.CONFIG, Fields.of("insert", TAGS, "documents", some, "ordered", false)),
+                    Rejected.DUPLICATE_KEY);
+        }
+    }
+
+    /** Deletes only ranges that were there while {@code stillDue} held, so a late call removes no newer ones. */
+    public void clear(Name collection, BooleanSupplier stillDue) {
+        List<BsonDocument> present = rangesOf(collection);
+        if (!present.isEmpty() && stillDue.getAsBoolean()) {
+            delete(present);
+        }
+    }
+
+    /** Removes the zones that laid out staging collections. A zone's name starts as theirs do, and is tested like them. */
+    public void removeStaging(Predicate<Name> unwanted) {
+        BsonDocument staging = Fields.of("tag", new BsonRegularExpression("^\\Q" + Namespaces.STAGING_PREFIX));
+        delete(hosts.config(TAGS, staging).stream()
+                .filter(tag -> isUnwanted(Fields.text(tag, "tag"), unwanted))
+                .toList());
+        for (BsonDocument shard : hosts.config("shards", new BsonDocument())) {
+            for (BsonValue zone : shard.getArray(TAGS, new BsonArray())) {
+                if (isUnwanted(zone.asString().getValue(), unwanted)) {
+                    BsonDocument remove = Fields.of("removeShardFromZone", shard.getString("_id"), "zone", zone);
+                    Rejected.unless(() -> hosts.router().run(Server.ADMIN, remove), ZONE_STILL_IN_USE);
+                }
+            }
+        }
+    }
+
+    private static boolean isUnwanted(String zone, Predicate<Name> unwanted) {
+        return Namespaces.isStaging(zone) && unwanted.test(new Name(Server.CONFIG, zone));
+    }
+
+    private List<BsonDocument> rangesOf(Name collection) {
+        return hosts.config(TAGS, Fields.of("ns", collection));
+    }
+
+    private void delete(List<BsonDocument> tags) {
+        for (List<BsonDocument> some : Lists.partition(tags, RANGES_IN_COMMAND)) {
+            BsonDocument ids = Fields.of(
+                    "_id",
+                    Fields.of("$in", some.stream().map(tag -> tag.get("_id")).toList()));
+            hosts.leading()
+                    .configure(
+                            Server.CONFIG,
+                            Fields.of("delete", TAGS, "deletes", List.of(Fields.of("q", ids, "limit", 0))));
+        }
+    }
+
+    private static Zone zone(BsonDocument tag) {
+        return new Zone(tag.getDocument("min"), tag.getDocument("max"), Fields.text(tag, "tag"));
+    }
+}
