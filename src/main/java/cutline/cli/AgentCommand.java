@@ -49,6 +49,7 @@ final class AgentCommand implements Runnable {
         });
         try (Listener _ = new Listener(listen, agent)) {
             Runtime.getRuntime().addShutdownHook(handOver);
+            HeapTrimmer.start();
             agent.run();
         } catch (RuntimeException | Error e) {
             Runtime.getRuntime().removeShutdownHook(handOver);
