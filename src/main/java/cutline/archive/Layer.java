@@ -2,11 +2,7 @@ package cutline.archive;
 
 import cutline.base.ClusterTime;
 
-/**
- * Consecutive log slices, merged. {@code oldest} and {@code newest} bound the effective times in it.
- *
- * @param growth inserts less deletes
- */
+/** Consecutive log slices, merged. {@code oldest} and {@code newest} bound the effective times in it. */
 public record Layer(
         int tier,
         ClusterTime oldest,
@@ -14,4 +10,8 @@ public record Layer(
         String manifest,
         long rawBytes,
         long storedBytes,
-        long growth) {}
+        Growth growth) {
+    public Layer inTier(int higher) {
+        return new Layer(higher, oldest, newest, manifest, rawBytes, storedBytes, growth);
+    }
+}

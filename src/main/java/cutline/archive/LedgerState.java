@@ -31,6 +31,11 @@ public record LedgerState(
         return backups.reversed().stream().filter(Outcome::isDone).findFirst();
     }
 
+    /** Leaves out the backups from before the floor, which stay in the ledger only while their images are in use. */
+    public List<Outcome> unexpired() {
+        return without(backups, backup -> backup.time() != null && backup.time().isBefore(floor));
+    }
+
     public LedgerState withGroups(List<Group> value) {
         return new LedgerState(value, floor, pins, undecided, backups, dirty);
     }

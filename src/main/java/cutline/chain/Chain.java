@@ -79,16 +79,6 @@ public final class Chain<S extends Record, E extends Record> {
         plug(seal(CLOSED, "", 0).reserved());
     }
 
-    /** Deletes the links in [from, until), except seals. {@code until} must not be past the tail. */
-    public void deleteLinks(long from, long until) {
-        store.each(LongStream.range(from, until).boxed().toList(), index -> {
-            if (links.get(index).filter(link -> !link.seal()).isPresent()) {
-                store.delete(links.key(index));
-            }
-            return index;
-        });
-    }
-
     /** The one field that can be read from a link of any chain. */
     public record LinkKind(boolean seal) {}
 

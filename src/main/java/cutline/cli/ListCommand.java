@@ -37,7 +37,7 @@ final class ListCommand implements Runnable {
     private static BsonDocument json(LedgerState ledger, List<Span> spans) {
         Stream<BsonDocument> running =
                 ledger.undecided().stream().map(id -> Outcomes.json(id, "running", null, null, 0, 0));
-        Stream<BsonDocument> ended = ledger.backups().stream().map(StatusJson::backup);
+        Stream<BsonDocument> ended = ledger.unexpired().stream().map(StatusJson::backup);
         return Json.object("backups", Stream.concat(ended, running).toList(), "restorable", StatusJson.spans(spans));
     }
 
@@ -46,7 +46,7 @@ final class ListCommand implements Runnable {
             return "This store has no backups.\n";
         }
         Columns table = new Columns().row("BACKUP", "STATE", "TIME", "STORED", "");
-        for (Outcome backup : ledger.backups()) {
+        for (Outcome backup : ledger.unexpired()) {
             ClusterTime time = backup.time();
             if (time == null) {
                 table.row(backup.id(), "failed", null, null, backup.reason());

@@ -84,6 +84,6 @@ final class PruneCommand implements Runnable {
     }
 
     private static List<String> ids(LedgerState ledger) {
-        return ledger.backups().stream().map(Outcome::id).toList();
+        return ledger.unexpired().stream().map(Outcome::id).toList();
     }
 }

@@ -1,6 +1,7 @@
 package cutline.compaction;
 
 import cutline.archive.Base;
+import cutline.archive.Growth;
 import cutline.archive.Layer;
 import cutline.base.ClusterTime;
 import cutline.run.RunRef;
@@ -16,6 +17,9 @@ record BaseRule(Base base, long documents, int overlap) {
     /** Chunks copied in storage order all overlap, and every read of such a base has to open them all. */
     private static final int MAX_OVERLAP = 32;
 
+    /** A group that hardly changes would otherwise never let go of a layer. Two weeks, at the default. */
+    private static final int MAX_LAYERS = 336;
+
     static BaseRule of(Base base, List<RunRef> runs) {
         return new BaseRule(base, runs.stream().mapToLong(RunRef::versions).sum(), RunRef.overlap(runs));
     }
@@ -29,14 +33,16 @@ record BaseRule(Base base, long documents, int overlap) {
             return Optional.of(base.time());
         }
         long read = base.storedBytes();
-        long growth = 0;
+        int count = 0;
+        Growth growth = Growth.NONE;
         ClusterTime newest = base.time();
         for (Layer layer : layers) {
             if (layer.tier() == Tiers.TOP && layer.newest().isAfter(base.from())) {
                 read += layer.storedBytes();
-                growth += layer.growth();
+                count++;
+                growth = growth.plus(layer.growth());
                 newest = newest.max(layer.newest());
-                if (read >= 2 * liveBytes(growth) && newest.isAfter(base.time())) {
+                if ((read >= 2 * liveBytes(growth) || count >= MAX_LAYERS) && newest.isAfter(base.time())) {
                     return Optional.of(newest);
                 }
             }
@@ -44,8 +50,16 @@ record BaseRule(Base base, long documents, int overlap) {
         return Optional.empty();
     }
 
-    /** Growth is left out, because what was inserted may be much smaller than what was there. */
-    private double liveBytes(long growth) {
-        return base.storedBytes() * (1 + (double) Math.min(0, growth) / Math.max(1, documents));
+    /** What a new base would take in the store. It errs low: deleted documents count as large, and a gain as half. */
+    private double liveBytes(Growth growth) {
+        double deletedSize =
+                Math.max(average(base.rawBytes(), documents), average(growth.insertedBytes(), growth.inserts()));
+        double gain = growth.insertedBytes() - growth.deletes() * deletedSize;
+        return base.storedBytes()
+                + Math.min(gain, gain / 2) * Math.min(1, average(base.storedBytes(), base.rawBytes()));
+    }
+
+    private static double average(long total, long count) {
+        return (double) total / Math.max(1, count);
     }
 }

@@ -1,6 +1,7 @@
 package cutline.compaction;
 
 import cutline.archive.Archive;
+import cutline.archive.Growth;
 import cutline.archive.Layer;
 import cutline.archive.LogState;
 import cutline.archive.Manifest;
@@ -12,11 +13,10 @@ import cutline.compaction.Tiers.Batch;
 import cutline.run.KeyRange;
 import cutline.run.RunReader;
 import cutline.run.RunRef;
-import cutline.run.Version;
 import cutline.store.ObjectStore;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** Merges log slices into small layers, and those into larger ones. It drops no version: every second stays readable. */
@@ -70,14 +70,7 @@ public final class LayerMerger {
             writer.commit(state -> state.withLayerDraft(null), List.of());
         } else if (due.get().inputs().size() == 1) {
             Layer only = due.get().inputs().getFirst();
-            Layer promoted = new Layer(
-                    due.get().tier(),
-                    only.oldest(),
-                    only.newest(),
-                    only.manifest(),
-                    only.rawBytes(),
-                    only.storedBytes(),
-                    only.growth());
+            Layer promoted = only.inTier(due.get().tier());
             writer.commit(state -> state.replacing(List.of(only), promoted), List.of());
         } else {
             mergePiece(due.get());
@@ -92,10 +85,10 @@ public final class LayerMerger {
             writer.commit(state -> state.absorbing(next, settled, List.of()), List.of());
             return;
         }
-        AtomicLong growth = new AtomicLong();
+        AtomicReference<Growth> growth = new AtomicReference<>(Growth.NONE);
         Written written =
                 writer.write(List.of(), reader.scan(slices, KeyRange.ALL).map(version -> {
-                    growth.addAndGet(growthBy(version));
+                    growth.setPlain(growth.getPlain().plus(version));
                     return version;
                 }));
         Layer layer = layer(0, written, growth.get());
@@ -110,7 +103,7 @@ public final class LayerMerger {
             Layer merged = layer(
                     batch.tier(),
                     written,
-                    batch.inputs().stream().mapToLong(Layer::growth).sum());
+                    batch.inputs().stream().map(Layer::growth).reduce(Growth.NONE, Growth::plus));
             writer.commit(state -> state.replacing(batch.inputs(), merged), written.objects());
         } else {
             writer.commit(state -> state.withLayerDraft(current.draft(written)), written.objects());
@@ -133,15 +126,7 @@ public final class LayerMerger {
         return rewrite;
     }
 
-    private static int growthBy(Version version) {
-        return switch (version.kind()) {
-            case INSERT -> 1;
-            case DELETE -> -1;
-            default -> 0;
-        };
-    }
-
-    private static Layer layer(int tier, Written written, long growth) {
+    private static Layer layer(int tier, Written written, Growth growth) {
         List<RunRef> runs = written.runs();
         return new Layer(
                 tier,

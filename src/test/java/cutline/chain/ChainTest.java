@@ -9,6 +9,7 @@ import cutline.store.MemoryStore;
 import cutline.store.MissingObject;
 import cutline.store.ObjectStore;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 public class ChainTest {
@@ -89,7 +90,10 @@ public class ChainTest {
         commitChunk(successor);
         commitChunk(successor);
 
-        chain.deleteLinks(0, successor.tail().index());
+        LongStream.range(0, successor.tail().index())
+                .mapToObj(chain::linkKey)
+                .filter(key -> !Chain.isSeal(store, key))
+                .forEach(store::delete);
 
         assertThat(store.list("job/links/")).hasSize(3);
         assertThatThrownBy(() -> old.commit(new Count(9), List.of(), List.of())).isInstanceOf(Fenced.class);

@@ -34,10 +34,6 @@ final class FlakyStore extends MemoryStore {
         }
     }
 
-    long storedBytes() {
-        return list("").stream().mapToLong(Listed::size).sum();
-    }
-
     @Override
     public synchronized boolean putIfAbsent(String key, byte[] bytes) {
         hazard();

@@ -13,7 +13,7 @@ import org.bson.BsonInt64;
 import org.bson.BsonString;
 
 /** Makes Tollmere's documents. Words and a tenth of random bytes make them compress about as real records do. */
-final class Documents {
+public final class Documents {
     static final List<String> STATUSES =
             List.of("booked", "collected", "in transit", "at depot", "out for delivery", "delivered");
 
@@ -28,7 +28,7 @@ final class Documents {
 
     private Documents() {}
 
-    static BsonDocument shipment(Tollmere data, long number) {
+    public static BsonDocument shipment(Tollmere data, long number) {
         SplittableRandom random = new SplittableRandom(
                 new SplittableRandom(data.seed()).nextLong() ^ Long.rotateLeft(number * SEED_SPREAD, 1));
         byte[] label = new byte[data.shipmentBytes() / RANDOM_SHARE];
@@ -83,7 +83,7 @@ final class Documents {
     }
 
     /** A rank below {@code count}, where rank k comes up about 1/(k+1) as often as rank 0. */
-    static int zipf(SplittableRandom random, int count) {
+    public static int zipf(SplittableRandom random, int count) {
         return Math.min(count, (int) Math.pow(count + 1.0, random.nextDouble())) - 1;
     }
 
