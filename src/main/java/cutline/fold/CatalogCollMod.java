@@ -17,7 +17,6 @@ final class CatalogCollMod {
     private static final String SPAN = "bucketMaxSpanSeconds";
     private static final String ROUNDING = "bucketRoundingSeconds";
     private static final String GRANULARITY = "granularity";
-    private static final String MIXED_SCHEMA = "timeseriesBucketsMayHaveMixedSchemaData";
     private static final Set<String> FIELDS = Set.of(
             "collMod",
             "index",
@@ -29,7 +28,6 @@ final class CatalogCollMod {
             "changeStreamPreAndPostImages",
             "cappedSize",
             "cappedMax",
-            MIXED_SCHEMA,
             "dryRun");
     private static final Set<String> INDEX_FIELDS =
             Set.of("name", TTL, "hidden", "unique", "prepareUnique", "forceNonUnique");
@@ -61,7 +59,6 @@ final class CatalogCollMod {
                     setIf(isOn(value.asDocument(), "enabled"), options, field, value);
                 case "cappedSize" -> options.put("size", narrowest(value));
                 case "cappedMax" -> options.put("max", cappedMax(value));
-                case MIXED_SCHEMA -> setMixedSchema(options, isOn(command, field));
                 default -> {}
             }
         });
@@ -119,19 +116,6 @@ final class CatalogCollMod {
             series.put(ROUNDING, change.getNumber(ROUNDING));
             series.put(SPAN, change.getNumber(SPAN));
         }
-    }
-
-    /** The server keeps this flag inside the storage engine's settings, so that it follows the collection anywhere. */
-    private static void setMixedSchema(BsonDocument options, boolean mixed) {
-        options.putIfAbsent("storageEngine", new BsonDocument());
-        options.getDocument("storageEngine").putIfAbsent("wiredTiger", new BsonDocument());
-        BsonDocument engine = options.getDocument("storageEngine").getDocument("wiredTiger");
-        String old = engine.getString("configString", new BsonString("")).getValue();
-        String flag = MIXED_SCHEMA + "=" + mixed;
-        String updated = old.contains(MIXED_SCHEMA)
-                ? old.replaceFirst(MIXED_SCHEMA + "=\\w+", flag)
-                : old + (old.isEmpty() ? "" : ",") + "app_metadata=(" + flag + ")";
-        engine.put("configString", new BsonString(updated));
     }
 
     /** Any limit that is not positive means none, which the server stores as the highest integer. */

@@ -16,9 +16,13 @@ public final class Compactor {
     private final Retention retention;
 
     public Compactor(Archive archive, Group group, long token) {
+        this(archive, group, token, PIECE_BYTES);
+    }
+
+    public Compactor(Archive archive, Group group, long token, long pieceBytes) {
         LayersWriter writer = new LayersWriter(archive.layers(group.id()).takeOver(token, "holder " + token), () -> {});
-        merger = new LayerMerger(archive, group.id(), writer, PIECE_BYTES);
-        bases = new BaseWriter(archive, group, writer, PIECE_BYTES);
+        merger = new LayerMerger(archive, group.id(), writer, pieceBytes);
+        bases = new BaseWriter(archive, group, writer, pieceBytes);
         retention = new Retention(archive, group);
     }
 

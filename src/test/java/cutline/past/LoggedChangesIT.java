@@ -173,7 +173,6 @@ class LoggedChangesIT {
         run("{collMod: 'heat', timeseries: {bucketMaxSpanSeconds: 90000, bucketRoundingSeconds: 90000}}");
         run("{collMod: 'heat', expireAfterSeconds: 1710000000}");
         run("{collMod: 'heat', index: {name: 'c', hidden: true}}");
-        run("{collMod: 'heat', timeseriesBucketsMayHaveMixedSchemaData: true}");
         run(
                 "{aggregate: 'heat', pipeline: [{$limit: 3}, {$out: {db: 'a', coll: 'copy', timeseries: {timeField: 't'}}}], cursor: {}}");
         run("{drop: 'heat'}");

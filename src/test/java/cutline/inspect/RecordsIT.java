@@ -1,0 +1,276 @@
+package cutline.inspect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.mongodb.ConnectionString;
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoCollection;
+import com.mongodb.client.model.Filters;
+import com.mongodb.client.model.Updates;
+import cutline.archive.Archive;
+import cutline.archive.GroupView;
+import cutline.base.ClusterTime;
+import cutline.base.SystemClock;
+import cutline.kit.Lab;
+import cutline.lab.judge.Judge;
+import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.Checkout;
+import cutline.lab.sandbox.Cli;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.LocalCluster;
+import cutline.lab.sandbox.LocalStore;
+import cutline.lab.sandbox.Sandbox;
+import cutline.mongo.Cluster;
+import cutline.store.ObjectStore;
+import cutline.store.StoreAddress;
+import cutline.store.Stores;
+import cutline.archive.LogState;
+import cutline.bson.RawDocument;
+import cutline.bson.SortKey;
+import cutline.chain.ChainWriter;
+import cutline.lab.sandbox.Child;
+import cutline.past.ClusterAt;
+import cutline.run.Key;
+import cutline.run.RunRef;
+import cutline.run.RunWriter;
+import cutline.run.Version;
+import cutline.store.MemoryStore;
+import java.util.UUID;
+import java.util.Set;
+import java.util.HashSet;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.bson.BsonDocument;
+import org.bson.Document;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** {@code get}, {@code history}, {@code export} and {@code verify}, as a user runs them. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class RecordsIT {
+    @RegisterExtension
+    static final Lab LAB = new Lab();
+
+    private static final String HEX = "65a1f0c2e4b0a1b2c3d4e5f6";
+    private static final int SCANS = 5_000;
+    private static Sandbox sandbox;
+    private static MongoClient client;
+    private static String backup;
+    private static ClusterTime packed;
+    private static ClusterTime deleted;
+    private static ClusterTime end;
+
+    @BeforeAll
+    static void makeSomeHistory() {
+        sandbox = LAB.sandbox(ClusterSpec.sharded(2).members(1).mongodArguments("--setParameter=orphanCleanupDelaySecs=3600"));
+        client = sandbox.cluster().client();
+        run("""
+            admin {enableSharding: 'a', primaryShard: 'shard0'}
+            admin {shardCollection: 'a.parcels', key: {depot: 1}}
+            admin {split: 'a.parcels', middle: {depot: 50}}
+            a {insert: 'parcels', documents: [{_id: 7, depot: 70, state: 'new', weight: {$numberLong: '3'}}]}
+            a {insert: 'ids', documents: [{_id: 'HEX'}, {_id: {$oid: 'HEX'}}, {_id: '42'}, {_id: {city: 'Leith'}}]}
+            a {create: 'ring', capped: true, size: 10000}
+            a {insert: 'ring', documents: [{_id: 3}, {_id: 1}, {_id: 2}]}
+            a {create: 'odd name/é+%', collation: {locale: 'fr'}}
+            a {createIndexes: 'odd name/é+%', indexes: [{key: {n: 1}, name: 'n', unique: true, collation: {locale: 'simple'}}]}
+            a {create: 'heat', timeseries: {timeField: 't', metaField: 'truck'}}
+            a {createIndexes: 'heat', indexes: [{key: {'truck.fleet': 1, celsius: -1}, name: 'c'}]}
+            a {insert: 'heat', documents: [{t: {$date: '2024-01-01T00:00:00Z'}, truck: {fleet: 1}, celsius: 4}]}
+            a {create: 'open', viewOn: 'parcels', pipeline: [{$match: {state: 'new'}}]}
+            admin {shardCollection: 'a.scans', key: {_id: 'hashed'}}
+            a {insert: 'scans', documents: [{_id: {$maxKey: 1}}, {_id: {$minKey: 1}}, {_id: 'text'}]}
+            """);
+        collection("scans").insertMany(IntStream.range(0, SCANS).mapToObj(n -> new Document("_id", n).append("note", "x".repeat(200))).toList());
+        sandbox.init();
+        backup = sandbox.cli().json("backup").getString("id");
+        run("""
+            a {update: 'parcels', updates: [{q: {_id: 7}, u: {$set: {state: 'packed'}}}]}
+            admin {moveChunk: 'a.parcels', find: {depot: 70}, to: 'shard1'}
+            """);
+        packed = now();
+        run("a {delete: 'parcels', deletes: [{q: {_id: 7, depot: 70}, limit: 1}]}");
+        deleted = now();
+        run("""
+            a {insert: 'parcels', documents: [{_id: 7, depot: 71}, {_id: 8, depot: 1}, {_id: 8, depot: 99}]}
+            admin {renameCollection: 'a.parcels', to: 'a.archive'}
+            a {delete: 'archive', deletes: [{q: {_id: 8, depot: 1}, limit: 1}]}
+            a {insert: 'ring', documents: [{_id: 0}]}
+            """);
+        end = now();
+        sandbox.awaitRestorable(end);
+    }
+
+    @Test
+    @Order(1)
+    void getGivesTheOwnersVersionAndNeverAnOrphan() {
+        Cli.Result found = cutline("get", "a.parcels", "--id", "7", "--time", packed.toString(), "--json").succeeded();
+        assertThat(BsonDocument.parse(found.out())).isEqualTo(BsonDocument.parse("{_id: 7, depot: 70, state: 'packed', weight: NumberLong(3)}"));
+        assertThat(cutline("get", "a.parcels", "--id", "7", "--time", deleted.toString()).status()).isEqualTo(4);
+        assertThat(cutline("get", "a.parcels", "--id", "7").err()).contains("no collection a.parcels");
+        assertThat(cutline("get", "a.archive", "--id", "7.0").succeeded().out()).contains("\"depot\": 71");
+        assertThat(cutline("get", "a.archive", "--id", "7", "--time", "2020-01-01T00:00:00Z").status()).isEqualTo(3);
+    }
+
+    @Test
+    @Order(1)
+    void idsAreTakenAsTypedAndDoubtIsSpelledOut() {
+        assertThat(cutline("get", "a.ids", "--id", HEX).err()).contains("ambiguous", "{\"$oid\": \"" + HEX);
+        assertThat(cutline("get", "a.ids", "--id", "ObjectId('" + HEX + "')").succeeded().out()).contains("$oid");
+        assertThat(cutline("get", "a.ids", "--id", "42").err()).contains("did you mean --id '\"42\"'");
+        assertThat(cutline("get", "a.ids", "--id", "{city: 'Leith'}").succeeded().out()).contains("Leith");
+        assertThat(cutline("get", "a.open", "--id", "7").err()).contains("is a view");
+        String last = versions("a.archive", "8").getFirst().getString("time");
+        assertThat(cutline("get", "a.archive", "--id", "8", "--time", last).err()).contains("--shard");
+        assertThat(cutline("get", "a.archive", "--id", "8", "--time", last, "--shard", "shard1").succeeded().out()).contains("99");
+    }
+
+    @Test
+    @Order(1)
+    void historyShowsWritesAndRenamesButNotMigrations() {
+        List<Document> versions = versions("a.parcels", "7");
+        assertThat(versions).extracting(each -> each.getString("change")).containsExactly("found", "updated", "deleted", "inserted", "deleted");
+        assertThat(versions.get(1).getList("fields", Document.class)).containsExactly(Document.parse("{path: 'state', before: 'new', after: 'packed'}"));
+        for (Document version : versions) {
+            Cli.Result then = cutline("get", "a.parcels", "--id", "7", "--time", version.getString("time"), "--json");
+            assertThat(then.status() == 4 ? null : then.json()).isEqualTo(version.get("document"));
+        }
+        assertThat(cutline("history", "a.parcels", "--id", "7").succeeded().out()).contains("state: \"new\" -> \"packed\"");
+        assertThat(cutline("history", "a.parcels", "--id", "9").status()).isEqualTo(4);
+    }
+
+    @Test
+    @Order(1)
+    void mongorestoreLoadsAnExport() {
+        Path dump = LAB.newFolder().resolve("dump");
+        Document export = sandbox.cli().json("export", "--time", end.toString(), "--out", dump.toString());
+        assertThat(export.getInteger("views")).isOne();
+        assertThat(cutline("export", "--out", dump.toString()).status()).isEqualTo(3);
+        assertThat(cutline("export", "--only", "a.nothing", "--out", dump + "2").status()).isEqualTo(3);
+        LocalCluster target = LAB.cluster(ClusterSpec.replicaSet().members(1));
+        Cli.of(Checkout.mongoProgram(ClusterSpec.DEFAULT_VERSION, "mongorestore"), Map.of(), LAB.newFolder())
+                .run("--uri", target.uri(), "--stopOnError", "--maintainInsertionOrder", dump.toString())
+                .succeeded();
+        List<String> names = client.getDatabase("a").listCollectionNames().into(new ArrayList<>());
+        assertThat(target.client().getDatabase("a").listCollectionNames()).containsExactlyInAnyOrderElementsOf(names);
+        for (String name : names.stream().filter(each -> !each.equals("system.views")).toList()) {
+            assertThat(contents(target.client(), name)).as(name).isEqualTo(contents(client, name));
+        }
+    }
+
+    @Test
+    @Order(2)
+    void verifyFindsTheStoreSoundAndEqualToTheCluster() {
+        Document live = sandbox.cli().json("verify").get("live", Document.class);
+        assertThat(live.getInteger("documents")).isGreaterThan(SCANS);
+        assertThat(live.getList("skipped", String.class)).isEmpty();
+        assertThat(sandbox.cli().json("verify", backup, "--store-only").getInteger("documents")).isGreaterThan(SCANS);
+        assertThat(cutline("verify", "no-such-backup").status()).isEqualTo(3);
+        try (ObjectStore opened = open()) {
+        assertThat(compare(new Archive(opened))).isEqualTo(new LiveComparison.Result(live.getInteger("documents"), List.of(), List.of()));
+        }
+    }
+
+    /** The comparison is given a store with one forged slice, as a fault in the decoder would leave it. */
+    @Test
+    @Order(3)
+    void theComparisonNoticesSoundObjectsWithTheWrongContent() {
+        try (ObjectStore opened = open()) {
+            Archive copy = copyOf(opened);
+            GroupView shard = copy.view().groupsAt(end).stream().filter(group -> group.group().shard().equals("shard0")).findAny().orElseThrow();
+            UUID ids = ClusterAt.of(copy.view(), end).collection("a", "ids").orElseThrow().uuid();
+            byte[] forged = RawDocument.of(BsonDocument.parse("{_id: '42', forged: true}")).copy();
+            ChainWriter<LogState, RunRef> log = copy.log(shard.group().id()).takeOver(shard.logTail().token() + 1, "forger");
+            RunRef run = log.put(RunWriter.write(List.of(new Version(Key.of(ids, SortKey.ofId(forged)), end, 0, Version.Kind.REPLACE, forged))));
+            log.commit(log.state(), List.of(run), List.of(run.object()));
+            assertThat(compare(copy).differences()).singleElement().asString().contains("a.ids differs", "other content");
+        }
+    }
+
+    @Test
+    @Order(4)
+    void withTheClusterGoneDamageIsNamedAndNeverRead() {
+        sandbox.destroyCluster();
+        LocalStore store = sandbox.store();
+        String[] from = {"--from=" + store.url(), "--endpoint=" + store.endpoint()};
+        assertThat(LAB.cli().json("get", "a.scans", "--id", "text", from[0], from[1])).isEqualTo(new Document("_id", "text"));
+        assertThat(LAB.cli().json("verify", from[0], from[1]).getString("state")).isEqualTo("done");
+        String object;
+        try (ObjectStore opened = open()) {
+            GroupView shard = new Archive(opened).view().groupsAt(packed).getLast();
+            object = shard.sourcesAt(packed).baseRuns().getLast().object();
+            byte[] bytes = opened.require(object);
+            bytes[bytes.length / 3] ^= 1;
+            opened.delete(object);
+            opened.create(object, bytes);
+        }
+        Cli.Result verify = LAB.cli().run("verify", from[0], from[1], "--json");
+        assertThat(verify.status()).isOne();
+        Document damage = verify.json().getList("damaged", Document.class).getFirst();
+        assertThat(damage.getString("object")).isEqualTo(object);
+        assertThat(Sandbox.time(damage.getList("times", Document.class).getFirst(), "from")).isLessThan(packed);
+        Path dump = LAB.newFolder().resolve("dump");
+        assertThat(LAB.cli().run("export", "--time", packed.toString(), "--out", dump.toString(), from[0], from[1]).err()).contains(object);
+        assertThat(dump.getParent()).isEmptyDirectory();
+    }
+
+    /** In pieces so small that the collection of scans takes several. */
+    private static LiveComparison.Result compare(Archive archive) {
+        try (Cluster cluster = Cluster.connect(new ConnectionString(sandbox.cluster().uri()))) {
+            return new LiveComparison(archive, cluster.config(), new SystemClock(), 100_000).run(_ -> {});
+        }
+    }
+
+    private static Archive copyOf(ObjectStore store) {
+        MemoryStore copy = new MemoryStore();
+        sandbox.agents().forEach(Child::pause);
+        store.list("").forEach(object -> copy.putIfAbsent(object.key(), store.require(object.key())));
+        sandbox.agents().forEach(Child::resume);
+        return new Archive(copy);
+    }
+
+    private static ObjectStore open() {
+        return Stores.open(StoreAddress.parse(sandbox.store().url(), sandbox.store().endpoint()));
+    }
+
+    /** Indexes, and documents in order where that is defined. */
+    private static List<Object> contents(MongoClient from, String name) {
+        MongoCollection<BsonDocument> collection = from.getDatabase("a").getCollection(name, BsonDocument.class);
+        List<String> documents = collection.find().map(BsonDocument::toJson).into(new ArrayList<>());
+        Set<BsonDocument> indexes = name.equals("open") ? Set.of() : collection.listIndexes(BsonDocument.class).into(new HashSet<>());
+        return List.of(indexes, name.equals("ring") ? documents : documents.stream().sorted().toList());
+    }
+
+    private static List<Document> versions(String namespace, String id) {
+        return sandbox.cli().json("history", namespace, "--id", id).getList("versions", Document.class);
+    }
+
+    private static Cli.Result cutline(String... arguments) {
+        return sandbox.cli().run(arguments);
+    }
+
+    private static MongoCollection<Document> collection(String name) {
+        return client.getDatabase("a").getCollection(name);
+    }
+
+    private static ClusterTime now() {
+        return ClusterTime.of(new Judge(client).time());
+    }
+
+    private static void run(String lines) {
+        lines.replace("HEX", HEX).lines().forEach(line -> {
+            int space = line.indexOf(' ');
+            Document reply = client.getDatabase(line.substring(0, space)).runCommand(BsonDocument.parse(line.substring(space)));
+            assertThat(reply).as(line).doesNotContainKey("writeErrors");
+        });
+    }
+}
