@@ -1,11 +1,8 @@
 package cutline.cli;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.base.ClusterTime;
-import cutline.base.Failure;
 import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.inspect.Export;
@@ -13,10 +10,7 @@ import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.ViewAt;
 import cutline.store.ObjectStore;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -60,18 +54,11 @@ final class ExportCommand implements Runnable {
             throw new WrongUsage("give --time or --backup, not both");
         }
         try (ObjectStore opened = store.open()) {
-            if (Files.exists(out)
-                    && !(Files.isDirectory(out) && MoreFiles.listFiles(out).isEmpty())) {
-                throw new Refused(out + " is not empty; choose a new folder");
-            }
-            exportWhole(new Archive(opened).view());
-        } catch (IOException e) {
-            throw new Failure("cannot write into " + out + ": " + e, e);
+            export(new Archive(opened).view());
         }
     }
 
-    /** A dump that was cut short would load without complaint, so it gets its name only once it is whole. */
-    private void exportWhole(ArchiveView view) throws IOException {
+    private void export(ArchiveView view) {
         ClusterAt cluster = ClusterAt.of(
                 view, backup != null ? Past.timeOfBackup(view, backup) : time != null ? time : Past.newest(view));
         List<CollectionAt> collections = cluster.collections().stream()
@@ -81,35 +68,20 @@ final class ExportCommand implements Runnable {
                 .filter(each -> isWanted(each.db(), each.name()))
                 .toList();
         requireEachFound(cluster, collections, views);
-        Path target = out.toAbsolutePath().normalize();
-        Path partial = Files.createDirectories(target).resolveSibling(target.getFileName() + ".partial");
         long total = collections.stream()
                 .flatMap(each -> each.parts().stream())
                 .mapToLong(cluster::estimateBytes)
                 .sum();
         AtomicLong bytes = new AtomicLong();
         long documents;
-        Files.createDirectory(partial);
         try (Progress progress = output.progress()) {
-            documents = new Export(cluster, partial, more -> {
-                        long done = bytes.addAndGet(more);
-                        if (progress.due()) {
-                            progress.update("exporting", done, Math.max(done, total));
-                        }
-                    })
+            documents = new Export(cluster, out, more -> progress.update("exporting", bytes.addAndGet(more), total))
                     .write(collections, views);
-            Files.move(partial, target, StandardCopyOption.ATOMIC_MOVE);
-        } finally {
-            if (Files.exists(partial)) {
-                MoreFiles.deleteRecursively(partial, RecursiveDeleteOption.ALLOW_INSECURE);
-            }
         }
         output.result(
                 Json.object(
                         "time",
                         cluster.time(),
-                        "folder",
-                        target,
                         "collections",
                         collections.size(),
                         "views",

@@ -1,7 +1,10 @@
 package cutline.inspect;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import cutline.base.Failure;
 import cutline.base.Parallel;
+import cutline.base.Refused;
 import cutline.fold.Folded;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
@@ -27,17 +30,35 @@ import org.bson.json.JsonWriterSettings;
 
 /** Writes collections and views into a folder laid out as {@code mongodump} does it. */
 public record Export(ClusterAt cluster, Path folder, LongConsumer onBytes) {
+    private static final String PARTIAL = ".partial";
     private static final int COLLECTIONS_AT_ONCE = 4;
     private static final int BUFFER_BYTES = 1 << 20;
     private static final JsonWriterSettings CANONICAL =
             JsonWriterSettings.builder().outputMode(JsonMode.EXTENDED).build();
 
-    /** Returns the number of documents written. */
+    /**
+     * Returns the number of documents written. A dump that was cut short would load without complaint, so its databases
+     * stay a level down, where {@code mongorestore} does not look, until all are whole.
+     */
     public long write(List<CollectionAt> collections, List<ViewAt> views) {
-        views.forEach(view -> writeMetadata(view.db(), view.name(), "view", view.options(), List.of()));
-        return Parallel.map(COLLECTIONS_AT_ONCE, collections, this::write).stream()
-                .mapToLong(Long::longValue)
-                .sum();
+        try {
+            if (!MoreFiles.listFiles(Files.createDirectories(folder)).isEmpty()) {
+                throw new Refused(folder + " is not empty; choose a new folder");
+            }
+            Path partial = Files.createDirectory(folder.resolve(PARTIAL));
+            try {
+                views.forEach(view -> writeMetadata(view.db(), view.name(), "view", view.options(), List.of()));
+                List<Long> documents = Parallel.map(COLLECTIONS_AT_ONCE, collections, this::write);
+                for (Path database : MoreFiles.listFiles(partial)) {
+                    Files.move(database, folder.resolve(database.getFileName()));
+                }
+                return documents.stream().mapToLong(Long::longValue).sum();
+            } finally {
+                MoreFiles.deleteRecursively(partial, RecursiveDeleteOption.ALLOW_INSECURE);
+            }
+        } catch (IOException e) {
+            throw cannotWrite("a dump", e);
+        }
     }
 
     private long write(CollectionAt collection) {
@@ -82,12 +103,12 @@ public record Export(ClusterAt cluster, Path folder, LongConsumer onBytes) {
     }
 
     private OutputStream open(String db, String name, String suffix) throws IOException {
-        Path file = Files.createDirectories(folder.resolve(db))
+        Path file = Files.createDirectories(folder.resolve(PARTIAL).resolve(db))
                 .resolve(URLEncoder.encode(name, StandardCharsets.UTF_8) + suffix);
         return new BufferedOutputStream(Files.newOutputStream(file, StandardOpenOption.CREATE_NEW), BUFFER_BYTES);
     }
 
-    private Failure cannotWrite(String namespace, IOException cause) {
-        return new Failure("cannot write " + namespace + " into " + folder + ": " + cause, cause);
+    private Failure cannotWrite(String what, IOException cause) {
+        return new Failure("cannot write " + what + " into " + folder + ": " + cause, cause);
     }
 }

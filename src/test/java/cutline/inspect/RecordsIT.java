@@ -5,45 +5,40 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.mongodb.ConnectionString;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoCollection;
-import com.mongodb.client.model.Filters;
-import com.mongodb.client.model.Updates;
 import cutline.archive.Archive;
 import cutline.archive.GroupView;
+import cutline.archive.LogState;
 import cutline.base.ClusterTime;
 import cutline.base.SystemClock;
+import cutline.bson.RawDocument;
+import cutline.bson.SortKey;
+import cutline.chain.ChainWriter;
 import cutline.kit.Lab;
 import cutline.lab.judge.Judge;
-import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Checkout;
+import cutline.lab.sandbox.Child;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalCluster;
 import cutline.lab.sandbox.LocalStore;
 import cutline.lab.sandbox.Sandbox;
 import cutline.mongo.Cluster;
-import cutline.store.ObjectStore;
-import cutline.store.StoreAddress;
-import cutline.store.Stores;
-import cutline.archive.LogState;
-import cutline.bson.RawDocument;
-import cutline.bson.SortKey;
-import cutline.chain.ChainWriter;
-import cutline.lab.sandbox.Child;
 import cutline.past.ClusterAt;
 import cutline.run.Key;
 import cutline.run.RunRef;
 import cutline.run.RunWriter;
 import cutline.run.Version;
 import cutline.store.MemoryStore;
-import java.util.UUID;
-import java.util.Set;
-import java.util.HashSet;
-
-import java.nio.file.Files;
+import cutline.store.ObjectStore;
+import cutline.store.StoreAddress;
+import cutline.store.Stores;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.bson.BsonDocument;
 import org.bson.Document;
@@ -71,7 +66,8 @@ class RecordsIT {
 
     @BeforeAll
     static void makeSomeHistory() {
-        sandbox = LAB.sandbox(ClusterSpec.sharded(2).members(1).mongodArguments("--setParameter=orphanCleanupDelaySecs=3600"));
+        sandbox = LAB.sandbox(
+                ClusterSpec.sharded(2).members(1).mongodArguments("--setParameter=orphanCleanupDelaySecs=3600"));
         client = sandbox.cluster().client();
         run("""
             admin {enableSharding: 'a', primaryShard: 'shard0'}
@@ -90,7 +86,10 @@ class RecordsIT {
             admin {shardCollection: 'a.scans', key: {_id: 'hashed'}}
             a {insert: 'scans', documents: [{_id: {$maxKey: 1}}, {_id: {$minKey: 1}}, {_id: 'text'}]}
             """);
-        collection("scans").insertMany(IntStream.range(0, SCANS).mapToObj(n -> new Document("_id", n).append("note", "x".repeat(200))).toList());
+        collection("scans")
+                .insertMany(IntStream.range(0, SCANS)
+                        .mapToObj(n -> new Document("_id", n).append("note", "x".repeat(200)))
+                        .toList());
         sandbox.init();
         backup = sandbox.cli().json("backup").getString("id");
         run("""
@@ -113,38 +112,58 @@ class RecordsIT {
     @Test
     @Order(1)
     void getGivesTheOwnersVersionAndNeverAnOrphan() {
-        Cli.Result found = cutline("get", "a.parcels", "--id", "7", "--time", packed.toString(), "--json").succeeded();
-        assertThat(BsonDocument.parse(found.out())).isEqualTo(BsonDocument.parse("{_id: 7, depot: 70, state: 'packed', weight: NumberLong(3)}"));
-        assertThat(cutline("get", "a.parcels", "--id", "7", "--time", deleted.toString()).status()).isEqualTo(4);
+        Cli.Result found = cutline("get", "a.parcels", "--id", "7", "--time", packed.toString(), "--json")
+                .succeeded();
+        assertThat(BsonDocument.parse(found.out()))
+                .isEqualTo(BsonDocument.parse("{_id: 7, depot: 70, state: 'packed', weight: NumberLong(3)}"));
+        assertThat(cutline("get", "a.parcels", "--id", "7", "--time", deleted.toString())
+                        .status())
+                .isEqualTo(4);
         assertThat(cutline("get", "a.parcels", "--id", "7").err()).contains("no collection a.parcels");
         assertThat(cutline("get", "a.archive", "--id", "7.0").succeeded().out()).contains("\"depot\": 71");
-        assertThat(cutline("get", "a.archive", "--id", "7", "--time", "2020-01-01T00:00:00Z").status()).isEqualTo(3);
+        assertThat(cutline("get", "a.archive", "--id", "7", "--time", "2020-01-01T00:00:00Z")
+                        .status())
+                .isEqualTo(3);
     }
 
     @Test
     @Order(1)
     void idsAreTakenAsTypedAndDoubtIsSpelledOut() {
         assertThat(cutline("get", "a.ids", "--id", HEX).err()).contains("ambiguous", "{\"$oid\": \"" + HEX);
-        assertThat(cutline("get", "a.ids", "--id", "ObjectId('" + HEX + "')").succeeded().out()).contains("$oid");
+        assertThat(cutline("get", "a.ids", "--id", "ObjectId('" + HEX + "')")
+                        .succeeded()
+                        .out())
+                .contains("$oid");
         assertThat(cutline("get", "a.ids", "--id", "42").err()).contains("did you mean --id '\"42\"'");
-        assertThat(cutline("get", "a.ids", "--id", "{city: 'Leith'}").succeeded().out()).contains("Leith");
+        assertThat(cutline("get", "a.ids", "--id", "{city: 'Leith'}")
+                        .succeeded()
+                        .out())
+                .contains("Leith");
         assertThat(cutline("get", "a.open", "--id", "7").err()).contains("is a view");
         String last = versions("a.archive", "8").getFirst().getString("time");
-        assertThat(cutline("get", "a.archive", "--id", "8", "--time", last).err()).contains("--shard");
-        assertThat(cutline("get", "a.archive", "--id", "8", "--time", last, "--shard", "shard1").succeeded().out()).contains("99");
+        assertThat(cutline("get", "a.archive", "--id", "8", "--time", last).err())
+                .contains("--shard");
+        assertThat(cutline("get", "a.archive", "--id", "8", "--time", last, "--shard", "shard1")
+                        .succeeded()
+                        .out())
+                .contains("99");
     }
 
     @Test
     @Order(1)
     void historyShowsWritesAndRenamesButNotMigrations() {
         List<Document> versions = versions("a.parcels", "7");
-        assertThat(versions).extracting(each -> each.getString("change")).containsExactly("found", "updated", "deleted", "inserted", "deleted");
-        assertThat(versions.get(1).getList("fields", Document.class)).containsExactly(Document.parse("{path: 'state', before: 'new', after: 'packed'}"));
+        assertThat(versions)
+                .extracting(each -> each.getString("change"))
+                .containsExactly("found", "updated", "deleted", "inserted", "deleted");
+        assertThat(versions.get(1).getList("fields", Document.class))
+                .containsExactly(Document.parse("{path: 'state', before: 'new', after: 'packed'}"));
         for (Document version : versions) {
             Cli.Result then = cutline("get", "a.parcels", "--id", "7", "--time", version.getString("time"), "--json");
             assertThat(then.status() == 4 ? null : then.json()).isEqualTo(version.get("document"));
         }
-        assertThat(cutline("history", "a.parcels", "--id", "7").succeeded().out()).contains("state: \"new\" -> \"packed\"");
+        assertThat(cutline("history", "a.parcels", "--id", "7").succeeded().out())
+                .contains("state: \"new\" -> \"packed\"");
         assertThat(cutline("history", "a.parcels", "--id", "9").status()).isEqualTo(4);
     }
 
@@ -155,14 +174,16 @@ class RecordsIT {
         Document export = sandbox.cli().json("export", "--time", end.toString(), "--out", dump.toString());
         assertThat(export.getInteger("views")).isOne();
         assertThat(cutline("export", "--out", dump.toString()).status()).isEqualTo(3);
-        assertThat(cutline("export", "--only", "a.nothing", "--out", dump + "2").status()).isEqualTo(3);
+        assertThat(cutline("export", "--only", "a.nothing", "--out", dump + "2").status())
+                .isEqualTo(3);
         LocalCluster target = LAB.cluster(ClusterSpec.replicaSet().members(1));
         Cli.of(Checkout.mongoProgram(ClusterSpec.DEFAULT_VERSION, "mongorestore"), Map.of(), LAB.newFolder())
                 .run("--uri", target.uri(), "--stopOnError", "--maintainInsertionOrder", dump.toString())
                 .succeeded();
         List<String> names = client.getDatabase("a").listCollectionNames().into(new ArrayList<>());
         assertThat(target.client().getDatabase("a").listCollectionNames()).containsExactlyInAnyOrderElementsOf(names);
-        for (String name : names.stream().filter(each -> !each.equals("system.views")).toList()) {
+        for (String name :
+                names.stream().filter(each -> !each.equals("system.views")).toList()) {
             assertThat(contents(target.client(), name)).as(name).isEqualTo(contents(client, name));
         }
     }
@@ -173,10 +194,12 @@ class RecordsIT {
         Document live = sandbox.cli().json("verify").get("live", Document.class);
         assertThat(live.getInteger("documents")).isGreaterThan(SCANS);
         assertThat(live.getList("skipped", String.class)).isEmpty();
-        assertThat(sandbox.cli().json("verify", backup, "--store-only").getInteger("documents")).isGreaterThan(SCANS);
+        assertThat(sandbox.cli().json("verify", backup, "--store-only").getInteger("documents"))
+                .isGreaterThan(SCANS);
         assertThat(cutline("verify", "no-such-backup").status()).isEqualTo(3);
         try (ObjectStore opened = open()) {
-        assertThat(compare(new Archive(opened))).isEqualTo(new LiveComparison.Result(live.getInteger("documents"), List.of(), List.of()));
+            assertThat(compare(new Archive(opened)))
+                    .isEqualTo(new LiveComparison.Result(live.getInteger("documents"), List.of(), List.of()));
         }
     }
 
@@ -186,13 +209,25 @@ class RecordsIT {
     void theComparisonNoticesSoundObjectsWithTheWrongContent() {
         try (ObjectStore opened = open()) {
             Archive copy = copyOf(opened);
-            GroupView shard = copy.view().groupsAt(end).stream().filter(group -> group.group().shard().equals("shard0")).findAny().orElseThrow();
-            UUID ids = ClusterAt.of(copy.view(), end).collection("a", "ids").orElseThrow().uuid();
-            byte[] forged = RawDocument.of(BsonDocument.parse("{_id: '42', forged: true}")).copy();
-            ChainWriter<LogState, RunRef> log = copy.log(shard.group().id()).takeOver(shard.logTail().token() + 1, "forger");
-            RunRef run = log.put(RunWriter.write(List.of(new Version(Key.of(ids, SortKey.ofId(forged)), end, 0, Version.Kind.REPLACE, forged))));
+            GroupView shard = copy.view().groupsAt(end).stream()
+                    .filter(group -> group.group().shard().equals("shard0"))
+                    .findAny()
+                    .orElseThrow();
+            UUID ids = ClusterAt.of(copy.view(), end)
+                    .collection("a", "ids")
+                    .orElseThrow()
+                    .uuid();
+            byte[] forged = RawDocument.of(BsonDocument.parse("{_id: '42', forged: true}"))
+                    .copy();
+            ChainWriter<LogState, RunRef> log =
+                    copy.log(shard.group().id()).takeOver(shard.logTail().token() + 1, "forger");
+            RunRef run = log.put(RunWriter.write(
+                    List.of(new Version(Key.of(ids, SortKey.ofId(forged)), end, 0, Version.Kind.REPLACE, forged))));
             log.commit(log.state(), List.of(run), List.of(run.object()));
-            assertThat(compare(copy).differences()).singleElement().asString().contains("a.ids differs", "other content");
+            assertThat(compare(copy).differences())
+                    .singleElement()
+                    .asString()
+                    .contains("a.ids differs", "other content");
         }
     }
 
@@ -202,8 +237,10 @@ class RecordsIT {
         sandbox.destroyCluster();
         LocalStore store = sandbox.store();
         String[] from = {"--from=" + store.url(), "--endpoint=" + store.endpoint()};
-        assertThat(LAB.cli().json("get", "a.scans", "--id", "text", from[0], from[1])).isEqualTo(new Document("_id", "text"));
-        assertThat(LAB.cli().json("verify", from[0], from[1]).getString("state")).isEqualTo("done");
+        assertThat(LAB.cli().json("get", "a.scans", "--id", "text", from[0], from[1]))
+                .isEqualTo(new Document("_id", "text"));
+        assertThat(LAB.cli().json("verify", from[0], from[1]).getString("state"))
+                .isEqualTo("done");
         String object;
         try (ObjectStore opened = open()) {
             GroupView shard = new Archive(opened).view().groupsAt(packed).getLast();
@@ -217,15 +254,20 @@ class RecordsIT {
         assertThat(verify.status()).isOne();
         Document damage = verify.json().getList("damaged", Document.class).getFirst();
         assertThat(damage.getString("object")).isEqualTo(object);
-        assertThat(Sandbox.time(damage.getList("times", Document.class).getFirst(), "from")).isLessThan(packed);
+        assertThat(Sandbox.time(damage.getList("times", Document.class).getFirst(), "from"))
+                .isLessThan(packed);
         Path dump = LAB.newFolder().resolve("dump");
-        assertThat(LAB.cli().run("export", "--time", packed.toString(), "--out", dump.toString(), from[0], from[1]).err()).contains(object);
-        assertThat(dump.getParent()).isEmptyDirectory();
+        assertThat(LAB.cli()
+                        .run("export", "--time", packed.toString(), "--out", dump.toString(), from[0], from[1])
+                        .err())
+                .contains(object);
+        assertThat(dump).isEmptyDirectory();
     }
 
     /** In pieces so small that the collection of scans takes several. */
     private static LiveComparison.Result compare(Archive archive) {
-        try (Cluster cluster = Cluster.connect(new ConnectionString(sandbox.cluster().uri()))) {
+        try (Cluster cluster =
+                Cluster.connect(new ConnectionString(sandbox.cluster().uri()))) {
             return new LiveComparison(archive, cluster.config(), new SystemClock(), 100_000).run(_ -> {});
         }
     }
@@ -239,15 +281,20 @@ class RecordsIT {
     }
 
     private static ObjectStore open() {
-        return Stores.open(StoreAddress.parse(sandbox.store().url(), sandbox.store().endpoint()));
+        return Stores.open(
+                StoreAddress.parse(sandbox.store().url(), sandbox.store().endpoint()));
     }
 
     /** Indexes, and documents in order where that is defined. */
     private static List<Object> contents(MongoClient from, String name) {
         MongoCollection<BsonDocument> collection = from.getDatabase("a").getCollection(name, BsonDocument.class);
         List<String> documents = collection.find().map(BsonDocument::toJson).into(new ArrayList<>());
-        Set<BsonDocument> indexes = name.equals("open") ? Set.of() : collection.listIndexes(BsonDocument.class).into(new HashSet<>());
-        return List.of(indexes, name.equals("ring") ? documents : documents.stream().sorted().toList());
+        Set<BsonDocument> indexes = name.equals("open")
+                ? Set.of()
+                : collection.listIndexes(BsonDocument.class).into(new HashSet<>());
+        return List.of(
+                indexes,
+                name.equals("ring") ? documents : documents.stream().sorted().toList());
     }
 
     private static List<Document> versions(String namespace, String id) {
@@ -269,7 +316,8 @@ class RecordsIT {
     private static void run(String lines) {
         lines.replace("HEX", HEX).lines().forEach(line -> {
             int space = line.indexOf(' ');
-            Document reply = client.getDatabase(line.substring(0, space)).runCommand(BsonDocument.parse(line.substring(space)));
+            Document reply =
+                    client.getDatabase(line.substring(0, space)).runCommand(BsonDocument.parse(line.substring(space)));
             assertThat(reply).as(line).doesNotContainKey("writeErrors");
         });
     }

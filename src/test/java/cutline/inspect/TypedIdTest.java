@@ -31,7 +31,8 @@ class TypedIdTest {
             {city: 'Leith', n: 2}                    | [{city: 'Leith', n: 2}]
             """)
     void readsWhatPeopleType(String typed, String readings) {
-        assertThat(TypedId.parse(typed).readings()).isEqualTo(BsonArray.parse(readings).getValues());
+        assertThat(TypedId.parse(typed).readings())
+                .isEqualTo(BsonArray.parse(readings).getValues());
     }
 
     @Test
@@ -43,6 +44,8 @@ class TypedIdTest {
     @ParameterizedTest
     @ValueSource(strings = {"", "{a: ", "{a: 1}}", "\"a\", b: 1", "ObjectId('12')", "{\"$oid\": \"zz\"}", "\"open"})
     void brokenJsonIsRefusedRatherThanTakenForAString(String typed) {
-        assertThatIllegalArgumentException().isThrownBy(() -> TypedId.parse(typed)).withMessageContaining("write");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> TypedId.parse(typed))
+                .withMessageContaining("write");
     }
 }

@@ -59,7 +59,9 @@ class OplogDecoderTest {
     @Test
     void aTransactionWhoseStartWasMissedCannotCommit() {
         transaction(9, 8, PREPARE);
-        assertThatThrownBy(() -> transaction(14, 9, COMMIT)).isInstanceOf(NotUnderstood.class).hasMessageContaining("not seen");
+        assertThatThrownBy(() -> transaction(14, 9, COMMIT))
+                .isInstanceOf(NotUnderstood.class)
+                .hasMessageContaining("not seen");
         assertThatThrownBy(() -> transaction(15, 7, COMMIT)).isInstanceOf(NotUnderstood.class);
         assertThat(versions).isEmpty();
     }
@@ -78,15 +80,16 @@ class OplogDecoderTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "{op: 'x', ns: 'a.b', o: {}}",
-        "{op: 'i', ns: 'a.b', o: {_id: 1}}",
-        "{op: 'u', ns: 'a.b', " + UI + ", o2: {_id: 1}, o: {$v: 3, diff: {}}}",
-        "{op: 'c', ns: 'a.$cmd', " + UI + ", o: {truncateRange: 'b'}}",
-        "{op: 'c', ns: 'a.$cmd', " + UI + ", o: {collMod: 'b', somethingNew: 1}}",
-        "{op: 'c', ns: 'admin.$cmd', " + UI + ", o: {renameCollection: 'admin.x', to: 'admin.system.users'}}",
-        "{op: 'c', ns: 'admin.$cmd', multiOpType: 9, o: {applyOps: []}}"
-    })
+    @ValueSource(
+            strings = {
+                "{op: 'x', ns: 'a.b', o: {}}",
+                "{op: 'i', ns: 'a.b', o: {_id: 1}}",
+                "{op: 'u', ns: 'a.b', " + UI + ", o2: {_id: 1}, o: {$v: 3, diff: {}}}",
+                "{op: 'c', ns: 'a.$cmd', " + UI + ", o: {truncateRange: 'b'}}",
+                "{op: 'c', ns: 'a.$cmd', " + UI + ", o: {collMod: 'b', somethingNew: 1}}",
+                "{op: 'c', ns: 'admin.$cmd', " + UI + ", o: {renameCollection: 'admin.x', to: 'admin.system.users'}}",
+                "{op: 'c', ns: 'admin.$cmd', multiOpType: 9, o: {applyOps: []}}"
+            })
     void anUnknownShapeIsRefusedBeforeAnyOfItsEntryIsEmitted(String operation) {
         assertThatThrownBy(() -> accept(11, "{op: 'c', o: {applyOps: [" + INSERT + ", " + operation + "]}}"))
                 .isInstanceOf(NotUnderstood.class);
@@ -101,12 +104,17 @@ class OplogDecoderTest {
     }
 
     private void transaction(int time, int previous, String object) {
-        accept(time, "{op: 'c', ns: 'admin.$cmd', lsid: {id: 1}, txnNumber: 1, prevOpTime: {ts: Timestamp(%d, %d)}, o: {%s}}"
-                .formatted(previous == 0 ? 0 : 1, previous, object));
+        accept(
+                time,
+                "{op: 'c', ns: 'admin.$cmd', lsid: {id: 1}, txnNumber: 1, prevOpTime: {ts: Timestamp(%d, %d)}, o: {%s}}"
+                        .formatted(previous == 0 ? 0 : 1, previous, object));
     }
 
     private void accept(int time, String entry) {
-        decoder.accept(RawDocument.of(BsonDocument.parse(entry).append("ts", at(time).bson())).copy(), versions::add);
+        decoder.accept(
+                RawDocument.of(BsonDocument.parse(entry).append("ts", at(time).bson()))
+                        .copy(),
+                versions::add);
     }
 
     private static ClusterTime at(int increment) {

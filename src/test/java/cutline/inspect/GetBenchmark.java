@@ -1,0 +1,80 @@
+package cutline.inspect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import cutline.archive.Archive;
+import cutline.base.ClusterTime;
+import cutline.base.Units;
+import cutline.kit.Lab;
+import cutline.lab.sandbox.Cli;
+import cutline.lab.sandbox.LocalStore;
+import cutline.lab.server.Fault;
+import cutline.lab.server.FaultyStoreProxy;
+import cutline.past.ClusterAt;
+import cutline.store.MemoryStore;
+import cutline.store.ObjectStore;
+import cutline.store.StoreAddress;
+import cutline.store.Stores;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.bson.BsonInt32;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Times the real commands, each in a new JVM, at the end of a week of layers with 20 ms added to every store call. */
+class GetBenchmark {
+    @RegisterExtension
+    static final Lab LAB = new Lab();
+
+    private static final int RUNS = Integer.getInteger("runs", 20);
+    private static final ClusterTime LAST = ClusterTime.of(SyntheticWeek.START + SyntheticWeek.SECONDS, 0);
+
+    @ParameterizedTest
+    @ValueSource(ints = {100_000, 1_000_000})
+    void getAndHistory(int documents) throws IOException {
+        MemoryStore week = new MemoryStore();
+        new SyntheticWeek(new Archive(week), documents).store();
+        week.resetCounts();
+        ClusterAt cluster = ClusterAt.of(new Archive(week).view(), LAST);
+        assertThat(new Lookup(cluster, cluster.collection("a", "parcels").orElseThrow())
+                        .find(List.of(new BsonInt32(documents / 2))))
+                .hasSize(1);
+        System.out.printf(
+                "%d documents: one get makes %d requests for %s%n",
+                documents, week.requests(), Units.bytes(week.bytesRead()));
+        LocalStore store = LAB.store();
+        try (ObjectStore real = Stores.open(StoreAddress.parse(store.url(), store.endpoint()));
+                FaultyStoreProxy proxy = new FaultyStoreProxy(store.endpoint())) {
+            real.each(week.list(""), object -> real.create(object.key(), week.require(object.key())));
+            proxy.inject(_ -> true, Fault.delay(Duration.ofMillis(20)));
+            for (String command : List.of("get", "history")) {
+                time(command, documents, store, proxy);
+            }
+        }
+    }
+
+    private static void time(String command, int documents, LocalStore store, FaultyStoreProxy proxy) {
+        Random random = new Random(1);
+        List<Long> millis = new ArrayList<>();
+        int before = proxy.exchanges().size();
+        for (int run = 0; run < RUNS; run++) {
+            String id = String.valueOf(random.nextInt(documents));
+            Cli.Result result = LAB.cli()
+                    .run(command, "a.parcels", "--id", id, "--from", store.url(), "--endpoint", proxy.endpoint());
+            assertThat(result.succeeded().out()).contains(id);
+            millis.add(result.elapsed().toMillis());
+        }
+        millis.sort(null);
+        System.out.printf(
+                "%d documents: %s takes %d ms at p50 and %d ms at p95, with %d requests%n",
+                documents,
+                command,
+                millis.get(RUNS / 2),
+                millis.get(Math.ceilDiv(RUNS * 95, 100) - 1),
+                (proxy.exchanges().size() - before) / RUNS);
+    }
+}
