@@ -45,7 +45,7 @@ final class Chores implements AutoCloseable {
         Reimage reimage = new Reimage(site.group(), site.control(), site.clock());
         every(AgentInfo.HEARTBEAT, () -> heartbeat(version));
         every(OFTEN, enrolment::checkIfDue);
-        every(SOMETIMES, this::rememberStore);
+        every(OFTEN, this::meetStore);
         every(SOMETIMES, new Lookout(site, reader, state)::look);
         every(SOMETIMES, this::deleteEndedLeases);
         every(SOMETIMES, () -> reimage(reimage));
@@ -80,10 +80,12 @@ final class Chores implements AutoCloseable {
                                 version));
     }
 
-    private void rememberStore() {
+    /** The first request through the SDK takes a second, which the first job should not have to wait for. */
+    private void meetStore() {
         site.board().get().store().filter(store -> !store.equals(remembered)).ifPresent(store -> {
             state.remember(store);
             remembered = store;
+                    site.archive(store).ledger().read();
         });
     }
 

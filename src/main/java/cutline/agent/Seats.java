@@ -44,7 +44,7 @@ final class Seats {
         seats.forEach((duty, seat) -> {
             if (!duties.containsKey(duty)) {
                 seats.remove(duty);
-                seat.turn().ifPresent(turn -> turn.stop("the job has ended"));
+                seat.turn().ifPresent(RunningTurn::abandon);
             }
         });
         boolean waiting = false;

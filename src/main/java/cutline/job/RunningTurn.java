@@ -70,6 +70,12 @@ public final class RunningTurn {
         stop(reason, UnaryOperator.identity());
     }
 
+    /** Stops a turn whose job has ended, so that there is nothing to hand over. */
+    public void abandon() {
+        hold().lose(new Fenced("the job has ended", hold().token()));
+        stop("the job has ended");
+    }
+
     private void stop(String reason, UnaryOperator<Lease> lastChange) {
         if (!hasEnded()) {
             turn.giveUp(reason, lastChange);

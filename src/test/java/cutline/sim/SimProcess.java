@@ -17,6 +17,9 @@ final class SimProcess implements Clock {
     private static final int LONGEST_FAULT_MS = 60_000;
     private static final int CLOCK_ERROR_SECONDS = 300;
 
+    /** A takeover is a few requests long, and is where the races are. */
+    private static final int TAKEOVER_RISK = 8;
+
     final String name;
     final Control control;
     final Archive archive;
@@ -110,7 +113,7 @@ final class SimProcess implements Clock {
     }
 
     private void travel() {
-        if (fragile && world.strikes(world.processFaults)) {
+        if (fragile && world.strikes(world.processFaults * (isTakingOver() ? TAKEOVER_RISK : 1))) {
             switch (world.random.nextInt(6)) {
                 case 0 -> crashed = true;
                 case 1 -> cutOffUntil = uptime().plus(faultLength());
@@ -118,6 +121,11 @@ final class SimProcess implements Clock {
             }
         }
         sleep(Duration.ofMillis(world.random.nextInt(LATENCY_MS)));
+    }
+
+    private static boolean isTakingOver() {
+        Hold hold = hold();
+        return hold != null && !hold.holder().equals(hold.lease().active());
     }
 
     private void deliverLate(Supplier<?> request) {

@@ -19,7 +19,7 @@ class SimulationTest {
     private static final long FIRST = Long.getLong("sim.first", 0);
     private static final int CORES = Runtime.getRuntime().availableProcessors();
     private static final long SEEDS = Long.getLong("sim.seeds", 64L * CORES);
-    private static final int SEEDS_TO_CATCH_A_MUTANT = 4000;
+    private static final int SEEDS_TO_CATCH_A_MUTANT = 2000;
 
     @Test
     void everySeedKeepsThePromises() {
