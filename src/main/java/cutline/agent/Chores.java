@@ -85,7 +85,7 @@ final class Chores implements AutoCloseable {
         site.board().get().store().filter(store -> !store.equals(remembered)).ifPresent(store -> {
             state.remember(store);
             remembered = store;
-                    site.archive(store).ledger().read();
+            site.archive(store).ledger().read();
         });
     }
 

@@ -37,18 +37,21 @@ class ConflictIT {
                 .map(Cli.Running::await)
                 .toList();
 
-        List<Cli.Result> winners = results.stream().filter(result -> result.status() == 0).toList();
+        List<Cli.Result> winners =
+                results.stream().filter(result -> result.status() == 0).toList();
         assertThat(winners).hasSize(1);
         String running = winners.getFirst().json().getString("id");
         assertThat(results).filteredOn(result -> result.status() != 0).allSatisfy(loser -> {
             assertThat(loser.status()).isEqualTo(REFUSED);
-            assertThat(loser.json().getString("reason")).contains(running, "started at", System.getProperty("user.name"));
+            assertThat(loser.json().getString("reason"))
+                    .contains(running, "started at", System.getProperty("user.name"));
         });
         Cli.Result restore = drill.cli().run("restore", "--backup", earlier, "--yes");
         assertThat(restore.status()).isEqualTo(REFUSED);
         assertThat(restore.err()).contains(running);
 
-        Drill.report("cancel ms", drill.cli().run("cancel").succeeded().elapsed().toMillis());
+        Drill.report(
+                "cancel ms", drill.cli().run("cancel").succeeded().elapsed().toMillis());
         String next = drill.startBackup("--full");
         assertThat(drill.await(running).getString("reason")).contains("cancelled");
         drill.requireExact(next);
@@ -58,7 +61,8 @@ class ConflictIT {
     void killingTheCommandChangesNothing() {
         Cli.Running command = drill.cli().start("backup", "--full", "--max-rate", Drill.SLOW_RATE);
         Await.value("a holder", () -> drill.sandbox.heldGroup(SHARD));
-        String backup = drill.cli().json("status").get("operation", Document.class).getString("id");
+        String backup =
+                drill.cli().json("status").get("operation", Document.class).getString("id");
 
         command.process().destroyForcibly();
 

@@ -136,10 +136,13 @@ final class Drill implements AutoCloseable {
     }
 
     void awaitHalfCopied(String backup, String group) {
-        Await.until("half of the copy of " + group, () -> lease(backup, group)
-                .map(Lease::progress)
-                .filter(progress -> progress.bytesTotal() > 0 && 3 * progress.bytesDone() >= progress.bytesTotal())
-                .isPresent());
+        Await.until(
+                "half of the copy of " + group,
+                () -> lease(backup, group)
+                        .map(Lease::progress)
+                        .filter(progress ->
+                                progress.bytesTotal() > 0 && 3 * progress.bytesDone() >= progress.bytesTotal())
+                        .isPresent());
     }
 
     Node member(Holder holder) {

@@ -36,15 +36,19 @@ class LaggingShardIT {
         Instant stopped = Instant.now();
         String backup = drill.startBackup("--full");
         for (String group : List.of(SHARD, OTHER_SHARD)) {
-            Await.until(group + "'s copy", () -> drill.lease(backup, group)
-                    .filter(lease -> lease.state() == Lease.State.DONE)
-                    .isPresent());
+            Await.until(
+                    group + "'s copy",
+                    () -> drill.lease(backup, group)
+                            .filter(lease -> lease.state() == Lease.State.DONE)
+                            .isPresent());
         }
         Instant copied = Instant.now();
         Drill.sleepUntil(stopped.plus(LAG));
 
         Document status = drill.cli().json("status");
-        assertThat(status.get("operation", Document.class).getString("doing")).contains(SHARD).doesNotContain(OTHER_SHARD);
+        assertThat(status.get("operation", Document.class).getString("doing"))
+                .contains(SHARD)
+                .doesNotContain(OTHER_SHARD);
         assertThat(status.getList("groups", Document.class))
                 .filteredOn(group -> group.get("lagSeconds", Number.class).longValue() >= LAG.toSeconds() - 2)
                 .map(group -> group.getString("name"))
@@ -56,10 +60,15 @@ class LaggingShardIT {
                         && exchange.call().arrived().isAfter(copied));
 
         secondaries.forEach(Drill::startReplication);
-        drill.cluster.group(SHARD).primary().admin(Document.parse("{appendOplogNote: 1, data: {}, writeConcern: {w: 'majority'}}"));
+        drill.cluster
+                .group(SHARD)
+                .primary()
+                .admin(Document.parse("{appendOplogNote: 1, data: {}, writeConcern: {w: 'majority'}}"));
         Instant caughtUp = Instant.now();
         Await.until("the backup's end", () -> drill.hasEnded(backup));
-        Drill.report("ms from catching up to done", Duration.between(caughtUp, Instant.now()).toMillis());
+        Drill.report(
+                "ms from catching up to done",
+                Duration.between(caughtUp, Instant.now()).toMillis());
         drill.requireExact(backup);
     }
 
@@ -74,7 +83,9 @@ class LaggingShardIT {
         String backup = drill.startBackup("--full");
 
         assertThat(drill.await(backup).getString("state")).isEqualTo("done");
-        Drill.report("ms for a backup begun as a secondary stops", Duration.between(stopped, Instant.now()).toMillis());
+        Drill.report(
+                "ms for a backup begun as a secondary stops",
+                Duration.between(stopped, Instant.now()).toMillis());
         Drill.startReplication(laggard);
         drill.requireExact(backup);
     }

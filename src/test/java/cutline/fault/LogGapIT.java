@@ -28,7 +28,8 @@ class LogGapIT {
     @Test
     void aGapIsShownAndRefusedAndTheGroupIsImagedAgainUnprompted() throws Exception {
         Drill drill = Drill.start(LAB, ClusterSpec.sharded(2).oplogMb(2).mongodArguments("--syncdelay=1"), Drill.DATA);
-        long fullBytes = drill.cli().json("backup").get("bytesRead", Number.class).longValue();
+        long fullBytes =
+                drill.cli().json("backup").get("bytesRead", Number.class).longValue();
         Snapshot before = drill.judge.now();
         drill.sandbox.awaitRestorable(ClusterTime.of(before.time()));
         ReplicaSet shard = drill.cluster.group(SHARD);
@@ -38,18 +39,26 @@ class LogGapIT {
         Node primary = shard.primary();
         Await.until("every oplog to wrap", () -> {
             primary.admin(FILLER);
-            return shard.members().stream().allMatch(member -> LostNodeIT.oplogEnd(member, 1).compareTo(inGap) > 0);
+            return shard.members().stream()
+                    .allMatch(member -> LostNodeIT.oplogEnd(member, 1).compareTo(inGap) > 0);
         });
         shard.members().forEach(member -> drill.sandbox.agent(member).start());
 
-        Await.until("a second span", () -> drill.cli().json("list").getList("restorable", Document.class).size() == 2);
+        Await.until(
+                "a second span",
+                () -> drill.cli()
+                                .json("list")
+                                .getList("restorable", Document.class)
+                                .size()
+                        == 2);
         List<Document> backups = drill.cli().json("list").getList("backups", Document.class);
         assertThat(backups)
                 .as("only the shard with the gap was copied")
                 .hasSize(2)
                 .anyMatch(backup -> backup.get("bytesRead", Number.class).longValue() < fullBytes * 3 / 4);
         assertThat(drill.cli().run("status").out()).contains("gap");
-        Cli.Result refusal = drill.cli().run("restore", "--yes", "--time", ClusterTime.of(inGap).toString());
+        Cli.Result refusal = drill.cli()
+                .run("restore", "--yes", "--time", ClusterTime.of(inGap).toString());
         assertThat(refusal.status()).isEqualTo(REFUSED);
         assertThat(refusal.err()).contains("gap", "nearest");
 

@@ -43,7 +43,9 @@ class LostMajorityIT {
         Instant since = Instant.now();
         Path outcome = drill.sandbox.store().bucketFolder().resolve("tollmere/outcomes/" + backup);
         Await.until("the outcome", STATED_TIME, () -> Files.exists(outcome));
-        Drill.report("ms until failed, without " + name, Duration.between(since, Instant.now()).toMillis());
+        Drill.report(
+                "ms until failed, without " + name,
+                Duration.between(since, Instant.now()).toMillis());
 
         lost.forEach(drill::revive);
         group.awaitHealthy();

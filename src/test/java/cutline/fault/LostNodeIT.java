@@ -5,16 +5,13 @@ import static cutline.fault.Drill.OTHER_SHARD;
 import static cutline.fault.Drill.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.mongodb.client.model.Sorts;
 import cutline.control.Holder;
 import cutline.kit.Lab;
 import cutline.lab.load.Tollmere;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Node;
 import java.time.Instant;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.bson.BsonTimestamp;
 import org.bson.Document;
 import org.junit.jupiter.api.Test;
@@ -33,7 +30,8 @@ class LostNodeIT {
     @ParameterizedTest
     @EnumSource
     void theReplacementKeepsWhatWasCommitted(Tollmere.Ids ids) throws Exception {
-        Drill drill = Drill.start(LAB, ClusterSpec.sharded(1), Tollmere.of(5, SHIPMENTS).with(ids));
+        Drill drill = Drill.start(
+                LAB, ClusterSpec.sharded(1), Tollmere.of(5, SHIPMENTS).with(ids));
         String backup = drill.startBackup("--max-rate", "6MB");
         drill.awaitHalfCopied(backup, SHARD);
         Holder holder = drill.holder(backup, SHARD);
@@ -43,7 +41,10 @@ class LostNodeIT {
         assertThat(drill.successor(backup, SHARD, holder, Instant.now()).host()).isNotEqualTo(holder.host());
 
         long read = drill.requireExact(backup).get("bytesRead", Number.class).longValue();
-        long once = drill.cli().json("backup", "--full").get("bytesRead", Number.class).longValue();
+        long once = drill.cli()
+                .json("backup", "--full")
+                .get("bytesRead", Number.class)
+                .longValue();
         Drill.report("bytes read with " + ids + " ids", read + " against " + once + ", killed at " + saved);
         assertThat(read - once).as("bytes read again").isLessThan(saved / 2);
     }
@@ -63,7 +64,8 @@ class LostNodeIT {
         Node watched = drill.cluster.group(SHARD).primary();
         BsonTimestamp mark = oplogEnd(watched, -1);
         while (!drill.hasEnded(backup)) {
-            watched.admin(new Document("appendOplogNote", 1).append("data", new Document("filler", "x".repeat(FILLER_BYTES))));
+            watched.admin(new Document("appendOplogNote", 1)
+                    .append("data", new Document("filler", "x".repeat(FILLER_BYTES))));
             Drill.sleepUntil(Instant.now().plusMillis(100));
             if (oplogEnd(watched, 1).compareTo(mark) > 0) {
                 wraps++;

@@ -49,7 +49,8 @@ class StalledHolderIT {
         assertThat(late)
                 .filteredOn(exchange -> exchange.call().target().contains("/slots/"))
                 .isNotEmpty()
-                .allSatisfy(chunk -> assertThat(bucket.resolveSibling(chunk.call().target().substring(1)))
+                .allSatisfy(chunk -> assertThat(
+                                bucket.resolveSibling(chunk.call().target().substring(1)))
                         .isEmptyFile());
         drill.requireExact(backup);
     }
@@ -79,7 +80,8 @@ class StalledHolderIT {
         Holder holder = drill.holder(job, group);
         Child agent = drill.agent(holder);
         long pid = agent.handle().pid();
-        Predicate<StoreCall> toChain = call -> call.pid() == pid && call.isPut() && call.target().contains(chain);
+        Predicate<StoreCall> toChain =
+                call -> call.pid() == pid && call.isPut() && call.target().contains(chain);
         Instant takenOver;
         try (Rule held = drill.store.inject(toChain.and(call -> call.target().contains(caughtWrite)), Fault.HOLD)) {
             held.awaitHits(1, Await.PATIENCE);
@@ -94,7 +96,8 @@ class StalledHolderIT {
         Drill.sleepUntil(Instant.now().plusSeconds(3));
 
         List<Exchange> late = drill.store.exchanges().stream()
-                .filter(exchange -> toChain.test(exchange.call()) && exchange.answered().isAfter(takenOver))
+                .filter(exchange ->
+                        toChain.test(exchange.call()) && exchange.answered().isAfter(takenOver))
                 .toList();
         assertThat(late).isNotEmpty().allMatch(exchange -> exchange.status() == PRECONDITION_FAILED);
         return late;

@@ -37,7 +37,8 @@ class TroubledAgentIT {
         Node member = drill.cluster.group(CONFIG).secondaries().getFirst();
         String backup;
         try (SocksProxy network = new SocksProxy()) {
-            Child agent = drill.sandbox.startAgent(member, AgentSpec.of("mongodb://" + member.address() + network.options()));
+            Child agent =
+                    drill.sandbox.startAgent(member, AgentSpec.of("mongodb://" + member.address() + network.options()));
             int oldLog = agent.log().length();
             Await.until("the agent", () -> agent.log().substring(oldLog).contains("standing beside"));
             backup = drill.startBackup("--full", "--max-rate", "160KB");
@@ -56,9 +57,11 @@ class TroubledAgentIT {
         Holder holder = drill.holder(backup, SHARD);
         long pid = drill.agent(holder).handle().pid();
 
-        try (Rule hang = drill.store.inject(call -> call.pid() == pid && call.target().contains(backup), Fault.HOLD)) {
+        try (Rule hang =
+                drill.store.inject(call -> call.pid() == pid && call.target().contains(backup), Fault.HOLD)) {
             hang.awaitHits(1, Await.PATIENCE);
-            assertThat(drill.successor(backup, SHARD, holder, Instant.now()).host()).isNotEqualTo(holder.host());
+            assertThat(drill.successor(backup, SHARD, holder, Instant.now()).host())
+                    .isNotEqualTo(holder.host());
             Await.until("the backup's end", () -> drill.hasEnded(backup));
         }
         drill.requireExact(backup);

@@ -4,6 +4,7 @@ import cutline.archive.Archive;
 import cutline.chain.Chain;
 import cutline.control.Lease;
 import cutline.job.Hold;
+import cutline.store.ObjectStore;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -30,17 +31,27 @@ final class OnlyTheCurrentHolder {
         if (writer == null || !key.startsWith(folderOf(writer.lease()) + "/")) {
             return;
         }
-        boolean harmless = bytes.length == 0
-                || Arrays.equals(earlier, bytes)
-                || (key.contains(Chain.LINKS) && Chain.isSeal(world.store, key));
+        boolean harmless = bytes.length == 0 || Arrays.equals(earlier, bytes) || isSealThatDisplacesNobody(key, writer);
         long shown = shownTokens.getOrDefault(folderOf(writer.lease()), 0L);
         Violation.unless(
-                harmless || writer.token() >= shown,
+                writer.token() >= shown || harmless,
                 this,
                 "the store took %s from token %d after token %d had taken over",
                 key,
                 writer.token(),
                 shown);
+    }
+
+    /** One that landed where a link had been deleted, or that closes the chain of a backup that has ended. */
+    private boolean isSealThatDisplacesNobody(String key, Hold writer) {
+        String tail = world.store.list(folderOf(writer.lease()) + Chain.LINKS, 1).stream()
+                .map(ObjectStore.Listed::key)
+                .findFirst()
+                .orElse("");
+        return key.contains(Chain.LINKS)
+                && Chain.isSeal(world.store, key)
+                && (!key.equals(tail)
+                        || world.archive.outcome(writer.lease().job()).isPresent());
     }
 
     private boolean hasChain(Lease lease) {

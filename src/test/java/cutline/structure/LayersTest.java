@@ -1,0 +1,95 @@
+package cutline.structure;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaPackage;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The folders depend one way, in the order that docs/architecture.md lists them. */
+class LayersTest {
+    private static final List<String> LOWEST_FIRST = List.of(
+            "base",
+            "bson",
+            "store",
+            "run",
+            "fold",
+            "oplog",
+            "chain",
+            "archive",
+            "past",
+            "control",
+            "mongo",
+            "job",
+            "log",
+            "image",
+            "backup",
+            "retention",
+            "compaction",
+            "inspect",
+            "restore",
+            "agent",
+            "monitor",
+            "cli",
+            "lab");
+
+    private static final JavaClasses PRODUCT = new ClassFileImporter()
+            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .importPackages("cutline");
+
+    @Test
+    void everyFolderHasAPlace() {
+        assertThat(PRODUCT.getPackage("cutline").getSubpackages())
+                .map(JavaPackage::getRelativeName)
+                .containsExactlyInAnyOrderElementsOf(LOWEST_FIRST);
+    }
+
+    @Test
+    void noFolderUsesOneAboveIt() {
+        for (int i = 0; i < LOWEST_FIRST.size() - 1; i++) {
+            noClasses()
+                    .that()
+                    .resideInAnyPackage(packages(LOWEST_FIRST.subList(i, i + 1)))
+                    .and()
+                    .doNotHaveFullyQualifiedName("cutline.cli.Main")
+                    .should()
+                    .dependOnClassesThat()
+                    .resideInAnyPackage(packages(LOWEST_FIRST.subList(i + 1, LOWEST_FIRST.size())))
+                    .check(PRODUCT);
+        }
+    }
+
+    @Test
+    void theFoldAndTheProtocolKnowNeitherTheDriverNorTheRealClock() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(
+                        packages(LOWEST_FIRST.subList(LOWEST_FIRST.indexOf("run"), LOWEST_FIRST.indexOf("mongo"))))
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("com.mongodb..")
+                .orShould()
+                .callMethod(Instant.class, "now")
+                .check(PRODUCT);
+    }
+
+    @Test
+    void theJudgeSharesNoCodeWithTheProduct() {
+        noClasses()
+                .that()
+                .resideInAPackage("cutline.lab.judge..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(packages(LOWEST_FIRST.subList(0, LOWEST_FIRST.indexOf("lab"))))
+                .check(PRODUCT);
+    }
+
+    private static String[] packages(List<String> folders) {
+        return folders.stream().map(folder -> "cutline." + folder + "..").toArray(String[]::new);
+    }
+}
