@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -85,6 +86,10 @@ final class RestoreCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         Scope scope = part.scope();
+        if (!part.ids.isEmpty() && (users || keepTtlPaused)) {
+            throw new WrongUsage(
+                    "--id changes only those documents, so --users and --keep-ttl-paused do not go with it");
+        }
         StoreAddress from = store.from().orElse(null);
         try (Cluster cluster = store.cluster().connect();
                 OpenStores stores = new OpenStores()) {
@@ -104,12 +109,15 @@ final class RestoreCommand implements Callable<Integer> {
     }
 
     private Request request(Cluster cluster, Archive source, Scope scope, @Nullable StoreAddress from) {
+        ClusterTime time = time(source);
+        List<BsonDocument> ids = part.ids(source, time);
+        Request.Method route = method == Method.REWIND ? Request.Method.REWIND : Request.Method.LOAD;
         return new Request(
-                time(source),
+                time,
                 from,
                 scope,
-                method == Method.REWIND ? Request.Method.REWIND : Request.Method.LOAD,
-                List.of(),
+                ids.isEmpty() ? route : Request.Method.DOCUMENTS,
+                ids,
                 users,
                 keepTtlPaused,
                 !noUndo,

@@ -1,11 +1,19 @@
 package cutline.cli;
 
 import com.mongodb.MongoNamespace;
+import cutline.archive.Archive;
+import cutline.base.ClusterTime;
+import cutline.base.Refused;
+import cutline.inspect.Lookup;
+import cutline.inspect.Lookup.Found;
 import cutline.oplog.Namespaces;
+import cutline.past.ClusterAt;
 import cutline.restore.plan.Name;
 import cutline.restore.plan.Scope;
 import java.util.ArrayList;
 import java.util.List;
+import org.bson.BsonDocument;
+import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -21,9 +29,49 @@ final class RestoreScope {
     @Nullable
     String as;
 
+    @Option(names = "--id", paramLabel = "JSON", description = "Only the document with this _id. May be repeated.")
+    List<String> ids = new ArrayList<>();
+
+    /** The ids as they are stored, each as {@code {_id: value}}. Every one must have had a document. */
+    List<BsonDocument> ids(Archive source, ClusterTime time) {
+        if (ids.isEmpty()) {
+            return List.of();
+        }
+        ClusterAt past = ClusterAt.of(source.view(), time);
+        Name name = Name.parse(scope().only().getFirst());
+        Lookup lookup = new Lookup(
+                past,
+                past.collection(name.db(), name.collection())
+                        .orElseThrow(() -> new Refused(name + " was not a collection at " + time.describe())));
+        return ids.stream()
+                .map(typed -> storedId(lookup, name, typed))
+                .distinct()
+                .toList();
+    }
+
+    private static BsonDocument storedId(Lookup lookup, Name name, String typed) {
+        DocumentOption document = new DocumentOption();
+        document.namespace = name.toString();
+        document.id = typed;
+        List<BsonValue> found =
+                lookup.find(document.id().readings()).stream().map(Found::id).toList();
+        if (found.isEmpty()) {
+            throw document.missing(
+                    "at " + lookup.cluster().time().describe(),
+                    lookup.find(document.id().nearMisses()).stream()
+                            .map(Found::id)
+                            .toList());
+        }
+        document.requireOneMeaning(found);
+        return new BsonDocument("_id", found.getFirst());
+    }
+
     Scope scope() {
         List<String> entries =
                 only.stream().map(entry -> name("--only", entry)).distinct().toList();
+        if (!ids.isEmpty() && (entries.size() != 1 || Scope.namesDatabase(entries.getFirst()) || as != null)) {
+            throw new WrongUsage("--id needs exactly one --only DB.COLL, and no --as; 'cutline get' prints a document");
+        }
         if (as == null) {
             return new Scope(entries, null);
         }

@@ -32,6 +32,10 @@ record Restoring(Sandbox sandbox) {
     }
 
     Cli.Result attempt(Snapshot to, String... options) {
+        return start(to, options).await();
+    }
+
+    Cli.Running start(Snapshot to, String... options) {
         String[] restore = {
             "restore",
             "--yes",
@@ -41,7 +45,7 @@ record Restoring(Sandbox sandbox) {
             "--time",
             ClusterTime.of(to.time()).toString()
         };
-        return sandbox.cli().run(ObjectArrays.concat(restore, options, String.class));
+        return sandbox.cli().start(ObjectArrays.concat(restore, options, String.class));
     }
 
     Document restore(Snapshot to, String... options) {

@@ -1,5 +1,6 @@
 package cutline.restore.steps;
 
+import cutline.base.Failure;
 import cutline.base.Records;
 import cutline.base.Refused;
 import cutline.control.Control;
@@ -11,6 +12,7 @@ import cutline.control.Rows;
 import cutline.restore.plan.Name;
 import cutline.restore.plan.Placement;
 import cutline.restore.plan.Request;
+import cutline.store.StoreUnavailable;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -95,12 +97,18 @@ public final class Ending {
             new WriteBlock(control, target).apply();
         }
         history.mirror(state);
-        if (verdict.cleanAt() == null) {
-            dropStaging(state);
-        } else {
+        if (verdict.cleanAt() != null) {
             history.markClean(verdict.cleanAt());
         }
-        release(state);
+        try {
+            if (verdict.cleanAt() == null) {
+                dropStaging(state);
+            }
+            release(state);
+        } catch (Failure | StoreUnavailable e) {
+            // What made the restore fail may also stop the tidying, and must not keep the lock from being freed.
+            control.bulletin().post(state.operation(), "agent", "will tidy up later: " + e.getMessage());
+        }
     }
 
     private void advance(State state, Phase from, Phase to) {

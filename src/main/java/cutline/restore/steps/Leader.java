@@ -46,6 +46,9 @@ public final class Leader {
             Function<State, Route> routes) {
         String operation = hold.lease().job();
         Command command = Command.take(history.control(), operation, hold.token(), previous -> {
+            if (previous != null && previous.phase() != Phase.SWEPT) {
+                history.unpin(previous);
+            }
             Placement placement = check.apply(previous == null ? null : previous.dirty());
             return State.begin(operation, request, placement, previous);
         });

@@ -62,10 +62,12 @@ public record MongoTarget(Hosts hosts) implements Target {
 
     @Override
     public void drop(Name name, UUID uuid) {
+        // Sharded buckets can be dropped only by their view's name, and others take a UUID only under their own.
+        boolean byView = name.holdsBuckets()
+                && !hosts.config("collections", Fields.of("_id", name)).isEmpty();
+        BsonDocument drop = Fields.of("drop", (byView ? name.visible() : name).collection(), "collectionUUID", uuid);
         Rejected.unless(
-                () -> hosts.router().change(name.db(), Fields.of("drop", name.collection(), "collectionUUID", uuid)),
-                Rejected.UUID_MISMATCH,
-                Rejected.NAMESPACE_NOT_FOUND);
+                () -> hosts.router().change(name.db(), drop), Rejected.UUID_MISMATCH, Rejected.NAMESPACE_NOT_FOUND);
     }
 
     @Override

@@ -1,0 +1,206 @@
+package cutline.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.mongodb.client.MongoCollection;
+import com.mongodb.client.model.Filters;
+import cutline.kit.Lab;
+import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.Cli;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Sandbox;
+import java.util.function.IntFunction;
+import org.bson.BsonDocument;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Parts of a live cluster, TTL and accounts. Each test has a database of its own. */
+class PartialRestoreIT {
+    @RegisterExtension
+    static final Lab LAB = new Lab();
+
+    private static Restoring cluster;
+
+    @BeforeAll
+    static void start() {
+        Sandbox sandbox = LAB.sandbox(
+                ClusterSpec.sharded(2).members(1).mongodArguments("--setParameter", "ttlMonitorSleepSecs=1"));
+        sandbox.init();
+        sandbox.cli().json("backup");
+        cluster = new Restoring(sandbox);
+    }
+
+    @Test
+    void replacesOnlyWhatIsNamedWhileClientsWrite() {
+        run("admin", "{shardCollection: 'only.orders', key: {_id: 'hashed'}}");
+        insert("only", "orders", 500, i -> "{_id: %d}".formatted(i));
+        insert("only", "kept", 1, _ -> "{_id: 1}");
+        insert("only_db", "old", 5, i -> "{_id: %d}".formatted(i));
+        Snapshot good = cluster.remember();
+        run("only", "{delete: 'orders', deletes: [{q: {_id: {$gt: 9}}, limit: 0}]}");
+        run("only_db", "{drop: 'old'}");
+        insert("only_db", "new", 1, _ -> "{}");
+
+        Cli.Running restore = cluster.start(good, "--only", "only.orders", "--only", "only_db");
+        long writes = 0;
+        for (; !restore.result().isDone(); writes++) {
+            insert("only", "kept", 1, _ -> "{}");
+        }
+
+        restore.await().succeeded();
+        assertThat(good.only(PartialRestoreIT::isRestored)
+                        .differencesTo(cluster.judge().now().only(PartialRestoreIT::isRestored)))
+                .isEmpty();
+        assertThat(collection("only", "kept").countDocuments()).isEqualTo(writes + 1);
+    }
+
+    @Test
+    void restoresUnderAnotherNameAndNeverOverwrites() {
+        run("admin", "{shardCollection: 'as.orders', key: {k: 'hashed'}}");
+        insert("as", "orders", 100, i -> "{k: %d}".formatted(i));
+        Snapshot good = cluster.remember();
+        run("as", "{delete: 'orders', deletes: [{q: {k: {$gt: 9}}, limit: 0}]}");
+        Snapshot expected = cluster.judge().now().with("as_other.before", good, "as.orders");
+
+        cluster.restore(good, "--only", "as.orders", "--as", "as_other.before");
+        Cli.Result again = cluster.attempt(good, "--only", "as.orders", "--as", "as_other.before");
+        Cli.Result mistyped = cluster.attempt(good, "--only", "as.ordres");
+
+        assertRefused(again, "as_other.before exists");
+        assertRefused(mistyped, "as.ordres did not exist");
+        assertThat(expected.only(name -> name.startsWith("as"))
+                        .differencesTo(cluster.judge().now().only(name -> name.startsWith("as"))))
+                .isEmpty();
+    }
+
+    @Test
+    void putsSingleDocumentsBack() {
+        run("admin", "{shardCollection: 'one.orders', key: {k: 'hashed'}}");
+        insert("one", "orders", 20, i -> "{_id: %d, k: %d, state: 'good'}".formatted(i, i));
+        Snapshot good = cluster.remember();
+        run("one", "{delete: 'orders', deletes: [{q: {_id: {$in: [1, 2]}}, limit: 0}]}");
+        insert("one", "orders", 1, _ -> "{_id: 2, k: 99}");
+        run("one", "{update: 'orders', updates: [{q: {}, u: {$set: {state: 'lost'}}, multi: true}]}");
+
+        cluster.restore(good, "--only", "one.orders", "--id", "1", "--id", "2", "--id", "3");
+
+        assertThat(collection("one", "orders").find(Filters.eq("state", "good")))
+                .extracting(BsonDocument::toJson)
+                .containsExactlyInAnyOrder(
+                        "{\"_id\": 1, \"k\": 1, \"state\": \"good\"}",
+                        "{\"_id\": 2, \"k\": 2, \"state\": \"good\"}",
+                        "{\"_id\": 3, \"k\": 3, \"state\": \"good\"}");
+        assertThat(collection("one", "orders").countDocuments()).isEqualTo(20);
+        assertThat(cluster.attempt(good, "--only", "one.orders", "--id", "77").status())
+                .isEqualTo(4);
+    }
+
+    @Test
+    void aDocumentThatCannotGoBackChangesNothing() {
+        run("clash", "{createIndexes: 'seats', indexes: [{key: {seat: 1}, name: 'seat', unique: true}]}");
+        insert("clash", "seats", 2, i -> "{_id: %d, seat: %d}".formatted(i, i));
+        Snapshot good = cluster.remember();
+        run("clash", "{delete: 'seats', deletes: [{q: {}, limit: 0}]}");
+        insert("clash", "seats", 1, _ -> "{_id: 9, seat: 1}");
+
+        Cli.Result result = cluster.attempt(good, "--only", "clash.seats", "--id", "0", "--id", "1");
+
+        assertThat(result.status()).isEqualTo(1);
+        assertThat(result.json().getString("reason")).contains("duplicate key", "No live data was changed");
+        assertThat(collection("clash", "seats").countDocuments()).isEqualTo(1);
+    }
+
+    @Test
+    void keepsExpiryPausedUntilItIsResumed() {
+        String now = "{$date: %d}".formatted(System.currentTimeMillis() - 60_000);
+        insert("ttl", "sessions", 10, _ -> "{at: %s}".formatted(now));
+        ttlMonitor(false);
+        run("ttl", "{createIndexes: 'sessions', indexes: [{key: {at: 1}, name: 'at', expireAfterSeconds: 1}]}");
+        Snapshot good = cluster.remember();
+        ttlMonitor(true);
+        Await.until(
+                "the documents to expire", () -> collection("ttl", "sessions").countDocuments() == 0);
+
+        String remarks =
+                cluster.restore(good, "--only", "ttl", "--keep-ttl-paused").getString("reason");
+        insert("ttl", "witness", 1, _ -> "{at: %s}".formatted(now));
+        run("ttl", "{createIndexes: 'witness', indexes: [{key: {at: 1}, name: 'at', expireAfterSeconds: 1}]}");
+        Await.until(
+                "a pass of the TTL monitor", () -> collection("ttl", "witness").countDocuments() == 0);
+
+        assertThat(remarks).contains("resume-ttl");
+        assertThat(collection("ttl", "sessions").countDocuments()).isEqualTo(10);
+        assertThat(cluster.sandbox().cli().json("resume-ttl").getList("resumed", String.class))
+                .containsExactly("ttl.sessions");
+        Await.until(
+                "the documents to expire again",
+                () -> collection("ttl", "sessions").countDocuments() == 0);
+    }
+
+    @Test
+    void restoresUsersAndRolesOnlyOnRequest() {
+        insert("staff", "rota", 1, _ -> "{}");
+        run("staff", "{createRole: 'reader', privileges: [], roles: ['read']}");
+        run(
+                "staff",
+                "{createRole: 'clerk', roles: ['reader'],"
+                        + " privileges: [{resource: {db: 'staff', collection: 'rota'}, actions: ['insert']}]}");
+        run("staff", "{createUser: 'ada', pwd: 'first', roles: ['clerk']}");
+        String accounts = accounts();
+        Snapshot good = cluster.remember();
+        run("staff", "{dropRole: 'reader'}");
+        run("staff", "{updateUser: 'ada', pwd: 'second'}");
+        run("staff", "{createRole: 'intruder', privileges: [], roles: []}");
+        run("staff", "{createUser: 'eve', pwd: 'third', roles: ['intruder']}");
+        String changed = accounts();
+
+        cluster.restore(good, "--only", "staff");
+        assertThat(accounts()).isEqualTo(changed);
+
+        cluster.restore(good, "--only", "staff", "--users");
+        assertThat(accounts()).isEqualTo(accounts);
+    }
+
+    private static String accounts() {
+        return run("staff", "{usersInfo: 1, showCredentials: true}")
+                        .getArray("users")
+                        .toString()
+                + run("staff", "{rolesInfo: 1, showPrivileges: true}").getArray("roles").stream()
+                        .map(Object::toString)
+                        .sorted()
+                        .toList();
+    }
+
+    private static void ttlMonitor(boolean enabled) {
+        cluster.sandbox()
+                .cluster()
+                .shards()
+                .forEach(shard -> Menagerie.run(
+                        shard.primary().client(),
+                        "admin",
+                        "{setParameter: 1, ttlMonitorEnabled: %b}".formatted(enabled)));
+    }
+
+    private static boolean isRestored(String namespace) {
+        return namespace.equals("only.orders") || namespace.startsWith("only_db.");
+    }
+
+    private static void assertRefused(Cli.Result result, String reason) {
+        assertThat(result.status()).as(result.toString()).isEqualTo(3);
+        assertThat(result.json().getString("reason")).contains(reason);
+    }
+
+    private static BsonDocument run(String db, String command) {
+        return Menagerie.run(cluster.client(), db, command);
+    }
+
+    private static void insert(String db, String name, int count, IntFunction<String> document) {
+        Menagerie.insert(cluster.client(), db, name, count, document);
+    }
+
+    private static MongoCollection<BsonDocument> collection(String db, String name) {
+        return Menagerie.collection(cluster.client(), db, name);
+    }
+}

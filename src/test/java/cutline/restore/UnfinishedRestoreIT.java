@@ -1,0 +1,143 @@
+package cutline.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import cutline.base.ClusterTime;
+import cutline.kit.Lab;
+import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.Child;
+import cutline.lab.sandbox.Cli;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Sandbox;
+import java.util.ArrayList;
+import org.bson.BsonDocument;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** What a restore leaves when it is cancelled or fails, and how that is put right. */
+class UnfinishedRestoreIT {
+    @RegisterExtension
+    static final Lab LAB = new Lab();
+
+    private static Sandbox sandbox;
+    private static Restoring cluster;
+    private static Snapshot good;
+    private Snapshot wrecked;
+
+    @BeforeAll
+    static void start() {
+        sandbox = LAB.sandbox(ClusterSpec.sharded(2).members(1).testCommands());
+        cluster = new Restoring(sandbox);
+        run("admin", "{shardCollection: 'shop.orders', key: {_id: 'hashed'}}");
+        run("admin", "{shardCollection: 'shop.visits', key: {m: 1}, timeseries: {timeField: 't', metaField: 'm'}}");
+        run("shop", "{createIndexes: 'orders', indexes: [{key: {at: 1}, name: 'ttl', expireAfterSeconds: 60}]}");
+        Menagerie.insert(cluster.client(), "shop", "orders", 100, i -> "{_id: %d}".formatted(i));
+        sandbox.init();
+        sandbox.cli().json("backup");
+        good = cluster.remember();
+    }
+
+    @BeforeEach
+    void wreck() {
+        write();
+        wrecked = cluster.judge().now();
+    }
+
+    @Test
+    void cancelBeforeTheSwitchLeavesTheClusterAsItWas() {
+        Child worker = sandbox.agent(sandbox.cluster().shard(1).primary());
+        worker.pause();
+        Cli.Running restore = cluster.start(good);
+        Await.until("staging", () -> cluster.config("collections").toString().contains("permitMigrations"));
+
+        sandbox.cli().json("cancel");
+        worker.resume();
+
+        assertThat(restore.await().status()).isEqualTo(1);
+        assertThat(restore.await().json().getString("reason")).contains("cancelled", "No live data was changed");
+        Await.until("the staging collections to go", () -> !names().contains("cutline.staging"));
+        cluster.assertHolds(wrecked);
+        sandbox.cli().json("backup");
+    }
+
+    @Test
+    void aFailureInTheSwitchKeepsWritesBlockedUntilARestoreSucceeds() {
+        failOnRouter("{times: 1}", "failCommands: ['renameCollection'], errorCode: 8");
+
+        Cli.Result failed = cluster.attempt(good);
+        ClusterTime mixed = ClusterTime.of(cluster.judge().time());
+
+        assertThat(failed.status()).isEqualTo(1);
+        assertThat(failed.json().getString("reason")).contains("mixed state", "writes stay blocked");
+        assertThatThrownBy(UnfinishedRestoreIT::write).hasMessageContaining("User writes blocked");
+        assertThat(sandbox.cli().run("backup").status()).isEqualTo(3);
+        assertThat(cluster.attempt(good, "--only", "shop.orders").status()).isEqualTo(3);
+
+        cluster.restore(good);
+
+        cluster.assertHolds(good);
+        sandbox.cli().json("backup");
+        Cli.Result toMixed = sandbox.cli().run("restore", "--time", mixed.toString(), "--yes");
+        assertThat(toMixed.status()).isEqualTo(3);
+        assertThat(toMixed.err()).contains("a restore was changing the cluster");
+    }
+
+    @Test
+    void aWritePastTheBlockFailsTheRestoreAndCancelIsTooLate() {
+        BsonDocument before = ordersUuid();
+        failOnRouter("{times: 1}", "failCommands: ['collMod'], blockConnection: true, blockTimeMS: 15000");
+        Cli.Running restore = cluster.start(good);
+        Await.until("the rename", () -> !ordersUuid().equals(before));
+
+        run("shop", "{insert: 'orders', documents: [{_id: 'intruder'}], mayBypassWriteBlocking: true}");
+        Cli.Result cancel = sandbox.cli().run("cancel");
+
+        assertThat(cancel.status()).isEqualTo(3);
+        assertThat(cancel.err()).contains("begun to change live data");
+        assertThat(restore.await().status()).isEqualTo(1);
+        assertThat(restore.await().json().getString("reason")).contains("past the write block", "shop.orders");
+        cluster.restore(good);
+        cluster.assertHolds(good);
+    }
+
+    @Test
+    void theOperatorsOwnWriteBlockStays() {
+        run("admin", "{setUserWriteBlockMode: 1, global: true}");
+
+        cluster.restore(good);
+
+        assertThatThrownBy(UnfinishedRestoreIT::write).hasMessageContaining("User writes blocked");
+        run("admin", "{setUserWriteBlockMode: 1, global: false}");
+        cluster.assertHolds(good);
+    }
+
+    private static void failOnRouter(String mode, String data) {
+        run(
+                "admin",
+                "{configureFailPoint: 'failCommand', mode: %s, data: {%s, appName: 'cutline'}}".formatted(mode, data));
+    }
+
+    private static BsonDocument ordersUuid() {
+        return run("shop", "{listCollections: 1, filter: {name: 'orders'}}").getDocument("cursor");
+    }
+
+    private static String names() {
+        return cluster.client()
+                .getDatabase("shop")
+                .listCollectionNames()
+                .into(new ArrayList<>())
+                .toString();
+    }
+
+    private static void write() {
+        Menagerie.insert(cluster.client(), "shop", "orders", 1, _ -> "{}");
+    }
+
+    private static BsonDocument run(String db, String command) {
+        return Menagerie.run(cluster.client(), db, command);
+    }
+}
