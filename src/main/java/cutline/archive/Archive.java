@@ -4,6 +4,7 @@ import cutline.chain.Chain;
 import cutline.chain.StoredForm;
 import cutline.run.RunRef;
 import cutline.store.ObjectStore;
+import java.util.List;
 import java.util.Optional;
 
 /** Where each thing lives in a store. */
@@ -63,6 +64,11 @@ public record Archive(ObjectStore store) {
 
     public ArchiveView view() {
         return new ArchiveView(this, contents());
+    }
+
+    /** Its window also takes in the times at which a restore was changing the cluster. */
+    public ArchiveView viewWithDirtySpans() {
+        return new ArchiveView(this, contents().withDirty(List.of()));
     }
 
     public GroupView group(Group group, LedgerState ledger) {

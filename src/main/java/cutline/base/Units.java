@@ -24,6 +24,11 @@ public final class Units {
         return String.format(Locale.ROOT, "%.1f %cB", scaled, PREFIXES.charAt(prefix));
     }
 
+    /** {@code 1 document}, {@code 1,200 documents}. */
+    public static String count(long number, String noun) {
+        return String.format(Locale.ROOT, "%,d %s%s", number, noun, number == 1 ? "" : "s");
+    }
+
     /** The two largest units: {@code 45s}, {@code 3m20s}, {@code 7d}. */
     public static String span(Duration span) {
         if (span.toDays() > 0) {

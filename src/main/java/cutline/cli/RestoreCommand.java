@@ -8,8 +8,11 @@ import cutline.base.SystemClock;
 import cutline.control.Operation;
 import cutline.mongo.Cluster;
 import cutline.restore.Restores;
+import cutline.restore.plan.Blueprint;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
+import cutline.restore.preview.Forecast;
+import cutline.restore.preview.Preview;
 import cutline.store.StoreAddress;
 import java.time.Instant;
 import java.util.List;
@@ -30,6 +33,7 @@ import picocli.CommandLine.Option;
         },
         footer = {
             "%nExamples:",
+            "  cutline restore --time 2027-01-05T14:03:07Z --dry-run",
             "  cutline restore --time 2027-01-05T14:03:07Z --yes",
             "  cutline restore --backup ID --from s3://backups/old-cluster --yes",
             "  cutline restore --time T --only shop.orders --as shop.orders_before --yes"
@@ -40,6 +44,8 @@ final class RestoreCommand implements Callable<Integer> {
         LOAD,
         REWIND
     }
+
+    private record Checked(Request request, Blueprint blueprint) {}
 
     static final class When {
         @Option(names = "--time", paramLabel = "TIME", description = "Like 2027-01-05T14:03:07Z, or 1799157787,4.")
@@ -57,7 +63,10 @@ final class RestoreCommand implements Callable<Integer> {
     @Mixin
     RestoreScope part;
 
-    @Option(names = "--method", paramLabel = "auto|load|rewind", description = "The route. Default: auto.")
+    @Option(
+            names = "--method",
+            paramLabel = "auto|load|rewind",
+            description = "Load everything anew, or rewind only what changed. Default: auto, the faster safe one.")
     Method method = Method.AUTO;
 
     @Option(names = "--users", description = "Restore users and roles too. The agents' own stay as they are.")
@@ -73,6 +82,9 @@ final class RestoreCommand implements Callable<Integer> {
             names = {"--yes", "-y"},
             description = "Go ahead without asking.")
     boolean yes;
+
+    @Option(names = "--dry-run", description = "Show the route and what would change, and change nothing.")
+    boolean dryRun;
 
     @Option(names = "--no-wait", description = "Print the restore's id and return.")
     boolean noWait;
@@ -94,18 +106,35 @@ final class RestoreCommand implements Callable<Integer> {
         try (Cluster cluster = store.cluster().connect();
                 OpenStores stores = new OpenStores()) {
             Restores restores = new Restores(cluster, stores, new SystemClock());
-            Request request = Failovers.outlast(() -> {
-                restores.requireIdle();
+            Checked checked = Failovers.outlast(() -> {
+                if (!dryRun) {
+                    restores.requireIdle();
+                }
                 Request asked = request(cluster, restores.source(from), scope, from);
-                restores.check(asked);
-                return asked;
+                return new Checked(asked, restores.check(asked));
             });
-            if (!yes) {
-                throw new WrongUsage("this would replace " + scope + " with its state at "
-                        + request.time().describe() + "; add --yes to go ahead");
+            if (yes && !dryRun && method != Method.AUTO) {
+                return run(cluster, checked.request());
             }
-            return run(cluster, request);
+            RestorePlan plan = Failovers.outlast(() -> plan(restores, checked));
+            if (dryRun) {
+                output.result(plan.json(), plan.text());
+                return ExitStatus.DONE;
+            }
+            if (yes) {
+                output.note(plan.route());
+            } else {
+                plan.confirm(output);
+            }
+            return run(cluster, plan.request());
         }
+    }
+
+    private RestorePlan plan(Restores restores, Checked checked) {
+        Request asked = checked.request();
+        Preview preview = restores.preview(asked, checked.blueprint());
+        Forecast forecast = method == Method.AUTO ? preview.best() : preview.of(asked.method());
+        return new RestorePlan(asked.by(forecast.method()), forecast);
     }
 
     private Request request(Cluster cluster, Archive source, Scope scope, @Nullable StoreAddress from) {

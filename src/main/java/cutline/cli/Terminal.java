@@ -10,9 +10,16 @@ final class Terminal {
 
     /** {@link System#console} looks only at standard input and output, and either may be redirected on its own. */
     static boolean isStandardError() {
+        return isTerminal("/proc/self/fd/2") && !"dumb".equals(System.getenv("TERM"));
+    }
+
+    static boolean isStandardInput() {
+        return isTerminal("/proc/self/fd/0");
+    }
+
+    private static boolean isTerminal(String descriptor) {
         try {
-            String device = Files.readSymbolicLink(Path.of("/proc/self/fd/2")).toString();
-            return device.matches("/dev/(pts/|tty).*") && !"dumb".equals(System.getenv("TERM"));
+            return Files.readSymbolicLink(Path.of(descriptor)).toString().matches("/dev/(pts/|tty).*");
         } catch (IOException notLinux) {
             return false;
         }

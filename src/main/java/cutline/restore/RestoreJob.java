@@ -15,6 +15,7 @@ import cutline.restore.load.LoadRoute;
 import cutline.restore.plan.Blueprint;
 import cutline.restore.plan.Placement;
 import cutline.restore.plan.Request;
+import cutline.restore.rewind.RewindRoute;
 import cutline.restore.steps.Dirty;
 import cutline.restore.steps.Ending;
 import cutline.restore.steps.History;
@@ -25,6 +26,8 @@ import cutline.restore.steps.Worker;
 import cutline.restore.target.Assignment;
 import cutline.restore.target.Hosts;
 import cutline.restore.target.MongoTarget;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One group's part of a restore. The leading group's holder leads it. */
@@ -33,6 +36,7 @@ public final class RestoreJob implements Job {
     private final Operation operation;
     private final Request request;
     private final Restores restores;
+    private final List<Route> opened = new ArrayList<>();
 
     public RestoreJob(Site site, Operation operation) {
         this.site = site;
@@ -43,6 +47,14 @@ public final class RestoreJob implements Job {
 
     @Override
     public void run(Hold hold) {
+        try {
+            serve(hold);
+        } finally {
+            opened.forEach(Route::close);
+        }
+    }
+
+    private void serve(Hold hold) {
         Hosts hosts = new Hosts(site.cluster(), request.routers(), hold::progressed);
         History history = restores.history();
         if (site.group().leads()) {
@@ -87,10 +99,12 @@ public final class RestoreJob implements Job {
         Blueprint blueprint =
                 Blueprint.of(ClusterAt.of(view, request.time()), request.scope(), state.placement(), hosts.isSharded());
         Assignment job = new Assignment(request, view, blueprint, hosts, history, site, hold);
-        return switch (request.method()) {
+        Route route = switch (request.method()) {
             case LOAD -> new LoadRoute(job);
             case DOCUMENTS -> new DocumentsRoute(job);
-            case REWIND -> throw new Refused("this agent cannot rewind; use --method load");
+            case REWIND -> new RewindRoute(job);
         };
+        opened.add(route);
+        return route;
     }
 }

@@ -15,6 +15,8 @@ import cutline.restore.documents.DocumentsRoute;
 import cutline.restore.plan.Blueprint;
 import cutline.restore.plan.Name;
 import cutline.restore.plan.Request;
+import cutline.restore.preview.Preview;
+import cutline.restore.rewind.Rewindable;
 import cutline.restore.steps.Dirty;
 import cutline.restore.steps.Ending;
 import cutline.restore.steps.History;
@@ -36,6 +38,13 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
     public Blueprint check(Request request) {
         Dirty dirty = State.rows(control()).value(Rows.ONLY).map(State::dirty).orElse(null);
         return check(request, hosts(request.routers()), dirty);
+    }
+
+    /** {@code blueprint} is what {@link #check} gave for {@code request}. */
+    public Preview preview(Request request, Blueprint blueprint) {
+        Archive source = source(request.from());
+        return new Preview(
+                source.view(), blueprint, hosts(request.routers()), () -> Rewindable.check(request, source, blueprint));
     }
 
     /** Once this holds the lock, the agents do the rest. */
@@ -97,6 +106,8 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
                 new Fit(hosts, request, ClusterAt.of(source(request.from()).view(), request.time())).check(dirty);
         if (request.method() == Request.Method.DOCUMENTS) {
             DocumentsRoute.check(request, blueprint, hosts);
+        } else if (request.method() == Request.Method.REWIND) {
+            Rewindable.check(request, source(request.from()), blueprint);
         }
         return blueprint;
     }

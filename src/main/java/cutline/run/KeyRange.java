@@ -2,6 +2,9 @@ package cutline.run;
 
 import com.google.common.collect.Comparators;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -15,6 +18,14 @@ public record KeyRange(Key from, @Nullable Key to) {
         long low = collection.getLeastSignificantBits() + 1;
         long high = collection.getMostSignificantBits() + (low == 0 ? 1 : 0);
         return new KeyRange(Key.first(collection), low == 0 && high == 0 ? null : Key.first(new UUID(high, low)));
+    }
+
+    /** From the first of {@code collections} through the last, with any that lie between. */
+    public static KeyRange spanning(Collection<UUID> collections) {
+        Comparator<UUID> order = Comparator.comparing(Key::first);
+        return new KeyRange(
+                Key.first(Collections.min(collections, order)),
+                of(Collections.max(collections, order)).to());
     }
 
     public boolean contains(Key key) {

@@ -39,7 +39,7 @@ final class Filler {
                 : Map.of();
         job.hold().note("filling");
         tally.expect(job.hold().waiting(() -> expectedBytes(here)));
-        Throttle throttle = new Throttle(job, group);
+        Throttle throttle = new Throttle(job, group, "filling");
         Parallel.forEach(COLLECTIONS_AT_ONCE, Collections.nCopies(COLLECTIONS_AT_ONCE, here), _ -> {
             for (Optional<Open> next = tally.take(); next.isPresent(); next = tally.take()) {
                 Planned collection = collections.get(next.get().collection());

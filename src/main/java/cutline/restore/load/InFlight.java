@@ -10,19 +10,19 @@ import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 
 /** Runs a few calls side by side, and reports each one's position once it and all before it have succeeded. */
-final class InFlight<P> implements AutoCloseable {
+public final class InFlight<P> implements AutoCloseable {
     private final int limit;
     private final Consumer<P> reached;
     private final Deque<Call<P>> calls = new ArrayDeque<>();
 
     private record Call<P>(FutureTask<Boolean> task, P position) {}
 
-    InFlight(int limit, Consumer<P> reached) {
+    public InFlight(int limit, Consumer<P> reached) {
         this.limit = limit;
         this.reached = reached;
     }
 
-    void add(Runnable call, P position) {
+    public void add(Runnable call, P position) {
         while (calls.size() >= limit
                 || (!calls.isEmpty() && calls.getFirst().task().isDone())) {
             awaitOldest();
@@ -32,7 +32,7 @@ final class InFlight<P> implements AutoCloseable {
         Thread.startVirtualThread(task);
     }
 
-    void drain() {
+    public void drain() {
         while (!calls.isEmpty()) {
             awaitOldest();
         }

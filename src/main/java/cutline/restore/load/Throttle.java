@@ -16,8 +16,8 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.Semaphore;
 import org.bson.BsonDocument;
 
-/** Keeps one group's fill within the agent's memory and the primary's disk, and from outrunning the group's own log. */
-final class Throttle {
+/** Keeps one group's writes within the agent's memory and the primary's disk, and from outrunning the group's own log. */
+public final class Throttle {
     private static final int BYTES_IN_FLIGHT = 32 << 20;
     private static final int READS_AT_ONCE = 3;
     private static final long DISK_RESERVE_BYTES = 1L << 30;
@@ -30,6 +30,7 @@ final class Throttle {
 
     private final Assignment job;
     private final Endpoint group;
+    private final String activity;
     private final Clock clock;
     private final Semaphore bytesInFlight = new Semaphore(BYTES_IN_FLIGHT, true);
     private final Semaphore reads = new Semaphore(READS_AT_ONCE, true);
@@ -37,7 +38,9 @@ final class Throttle {
     private ClusterTime logged = ClusterTime.MIN;
     private Duration logMovedAt;
 
-    Throttle(Assignment job, Endpoint group) {
+    /** {@code activity} is what status shows while it is not waiting. */
+    public Throttle(Assignment job, Endpoint group, String activity) {
+        this.activity = activity;
         this.job = job;
         this.group = group;
         this.clock = job.site().clock();
@@ -46,7 +49,7 @@ final class Throttle {
     }
 
     /** Waits until there is room for {@code batch}. The result runs {@code insert} and then frees that room. */
-    Runnable admit(List<byte[]> batch, Runnable insert) {
+    public Runnable admit(List<byte[]> batch, Runnable insert) {
         lookAround();
         int bytes = batch.stream().mapToInt(document -> document.length).sum();
         acquire(bytesInFlight, bytes);
@@ -74,7 +77,7 @@ final class Throttle {
             job.hold().note("waiting for the log to catch up");
             job.hold().pause(LOG_PAUSE);
         }
-        job.hold().note("filling");
+        job.hold().note(activity);
         lastLooked = clock.uptime();
     }
 

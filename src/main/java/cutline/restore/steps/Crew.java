@@ -22,13 +22,15 @@ public final class Crew {
     private final Clock clock;
     private final Command command;
     private final Route route;
+    private final Runnable blockWrites;
 
-    Crew(Control control, Hold hold, Clock clock, Command command, Route route) {
+    Crew(Control control, Hold hold, Clock clock, Command command, Route route, Runnable blockWrites) {
         this.control = control;
         this.hold = hold;
         this.clock = clock;
         this.command = command;
         this.route = route;
+        this.blockWrites = blockWrites;
     }
 
     /** Has every group do {@code task}, and waits for them. A group does a task once, however often it is asked. */
@@ -69,6 +71,11 @@ public final class Crew {
                 .filter(Objects::nonNull)
                 .map(saved -> Records.fromDocument(saved, type))
                 .toList();
+    }
+
+    /** For a route that finds part-way that it needs the block. It lasts until the outcome is recorded. */
+    public void blockWrites() {
+        blockWrites.run();
     }
 
     /** Throws unless this leader still leads. It narrows the window for a command that the server cannot fence. */

@@ -1,6 +1,7 @@
 package cutline.restore.steps;
 
 import cutline.archive.Archive;
+import cutline.archive.ArchiveView;
 import cutline.archive.Coverage;
 import cutline.archive.Epoch;
 import cutline.archive.Window;
@@ -9,6 +10,7 @@ import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.control.Control;
 import cutline.control.DirtyMark;
+import cutline.control.Operation;
 import cutline.control.Rows;
 import cutline.job.Hold;
 import cutline.job.Patience;
@@ -22,21 +24,36 @@ public record History(Control control, Optional<Archive> archive, Clock clock) {
 
     /** Waits until {@code time} can be restored. False if it never will be, because some group's log or image is missing. */
     boolean awaitRestorable(String operation, ClusterTime time, Hold hold) {
+        return awaitLogged(operation, time, hold).isPresent();
+    }
+
+    /** Waits for a view that covers {@code time}, dirty or not. Empty if none ever will. */
+    public Optional<ArchiveView> awaitLogged(String operation, ClusterTime time, Hold hold) {
         if (archive.isEmpty()) {
-            return false;
+            return Optional.empty();
         }
-        control.operations().publishCut(operation, time);
+        if (control.operations()
+                .running()
+                .map(Operation::cut)
+                .filter(cut -> !cut.isBefore(time))
+                .isEmpty()) {
+            control.operations().publishCut(operation, time);
+        }
         Duration start = clock.uptime();
         for (Patience patience = new Patience(hold, clock);
                 ;
                 patience.pause("waiting for the log to reach the present")) {
-            Window window = hold.waiting(() -> archive.get().view().window());
-            if (window.contains(time) || !willCover(window, time)) {
-                return window.contains(time);
+            ArchiveView view = hold.waiting(archive.get()::viewWithDirtySpans);
+            if (view.window().contains(time)) {
+                return Optional.of(view);
+            }
+            if (!willCover(view.window(), time)) {
+                return Optional.empty();
             }
             if (clock.since(start).compareTo(LOG_PATIENCE) > 0) {
-                throw new Failure("the log has not reached the present in " + LOG_PATIENCE.toSeconds()
-                        + " s, so the restore could not be undone; see `cutline status`, or pass --no-undo");
+                throw new Failure(
+                        "the log has not reached the present in " + LOG_PATIENCE.toSeconds()
+                                + " s, so the restore could not be undone; see `cutline status`, or pass --method load --no-undo");
             }
         }
     }

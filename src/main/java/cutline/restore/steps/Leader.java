@@ -29,7 +29,7 @@ public final class Leader {
         this.history = history;
         this.command = command;
         this.route = route;
-        this.crew = new Crew(control, hold, history.clock(), command, route);
+        this.crew = new Crew(control, hold, history.clock(), command, route, this::blockLate);
     }
 
     /**
@@ -106,6 +106,15 @@ public final class Leader {
         int pages = new FrozenPlans(control).save(state(), swaps);
         State.Frozen frozen = new State.Frozen(hold.token(), pages, target.now(), undoable);
         command.advance(state -> state.changing(frozen));
+    }
+
+    private void blockLate() {
+        if (!state().block().asked()) {
+            State.Block block = new State.Block(blockedByOperator(), true, blockedAt());
+            command.advance(state -> state.with(block).changing(Objects.requireNonNull(state.frozen())));
+        }
+        announce("blocking user writes");
+        new WriteBlock(control, target).apply();
     }
 
     private void change() {

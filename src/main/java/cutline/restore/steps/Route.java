@@ -32,4 +32,7 @@ public interface Route {
 
     /** One group's part of a task that a step gave to the {@link Crew}. Every group's holder runs it, the leader too. */
     void work(Shift shift);
+
+    /** Frees what this holder keeps locally. */
+    default void close() {}
 }

@@ -1,5 +1,6 @@
 package cutline.restore.steps;
 
+import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.restore.plan.Name;
@@ -15,7 +16,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** Carries out a frozen plan, and proves that it stands. Any number of leaders may run it at once, or late. */
-record Switch(Target target, Scope scope, List<Swap> swaps) {
+public record Switch(Target target, Scope scope, List<Swap> swaps) {
     /** Drops come first: a time series and a collection of the same name cannot exist side by side. */
     void perform() {
         each(target, swaps.stream().filter(swap -> swap.incoming() == null).toList(), this::apply);
@@ -39,13 +40,17 @@ record Switch(Target target, Scope scope, List<Swap> swaps) {
         }
     }
 
-    /** The block does not stop a client that logs in as {@code root}, and a stale leader may have lifted it. */
     void requireNoWrites(State.Frozen frozen) {
         Set<UUID> switchedIn = swaps.stream()
-                .filter(swap -> swap.staging() != null)
+                .filter(swap -> swap.staging() != null && swap.staging().inStaging())
                 .map(swap -> Objects.requireNonNull(swap.incoming()))
                 .collect(Collectors.toSet());
-        target.writeSince(frozen.at(), switchedIn).ifPresent(write -> {
+        requireNoWrites(target, frozen.at(), switchedIn);
+    }
+
+    /** The block does not stop a client that logs in as {@code root}, and a stale leader may have lifted it. */
+    public static void requireNoWrites(Target target, ClusterTime since, Set<UUID> collections) {
+        target.writeSince(since, collections).ifPresent(write -> {
             throw new Failure("a client got past the write block (" + write
                     + "); stop the clients that log in with the root or restore role");
         });

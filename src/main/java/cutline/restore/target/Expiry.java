@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps restored documents from expiring: TTL indexes are built with a time of 68 years, and get their own at the end. */
 public final class Expiry {
-    static final String SECONDS = "expireAfterSeconds";
+    public static final String SECONDS = "expireAfterSeconds";
     private static final BsonInt32 NEVER = new BsonInt32(Integer.MAX_VALUE);
 
     private final Hosts hosts;
@@ -54,6 +54,11 @@ public final class Expiry {
     static BsonDocument held(BsonDocument indexSpec) {
         indexSpec.replace(SECONDS, NEVER);
         return indexSpec;
+    }
+
+    /** Stops a live collection's documents from expiring, until it is settled. */
+    public void hold(CollectionAt live) {
+        rulesOf(live).forEach(rule -> apply(new Name(live.db(), live.name()), live.uuid(), rule, true));
     }
 
     /** Gives a restored collection its own expiry times, or with {@code keepPaused} saves them for {@link #resume}. */

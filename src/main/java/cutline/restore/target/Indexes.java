@@ -47,12 +47,20 @@ public record Indexes(Endpoint group, Name name, UUID uuid) {
     public void dropOthers(List<BsonDocument> specs) {
         for (BsonDocument present : list()) {
             if (specs.stream().noneMatch(spec -> isSame(spec, present))) {
-                BsonDocument drop = Fields.of(
-                        "dropIndexes", name.collection(), "index", present.getString("name"), "collectionUUID", uuid);
-                Rejected.unless(
-                        () -> group.change(name.db(), drop), Rejected.INDEX_NOT_FOUND, CANNOT_DROP_SHARD_KEY_INDEX);
+                drop(CatalogEntry.indexName(present));
             }
         }
+    }
+
+    /** Does nothing if the shard key still needs it. */
+    public void drop(String index) {
+        BsonDocument drop = Fields.of("dropIndexes", name.collection(), "index", index, "collectionUUID", uuid);
+        Rejected.unless(() -> group.change(name.db(), drop), Rejected.INDEX_NOT_FOUND, CANNOT_DROP_SHARD_KEY_INDEX);
+    }
+
+    public void hide(String index, boolean hidden) {
+        BsonDocument change = Fields.of("name", index, "hidden", hidden);
+        group.change(name.db(), Fields.of("collMod", name.collection(), "index", change, "collectionUUID", uuid));
     }
 
     /** Once {@code specs} are built: drops any index of another name, and fails unless exactly those are left. */
@@ -103,7 +111,7 @@ public record Indexes(Endpoint group, Name name, UUID uuid) {
         return spec;
     }
 
-    private static boolean isSame(BsonDocument one, BsonDocument other) {
+    public static boolean isSame(BsonDocument one, BsonDocument other) {
         return comparable(one).equals(comparable(other))
                 && List.copyOf(one.getDocument("key").keySet())
                         .equals(List.copyOf(other.getDocument("key").keySet()));

@@ -1,0 +1,49 @@
+package cutline.restore.preview;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import cutline.base.ClusterTime;
+import cutline.restore.rewind.Present;
+import cutline.run.Cursor;
+import cutline.run.Key;
+import cutline.run.KeyRange;
+import cutline.run.RunRef;
+import cutline.run.Version;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+
+/**
+ * How many documents of each collection one shard's log names since some time. A long log is sampled.
+ *
+ * @param logBytes how much of the log a rewind would read
+ * @param newest the time of the last change seen
+ */
+record ChangeCount(Multiset<UUID> documents, long logBytes, ClusterTime newest) {
+    private static final long SAMPLE_BYTES = 32 << 20;
+    private static final int SAMPLED_PIECES = 64;
+
+    static ChangeCount of(Present present, String shard, Set<UUID> collections, ClusterTime since) {
+        Multiset<UUID> documents = HashMultiset.create();
+        ClusterTime newest = since;
+        List<RunRef> runs = present.logRuns(shard, since);
+        KeyRange all = KeyRange.spanning(collections);
+        long logBytes = present.reader().estimateBytes(runs, all);
+        List<KeyRange> pieces = logBytes <= SAMPLE_BYTES
+                ? List.of(all)
+                : all.cutAt(present.reader().splitPoints(runs, all, SAMPLE_BYTES / SAMPLED_PIECES));
+        int step = Math.ceilDiv(pieces.size(), SAMPLED_PIECES);
+        for (int piece = step / 2; piece < pieces.size(); piece += step) {
+            try (Cursor<Version> versions = present.changes(runs, pieces.get(piece), since)
+                    .filter(version -> collections.contains(version.key().collection()))) {
+                for (Key previous = null; versions.hasNext(); ) {
+                    Version version = versions.next();
+                    documents.add(version.key().collection(), version.key().equals(previous) ? 0 : step);
+                    newest = newest.max(version.time());
+                    previous = version.key();
+                }
+            }
+        }
+        return new ChangeCount(documents, logBytes, newest);
+    }
+}

@@ -1,0 +1,127 @@
+package cutline.restore.preview;
+
+import cutline.fold.CatalogEntry;
+import cutline.past.CollectionAt.Part;
+import cutline.restore.plan.Blueprint;
+import cutline.restore.plan.Name;
+import cutline.restore.plan.Planned;
+import cutline.restore.plan.Request;
+import cutline.restore.preview.Forecast.Action;
+import cutline.restore.preview.Forecast.Line;
+import cutline.restore.rewind.IndexChanges;
+import cutline.restore.rewind.Kept;
+import cutline.restore.target.Catalog;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.bson.BsonDocument;
+
+/** Puts one route's {@link Forecast} together, a collection at a time. */
+final class Draft {
+    private final Blueprint blueprint;
+    private final Sizes sizes;
+    private final Catalog live;
+    private final Workload workload = new Workload();
+    private final List<Line> lines = new ArrayList<>();
+    private final Set<Name> accountedFor = new HashSet<>();
+    private int untouched;
+
+    Draft(Blueprint blueprint, Sizes sizes, Catalog live) {
+        this.blueprint = blueprint;
+        this.sizes = sizes;
+        this.live = live;
+    }
+
+    void load(Planned collection, String why) {
+        Amount total = Amount.NONE;
+        for (Part part : collection.source().parts()) {
+            workload.load(blueprint.placement().targetOf(part.shard()), sizes.of(part));
+            total = total.plus(sizes.of(part));
+        }
+        workload.swap();
+        account(collection.name());
+        lines.add(new Line(collection.name().visible(), Action.LOAD, total.documents(), total.bytes(), why));
+    }
+
+    void rewind(Kept collection, Map<String, ChangeCount> changes) {
+        Amount total = Amount.NONE;
+        Set<String> details = new LinkedHashSet<>();
+        for (Part part : collection.now().parts()) {
+            long documents = Objects.requireNonNull(changes.get(part.shard()))
+                    .documents()
+                    .count(part.uuid());
+            Amount amount = sizes.ofDocuments(part, documents);
+            workload.rewrite(part.shard(), amount);
+            total = total.plus(amount);
+            details.addAll(indexWork(collection.indexChanges(part.shard()), part));
+        }
+        if (collection.isRenamed()) {
+            workload.swap();
+            details.add("rename back from " + collection.name());
+        }
+        account(collection.name());
+        if (total.documents() == 0 && details.isEmpty()) {
+            untouched++;
+        } else {
+            Name name = collection.wanted().name().visible();
+            lines.add(new Line(name, Action.REWIND, total.documents(), total.bytes(), String.join(", ", details)));
+        }
+    }
+
+    void readLog(String shard, long bytes) {
+        workload.readLog(shard, bytes);
+    }
+
+    Forecast finish(Request.Method method) {
+        live.collections().keySet().stream()
+                .filter(name -> name.ordinary() && isSurplus(name))
+                .toList()
+                .forEach(name -> {
+                    workload.swap();
+                    account(name);
+                    lines.add(new Line(name.visible(), Action.DROP, 0, 0, "it did not exist then"));
+                });
+        addViews();
+        lines.sort(Comparator.comparing(Line::name));
+        Duration blocked = blueprint.scope().whole() ? workload.live() : null;
+        return new Forecast(method, "", lines, untouched, workload.diskBytes(), workload.total(), blocked);
+    }
+
+    private List<String> indexWork(IndexChanges changes, Part part) {
+        List<String> work = new ArrayList<>();
+        changes.surplus().forEach(index -> work.add("drop index " + index));
+        changes.missing().forEach(spec -> work.add("build index " + CatalogEntry.indexName(spec)));
+        changes.toggled().forEach((index, hidden) -> work.add((hidden ? "hide" : "unhide") + " index " + index));
+        if (!changes.missing().isEmpty()) {
+            workload.buildIndexes(part.shard(), sizes.of(part));
+        }
+        return work;
+    }
+
+    private void addViews() {
+        blueprint.views().forEach((name, view) -> {
+            BsonDocument present = live.views().get(name);
+            if (!view.options().equals(present)) {
+                lines.add(new Line(name, present == null ? Action.CREATE : Action.REDEFINE, 0, 0, "a view"));
+            }
+        });
+        live.views().keySet().stream()
+                .filter(name -> isSurplus(name) && !blueprint.views().containsKey(name))
+                .forEach(name -> lines.add(new Line(name, Action.DROP, 0, 0, "a view that did not exist then")));
+    }
+
+    private boolean isSurplus(Name name) {
+        return blueprint.scope().covers(name) && !accountedFor.contains(name);
+    }
+
+    private void account(Name name) {
+        accountedFor.add(name);
+        accountedFor.add(name.visible());
+    }
+}

@@ -1,0 +1,118 @@
+package cutline.restore.preview;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import cutline.archive.ArchiveView;
+import cutline.base.Parallel;
+import cutline.base.Refused;
+import cutline.base.Units;
+import cutline.restore.plan.Blueprint;
+import cutline.restore.plan.Planned;
+import cutline.restore.plan.Request.Method;
+import cutline.restore.rewind.Comparison;
+import cutline.restore.rewind.Kept;
+import cutline.restore.rewind.Present;
+import cutline.restore.target.Catalog;
+import cutline.restore.target.Hosts;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/** Forecasts one restore by either route, and chooses between them. */
+public final class Preview {
+    /** A collection that changed this shortly before the log's end is taken to be in use. */
+    private static final long IN_USE_SECONDS = 5;
+
+    private static final int SHARDS_AT_ONCE = 4;
+
+    private final Blueprint blueprint;
+    private final Catalog live;
+    private final Sizes sizes;
+    private final Supplier<Present> present;
+
+    private record Rewind(Forecast forecast, boolean inUse) {}
+
+    /** {@code present} throws {@link Refused} if the cluster cannot be rewound. */
+    public Preview(ArchiveView source, Blueprint blueprint, Hosts hosts, Supplier<Present> present) {
+        this.blueprint = blueprint;
+        this.live = Catalog.read(hosts.router(), blueprint.scope()::touches);
+        this.sizes = new Sizes(source, blueprint);
+        this.present = present;
+    }
+
+    public Forecast of(Method method) {
+        return (method == Method.REWIND ? rewind().forecast() : load()).because("you asked for it");
+    }
+
+    /** The faster of the routes that are safe. */
+    public Forecast best() {
+        Forecast load = load();
+        Rewind rewind;
+        try {
+            rewind = rewind();
+        } catch (Refused refused) {
+            return load.because(String.valueOf(refused.getMessage()));
+        }
+        Forecast inPlace = rewind.forecast();
+        if (inPlace.duration().compareTo(load.duration()) >= 0) {
+            return load.because("so much has changed that a rewind would take " + against(inPlace, load));
+        }
+        if (rewind.inUse() && !blueprint.scope().whole()) {
+            return load.because("clients are writing to " + blueprint.scope() + ", so a rewind would have to block"
+                    + " writes on the whole cluster; --method rewind would take " + against(inPlace, load));
+        }
+        return inPlace.because("a load would take " + against(load, inPlace));
+    }
+
+    private static String against(Forecast other, Forecast chosen) {
+        return "about " + Units.span(other.duration()) + " against " + Units.span(chosen.duration());
+    }
+
+    private Forecast load() {
+        Draft draft = new Draft(blueprint, sizes, live);
+        blueprint.collections().forEach(collection -> draft.load(collection, ""));
+        return draft.finish(Method.LOAD);
+    }
+
+    private Rewind rewind() {
+        Present now = present.get();
+        Comparison comparison = new Comparison(blueprint, now);
+        Map<String, ChangeCount> changes = countChanges(now, comparison.kept());
+        Draft draft = new Draft(blueprint, sizes, live);
+        changes.forEach((shard, count) -> draft.readLog(shard, count.logBytes()));
+        for (Planned collection : blueprint.collections()) {
+            Optional.ofNullable(comparison.reloaded().get(collection.name()))
+                    .ifPresent(why -> draft.load(collection, why));
+        }
+        for (Kept collection : comparison.kept()) {
+            if (collection.now().isCapped()
+                    && changes.values().stream()
+                            .anyMatch(count -> count.documents().contains(collection.uuid()))) {
+                draft.load(collection.wanted(), "it is capped");
+            } else {
+                draft.rewind(collection, changes);
+            }
+        }
+        boolean inUse = changes.values().stream()
+                .anyMatch(count -> !count.documents().isEmpty()
+                        && now.horizon().seconds() - count.newest().seconds() < IN_USE_SECONDS);
+        return new Rewind(draft.finish(Method.REWIND), inUse);
+    }
+
+    private Map<String, ChangeCount> countChanges(Present now, List<Kept> kept) {
+        SetMultimap<String, UUID> byShard = HashMultimap.create();
+        kept.forEach(collection -> collection.shards().forEach(shard -> byShard.put(shard, collection.uuid())));
+        Map<String, ChangeCount> changes = new ConcurrentHashMap<>();
+        Parallel.forEach(
+                SHARDS_AT_ONCE,
+                byShard.keySet(),
+                shard -> changes.put(
+                        shard,
+                        ChangeCount.of(
+                                now, shard, byShard.get(shard), blueprint.past().time())));
+        return changes;
+    }
+}

@@ -1,0 +1,73 @@
+package cutline.restore.preview;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Adds up each shard's work. Shards work side by side, so the busiest one sets the time. */
+final class Workload {
+    // Measured on one shard with three indexes; see journal/rewind.md. The choice of route depends only on the ratios.
+    private static final double LOADED_BYTES_PER_SECOND = 100e6;
+    private static final double REWRITTEN_BYTES_PER_SECOND = 35e6;
+    private static final double INDEXED_BYTES_PER_SECOND = 300e6;
+    private static final double LOG_BYTES_PER_SECOND = 200e6;
+    /** A document costs as much as this many more bytes of it would. */
+    private static final long DOCUMENT_OVERHEAD_BYTES = 1000;
+
+    private static final double SECONDS_PER_SWAP = 0.15;
+    private static final double SECONDS_TO_START = 1;
+    private static final double SECONDS_TO_BLOCK_AND_PROVE = 1;
+    private static final int MILLIS_IN_SECOND = 1000;
+
+    private final Map<String, Double> secondsBeside = new HashMap<>();
+    private final Map<String, Double> secondsLive = new HashMap<>();
+    private final Map<String, Long> stagedBytes = new HashMap<>();
+    private int swaps;
+
+    void load(String shard, Amount amount) {
+        secondsBeside.merge(shard, weight(amount) / LOADED_BYTES_PER_SECOND, Double::sum);
+        stagedBytes.merge(shard, amount.bytes(), Long::sum);
+    }
+
+    void readLog(String shard, long bytes) {
+        secondsBeside.merge(shard, bytes / LOG_BYTES_PER_SECOND, Double::sum);
+    }
+
+    void rewrite(String shard, Amount amount) {
+        secondsLive.merge(shard, weight(amount) / REWRITTEN_BYTES_PER_SECOND, Double::sum);
+    }
+
+    void buildIndexes(String shard, Amount amount) {
+        secondsLive.merge(shard, weight(amount) / INDEXED_BYTES_PER_SECOND, Double::sum);
+    }
+
+    /** A rename or drop. */
+    void swap() {
+        swaps++;
+    }
+
+    long diskBytes() {
+        return stagedBytes.values().stream().max(Long::compare).orElse(0L);
+    }
+
+    /** While live data is changing. */
+    Duration live() {
+        return duration(SECONDS_TO_BLOCK_AND_PROVE + swaps * SECONDS_PER_SWAP + busiest(secondsLive));
+    }
+
+    Duration total() {
+        return live().plus(duration(SECONDS_TO_START + swaps * SECONDS_PER_SWAP + busiest(secondsBeside)));
+    }
+
+    private static long weight(Amount amount) {
+        return amount.bytes() + amount.documents() * DOCUMENT_OVERHEAD_BYTES;
+    }
+
+    private static double busiest(Map<String, Double> seconds) {
+        return seconds.values().stream().max(Double::compare).orElse(0.0);
+    }
+
+    private static Duration duration(double seconds) {
+        return Duration.ofMillis(Math.round(seconds * MILLIS_IN_SECOND));
+    }
+}

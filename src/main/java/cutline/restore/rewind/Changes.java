@@ -1,0 +1,87 @@
+package cutline.restore.rewind;
+
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
+import cutline.base.ClusterTime;
+import cutline.restore.rewind.Change.Left;
+import cutline.run.Cursor;
+import cutline.run.Key;
+import cutline.run.Sorter;
+import cutline.run.Version;
+import cutline.run.Version.Kind;
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
+
+/** Boils any number of logged versions down to one {@link Change} for each key, in bounded memory. */
+final class Changes implements AutoCloseable {
+    private static final byte[] NO_BODY = {};
+    private static final Left[] LEFTS = Left.values();
+
+    private final Sorter sorter = new Sorter(Findings.MEMORY_BYTES);
+
+    /** {@code sorted} holds all that the shard itself has done to its keys. */
+    void addOwn(Iterator<Version> sorted) {
+        PeekingIterator<Version> versions = Iterators.peekingIterator(sorted);
+        while (versions.hasNext()) {
+            Key key = versions.peek().key();
+            byte[] whole = NO_BODY;
+            Left left = Left.UNTOUCHED;
+            while (versions.hasNext() && versions.peek().key().equals(key)) {
+                Version version = versions.next();
+                left = leftBy(version);
+                whole = left == Left.DOCUMENT ? version.body() : whole;
+            }
+            add(key, left, left == Left.DOCUMENT || whole.length == 0 ? whole : Ids.only(whole));
+        }
+    }
+
+    void addForeign(Iterator<Version> sorted) {
+        Key previous = null;
+        while (sorted.hasNext()) {
+            Key key = sorted.next().key();
+            if (!key.equals(previous)) {
+                add(key, Left.UNTOUCHED, NO_BODY);
+            }
+            previous = key;
+        }
+    }
+
+    /** In key order. A shard's own change sorts before another's, and stands for both. */
+    Cursor<Change> take() {
+        Cursor<Version> packed = sorter.sorted();
+        PeekingIterator<Version> versions = Iterators.peekingIterator(packed);
+        Iterator<Change> changes = new AbstractIterator<>() {
+            @Override
+            protected @Nullable Change computeNext() {
+                if (!versions.hasNext()) {
+                    return endOfData();
+                }
+                Version first = versions.next();
+                while (versions.hasNext() && versions.peek().key().equals(first.key())) {
+                    versions.next();
+                }
+                return new Change(first.key(), LEFTS[(int) first.ordinal()], first.body());
+            }
+        };
+        return Cursor.of(changes, packed::close);
+    }
+
+    @Override
+    public void close() {
+        sorter.close();
+    }
+
+    @SuppressWarnings("EnumOrdinal") // It never leaves this process.
+    private void add(Key key, Left left, byte[] body) {
+        sorter.add(new Version(key, ClusterTime.MIN, left.ordinal(), Kind.REPLACE, body));
+    }
+
+    private static Left leftBy(Version version) {
+        return switch (version.kind()) {
+            case DELETE -> Left.NOTHING;
+            case DIFF, DDL -> Left.EDITED;
+            case IMAGE, INSERT, REPLACE -> Left.DOCUMENT;
+        };
+    }
+}

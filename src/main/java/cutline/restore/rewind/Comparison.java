@@ -1,0 +1,108 @@
+package cutline.restore.rewind;
+
+import com.google.common.collect.Maps;
+import cutline.past.CollectionAt;
+import cutline.past.CollectionAt.Sharding;
+import cutline.restore.plan.Blueprint;
+import cutline.restore.plan.Name;
+import cutline.restore.plan.Planned;
+import cutline.restore.target.Expiry;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.bson.BsonDocument;
+
+/** Tells from the two catalogs which collections can be rewound where they are, and why the others are loaded anew. */
+public final class Comparison {
+    private final Blueprint blueprint;
+    private final boolean shardsChanged;
+    private final Set<Name> wantedNames;
+    private final List<Kept> kept = new ArrayList<>();
+    private final Map<Name, String> reloaded = new TreeMap<>();
+
+    public Comparison(Blueprint blueprint, Present present) {
+        this.blueprint = blueprint;
+        this.shardsChanged = present.shardsChangedSince(blueprint.past().time());
+        this.wantedNames = blueprint.collections().stream()
+                .map(collection -> collection.name().visible())
+                .collect(Collectors.toSet());
+        Map<UUID, CollectionAt> live = new HashMap<>();
+        present.cluster().collections().forEach(collection -> live.put(collection.uuid(), collection));
+        for (Planned wanted : blueprint.collections()) {
+            CollectionAt now = live.get(wanted.source().uuid());
+            if (now == null) {
+                reloaded.put(wanted.name(), "it was dropped or replaced");
+            } else {
+                Kept candidate = new Kept(wanted, now, present.cluster());
+                obstacle(candidate).ifPresentOrElse(why -> reloaded.put(wanted.name(), why), () -> kept.add(candidate));
+            }
+        }
+    }
+
+    public List<Kept> kept() {
+        return kept;
+    }
+
+    public Map<Name, String> reloaded() {
+        return reloaded;
+    }
+
+    private Optional<String> obstacle(Kept collection) {
+        if (collection.isRenamed() && !canTakeItsNameBack(collection)) {
+            return Optional.of("it was renamed to " + collection.name());
+        }
+        if (!lastingOptions(collection.then()).equals(lastingOptions(collection.now()))) {
+            return Optional.of("its options changed");
+        }
+        if (!shardKey(collection.then()).equals(shardKey(collection.now()))) {
+            return Optional.of("its shard key changed");
+        }
+        // A late drop of the newer index would remove the rebuilt one, as the server knows both by one name.
+        return collection.shards().stream()
+                .flatMap(shard -> collection.indexChanges(shard).redefined().stream())
+                .findFirst()
+                .map(index -> "its index " + index + " was redefined")
+                .or(() -> obstacleOfMoves(collection));
+    }
+
+    private Optional<String> obstacleOfMoves(Kept collection) {
+        if (Ranges.of(collection.then()).equals(Ranges.of(collection.now()))) {
+            return Optional.empty();
+        }
+        if (collection.now().sharding() == null) {
+            return Optional.of("it moved to another shard");
+        }
+        if (shardsChanged) {
+            return Optional.of("its ranges moved, and a shard joined or left");
+        }
+        // Ids from two shards could be equal under the collation, which keys do not show.
+        return collection.hasCollation() ? Optional.of("its ranges moved, and it has a collation") : Optional.empty();
+    }
+
+    /** Renames run side by side, so none may wait for a name that another frees. */
+    private boolean canTakeItsNameBack(Kept collection) {
+        Name name = collection.name();
+        return blueprint.scope().covers(name)
+                && name.db().equals(collection.wanted().name().db())
+                && !name.holdsBuckets()
+                && !wantedNames.contains(name);
+    }
+
+    private static Map<String, ?> lastingOptions(CollectionAt collection) {
+        return Maps.transformEntries(
+                Maps.filterKeys(collection.options(), option -> !Expiry.SECONDS.equals(option)),
+                (option, value) -> new BsonDocument(option, value).toJson());
+    }
+
+    /** As text, because the order of its fields counts. */
+    private static String shardKey(CollectionAt collection) {
+        Sharding sharding = collection.sharding();
+        return sharding == null ? "" : sharding.key().toJson() + sharding.unique();
+    }
+}

@@ -1,0 +1,27 @@
+package cutline.restore.rewind;
+
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * What one shard's survey found.
+ *
+ * @param documents how many are wrong
+ * @param collections those with wrong documents or indexes
+ * @param unfit those that only staging can make exact; they are not counted in the rest
+ */
+public record Damage(long documents, List<UUID> collections, List<UUID> unfit) {
+    static Damage total(List<Damage> shards) {
+        List<UUID> unfit = shards.stream()
+                .flatMap(shard -> shard.unfit.stream())
+                .distinct()
+                .toList();
+        return new Damage(
+                shards.stream().mapToLong(Damage::documents).sum(),
+                shards.stream()
+                        .flatMap(shard -> shard.collections.stream())
+                        .distinct()
+                        .toList(),
+                unfit);
+    }
+}

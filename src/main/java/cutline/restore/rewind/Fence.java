@@ -1,0 +1,71 @@
+package cutline.restore.rewind;
+
+import cutline.base.ClusterTime;
+import cutline.base.Fenced;
+import cutline.mongo.Server;
+import cutline.restore.target.Endpoint;
+import cutline.restore.target.Fields;
+import cutline.restore.target.Rejected;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.bson.BsonDocument;
+
+/**
+ * Documents on one shard that name the only worker whose transactions may commit there. Workers are ranked by their
+ * round's horizon and then by token, so a later round or restore shuts out every worker of an earlier one. There is one
+ * document for each transaction that may run at once. They are never deleted.
+ */
+record Fence(Endpoint group, ClusterTime horizon, long token) {
+    static final int LANES = 8;
+
+    private static final String COLLECTION = "cutline.fence";
+    private static final String HORIZON = "horizon";
+    private static final String TOKEN = "token";
+
+    /** Once it has returned, no earlier worker's transaction can commit. */
+    void seal() {
+        endOpenTransactions();
+        List<BsonDocument> claims =
+                IntStream.range(0, LANES).mapToObj(this::claim).toList();
+        // A lane that a later worker holds does not match, and so the upsert meets its id.
+        BsonDocument command = Fields.of("update", COLLECTION, "updates", claims);
+        if (!Rejected.unless(() -> group.configure(Server.ADMIN, command), Rejected.DUPLICATE_KEY)) {
+            throw lost();
+        }
+    }
+
+    /** A transaction's first write. It must change the document, or a seal would not wait for the transaction. */
+    BsonDocument passage(int lane) {
+        BsonDocument mine = Fields.of("_id", lane, HORIZON, horizon.bson(), TOKEN, token);
+        BsonDocument update = Fields.of("q", mine, "u", Fields.of("$inc", Fields.of("batches", 1L)));
+        return Fields.of("update", COLLECTION, "updates", List.of(update));
+    }
+
+    Fenced lost() {
+        return new Fenced("a newer worker has sealed this shard", token);
+    }
+
+    private BsonDocument claim(int lane) {
+        List<BsonDocument> notLater = List.of(
+                Fields.of(HORIZON, Fields.of("$lt", horizon.bson())),
+                Fields.of(HORIZON, horizon.bson(), TOKEN, Fields.of("$lte", token)));
+        BsonDocument change =
+                Fields.of("$set", Fields.of(HORIZON, horizon.bson(), TOKEN, token), "$inc", Fields.of("seals", 1L));
+        return Fields.of("q", Fields.of("_id", lane, "$or", notLater), "u", change, "upsert", true);
+    }
+
+    /** A stalled worker's transaction would hold the seal up for a minute. Ending a live one only makes it try again. */
+    private void endOpenTransactions() {
+        List<BsonDocument> pipeline = List.of(
+                Fields.of("$currentOp", Fields.of("idleSessions", true)),
+                Fields.of("$match", Fields.of("appName", "cutline", "transaction.parameters.autocommit", false)));
+        List<BsonDocument> sessions =
+                group.all(Server.ADMIN, Fields.of("aggregate", 1, "pipeline", pipeline, "cursor", Fields.of())).stream()
+                        .map(operation ->
+                                Fields.of("id", operation.getDocument("lsid").getBinary("id")))
+                        .toList();
+        if (!sessions.isEmpty()) {
+            group.run(Server.ADMIN, Fields.of("killSessions", sessions));
+        }
+    }
+}

@@ -1,0 +1,36 @@
+package cutline.restore.rewind;
+
+import cutline.run.Cursor;
+import cutline.run.Sorter;
+import java.util.function.Consumer;
+
+/** Any number of findings, kept in key order in local temporary files. Threads may add side by side. */
+final class Findings implements AutoCloseable {
+    static final long MEMORY_BYTES = 16 << 20;
+
+    private final Sorter sorter = new Sorter(MEMORY_BYTES);
+
+    synchronized void add(Finding finding) {
+        sorter.add(finding.pack());
+    }
+
+    /** Leaves none behind. */
+    synchronized Cursor<Finding> take() {
+        return sorter.sorted().map(Finding::unpack);
+    }
+
+    /** Keeps them all, unless {@code visitor} throws. */
+    void visit(Consumer<Finding> visitor) {
+        try (Cursor<Finding> all = take()) {
+            all.forEachRemaining(finding -> {
+                add(finding);
+                visitor.accept(finding);
+            });
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        sorter.close();
+    }
+}

@@ -1,0 +1,53 @@
+package cutline.restore.rewind;
+
+import cutline.past.ClusterAt;
+import cutline.past.CollectionAt;
+import cutline.restore.plan.Name;
+import cutline.restore.plan.Planned;
+import java.util.List;
+import java.util.UUID;
+
+/** A collection that has lasted since the time restored, and is rewound where it is. */
+public record Kept(Planned wanted, CollectionAt now, ClusterAt present) {
+    public UUID uuid() {
+        return now.uuid();
+    }
+
+    /** The name that it has now. */
+    public Name name() {
+        return new Name(now.db(), now.name());
+    }
+
+    public boolean isRenamed() {
+        return !name().equals(wanted.name());
+    }
+
+    /** Those that own a part of it now. */
+    public List<String> shards() {
+        return now.parts().stream().map(CollectionAt.Part::shard).toList();
+    }
+
+    public IndexChanges indexChanges(String shard) {
+        return IndexChanges.between(
+                then(), present.group(shard).collection(uuid()).orElseThrow());
+    }
+
+    CollectionAt then() {
+        return wanted.source();
+    }
+
+    /** Whether one document can stand in the way of another with a different key. */
+    boolean hasRivalValues() {
+        return hasCollation()
+                || then().indexes().stream()
+                        .anyMatch(spec -> spec.containsKey("unique") || spec.containsKey("prepareUnique"));
+    }
+
+    boolean hasCollation() {
+        return now.options().containsKey("collation");
+    }
+
+    boolean isClustered() {
+        return now.options().containsKey("clusteredIndex");
+    }
+}

@@ -1,0 +1,32 @@
+package cutline.restore.rewind;
+
+import cutline.base.Parallel;
+import cutline.mongo.Server;
+import cutline.past.CollectionAt.Chunk;
+import cutline.past.CollectionAt.Sharding;
+import cutline.restore.target.Fields;
+import cutline.restore.target.Hosts;
+import java.util.List;
+
+/** The write block does not stop a migration. Furnishing allows them again, in this restore or the one that repairs it. */
+record Migrations(Hosts hosts) {
+    /** Stops them for {@code collections}. False if a range has moved since their horizon. */
+    boolean stop(List<Kept> collections) {
+        return hosts.shards().size() < 2
+                || !Parallel.map(Hosts.SIDE_BY_SIDE, collections, this::stop).contains(false);
+    }
+
+    private boolean stop(Kept collection) {
+        Sharding sharding = collection.now().sharding();
+        if (sharding == null) {
+            return true;
+        }
+        hosts.router()
+                .change(Server.ADMIN, Fields.of("setAllowMigrations", collection.name(), "allowMigrations", false));
+        List<Chunk> live = hosts.config("chunks", Fields.of("uuid", collection.uuid())).stream()
+                .map(chunk ->
+                        new Chunk(chunk.getDocument("min"), chunk.getDocument("max"), Fields.text(chunk, "shard")))
+                .toList();
+        return Ranges.of(sharding.key(), live).equals(Ranges.of(collection.now()));
+    }
+}

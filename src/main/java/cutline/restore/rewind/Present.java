@@ -1,0 +1,69 @@
+package cutline.restore.rewind;
+
+import cutline.archive.ArchiveView;
+import cutline.archive.Group;
+import cutline.archive.GroupView;
+import cutline.archive.Membership;
+import cutline.base.ClusterTime;
+import cutline.past.ClusterAt;
+import cutline.run.Cursor;
+import cutline.run.KeyRange;
+import cutline.run.RunReader;
+import cutline.run.RunRef;
+import cutline.run.Version;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The live cluster as its own store shows it at a recent time, the horizon. Every holder sees the same. */
+public record Present(ArchiveView view, RunReader reader, ClusterAt cluster) {
+    /** {@code view} must ignore dirty spans, as a rewind looks at the cluster while it changes it. */
+    public static Present at(ClusterTime horizon, ArchiveView view, RunReader reader) {
+        return new Present(view, reader, ClusterAt.of(view, horizon, reader));
+    }
+
+    public ClusterTime horizon() {
+        return cluster.time();
+    }
+
+    /** Refuses unless every group that has lasted since {@code past} has logged all of that time. */
+    public void requireWholeLog(ClusterAt past) {
+        for (Group group : cluster.groups()) {
+            if (past.groups().contains(group) && !viewOf(group.shard()).isLogWhole(past.time(), horizon())) {
+                throw Rewindable.cannot("the log of " + group.name() + " has a gap since then");
+            }
+        }
+    }
+
+    /** A shard's log starts only after it has joined and ends when it leaves, so some of its changes are unknown. */
+    boolean shardsChangedSince(ClusterTime time) {
+        List<Membership> shards = viewOf(cluster.groups().getFirst().shard())
+                .coverage()
+                .epochAt(horizon())
+                .orElseThrow()
+                .shards();
+        return shards.stream()
+                .flatMap(shard -> Stream.of(shard.since(), shard.until()))
+                .anyMatch(change -> isBetween(time, change));
+    }
+
+    public List<RunRef> logRuns(String shard, ClusterTime after) {
+        return viewOf(shard).logRuns(after, horizon());
+    }
+
+    /** What {@code runs} hold of {@code range} from {@code after} through the horizon. */
+    public Cursor<Version> changes(List<RunRef> runs, KeyRange range, ClusterTime after) {
+        return reader.scan(runs, range).filter(version -> isBetween(after, version.time()));
+    }
+
+    private boolean isBetween(ClusterTime after, ClusterTime time) {
+        return time.isAfter(after) && !time.isAfter(horizon());
+    }
+
+    private GroupView viewOf(String shard) {
+        return cluster.groups().stream()
+                .filter(group -> group.shard().equals(shard))
+                .flatMap(group -> view.group(group.id()).stream())
+                .findAny()
+                .orElseThrow();
+    }
+}

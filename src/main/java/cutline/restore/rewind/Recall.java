@@ -1,0 +1,93 @@
+package cutline.restore.rewind;
+
+import cutline.base.Failure;
+import cutline.fold.Folded;
+import cutline.past.ClusterAt;
+import cutline.past.CollectionAt.Part;
+import cutline.restore.rewind.Change.Left;
+import cutline.run.Cursor;
+import cutline.run.Key;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Looks up what some changed keys of one collection held at the time restored, for the shard that must hold it now. */
+final class Recall {
+    private final ClusterAt past;
+    private final Share share;
+    private final Consumer<Finding> out;
+    private final List<Key> keys;
+    private final Map<Key, Change> changes = new HashMap<>();
+    private final Set<Key> answered = new HashSet<>();
+    private boolean twins;
+
+    Recall(ClusterAt past, Share share, List<Change> sorted, Consumer<Finding> out) {
+        this.past = past;
+        this.share = share;
+        this.out = out;
+        this.keys = sorted.stream().map(Change::key).toList();
+        sorted.forEach(change -> changes.put(change.key(), change));
+    }
+
+    /** False if two shards each had a document with one id, and both would now belong on {@code shard}. */
+    boolean run(String shard) {
+        visit(past.group(shard).lookup(keys), this::considerOwn);
+        for (Part donor : share.donors()) {
+            visit(past.lookup(share.collection().then(), donor, keys), document -> {
+                if (share.ownsNow().test(document.bytes())) {
+                    answer(changeOf(document).wanting(document.bytes()));
+                }
+            });
+        }
+        changes.values().stream()
+                .filter(change -> !answered.contains(change.key()) && change.left() != Left.UNTOUCHED)
+                .forEach(change -> out.accept(change.wantingNothing(idOf(change), share.ownsNow())));
+        return !twins;
+    }
+
+    /** Orphans count here too: the log gives no id with a delete or an edit, and one may have come to be owned. */
+    private void considerOwn(Folded document) {
+        Change change = changeOf(document);
+        byte[] bytes = document.bytes();
+        boolean ownsNow = share.ownsNow().test(bytes);
+        boolean untouched = change.left() == Left.UNTOUCHED;
+        if (ownsNow && share.ownedThen().test(bytes)) {
+            answer(untouched ? new Finding(change.key(), true, bytes, false) : change.wanting(bytes));
+        } else if (untouched && ownsNow) {
+            changes.put(change.key(), new Change(change.key(), Left.EDITED, Ids.only(bytes)));
+        } else if (!untouched && change.body().length == 0) {
+            changes.put(change.key(), new Change(change.key(), change.left(), Ids.only(bytes)));
+        }
+    }
+
+    private void answer(Finding finding) {
+        if (answered.add(finding.key())) {
+            out.accept(finding);
+        } else {
+            twins = true;
+        }
+    }
+
+    private byte[] idOf(Change change) {
+        if (change.body().length == 0) {
+            throw new Failure(
+                    "the log changes a document of " + share.collection().name() + " (key " + change.key()
+                            + ") that the store never held; run `cutline verify`, and use --method load");
+        }
+        return Ids.only(change.body());
+    }
+
+    private Change changeOf(Folded document) {
+        return Objects.requireNonNull(changes.get(document.key()));
+    }
+
+    private static void visit(Cursor<Folded> documents, Consumer<Folded> visitor) {
+        try (documents) {
+            documents.forEachRemaining(visitor);
+        }
+    }
+}

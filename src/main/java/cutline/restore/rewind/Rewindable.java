@@ -1,0 +1,43 @@
+package cutline.restore.rewind;
+
+import cutline.archive.Archive;
+import cutline.archive.ArchiveView;
+import cutline.archive.Group;
+import cutline.base.ClusterTime;
+import cutline.base.Refused;
+import cutline.restore.plan.Blueprint;
+import cutline.restore.plan.Request;
+import cutline.run.RunReader;
+
+/** Tells whether a restore can take the rewind route at all. */
+public final class Rewindable {
+    private Rewindable() {}
+
+    /** The cluster as far as its log reaches. Refuses, with the reason, what only a load can do. */
+    public static Present check(Request request, Archive source, Blueprint blueprint) {
+        if (request.from() != null) {
+            throw cannot("--from reads a store that does not log this cluster");
+        }
+        if (request.scope().as() != null) {
+            throw cannot("--as makes a new collection");
+        }
+        ArchiveView view = source.viewWithDirtySpans();
+        Present present = Present.at(view.window().spans().getLast().to(), view, new RunReader(view.store()));
+        present.requireWholeLog(blueprint.past());
+        for (String shard : blueprint.placement().targets()) {
+            if (present.cluster().groups().stream().noneMatch(group -> isLogged(view, group, shard))) {
+                throw cannot("shard " + shard + " has no image and log yet");
+            }
+        }
+        return present;
+    }
+
+    static Refused cannot(String reason) {
+        return new Refused("a rewind is not possible: " + reason);
+    }
+
+    private static boolean isLogged(ArchiveView view, Group group, String shard) {
+        return group.shard().equals(shard)
+                && view.group(group.id()).orElseThrow().coverage().willCover(ClusterTime.MAX);
+    }
+}

@@ -1,0 +1,151 @@
+package cutline.restore.rewind;
+
+import com.google.common.collect.Lists;
+import cutline.base.Clock;
+import cutline.base.Parallel;
+import cutline.restore.load.InFlight;
+import cutline.restore.load.Throttle;
+import cutline.restore.steps.Shift;
+import cutline.restore.target.Assignment;
+import cutline.restore.target.Endpoint;
+import cutline.restore.target.Indexes;
+import cutline.run.Key;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Puts right what one shard's survey found wrong, continuing from where an earlier holder stopped. */
+final class Rewriter {
+    private static final int BATCH_DOCUMENTS = 500;
+    private static final int BATCH_BYTES = 1 << 20;
+    private static final int INDEX_BUILDS_AT_ONCE = 3;
+    private static final Duration SAVE_EVERY = Duration.ofSeconds(1);
+
+    private final Assignment job;
+    private final Shift shift;
+    private final Survey survey;
+    private final Endpoint group;
+    private final Clock clock;
+    private final Transactions transactions;
+    private final Throttle throttle;
+    private final Map<UUID, Kept> damaged;
+    private Duration lastSaved;
+    private long bytesSeen;
+
+    /** In this order. A unique value may have changed hands between any two batches, so its holders all go first. */
+    public enum Pass {
+        CLEAR,
+        PUT
+    }
+
+    /** A majority holds the work of {@code pass} through {@code lastKey}. */
+    public record Position(Pass pass, byte @Nullable [] lastKey) {
+        boolean covers(Pass other, Key key) {
+            return pass == other ? lastKey != null && key.compareTo(new Key(lastKey)) <= 0 : pass == Pass.PUT;
+        }
+    }
+
+    Rewriter(Assignment job, Shift shift, Survey survey, Fence fence, List<UUID> collections) {
+        this.job = job;
+        this.shift = shift;
+        this.survey = survey;
+        this.group = fence.group();
+        this.clock = job.site().clock();
+        this.transactions = new Transactions(fence, job.hold());
+        this.throttle = new Throttle(job, group, "rewriting documents");
+        this.damaged = survey.damage().collections().stream()
+                .filter(Set.copyOf(collections)::contains)
+                .collect(Collectors.toMap(Function.identity(), survey::collection));
+        this.lastSaved = clock.uptime();
+    }
+
+    void run() {
+        Optional<Position> saved = shift.saved(Position.class);
+        saved.ifPresent(_ -> job.hold().post("continuing the rewind of " + job.shard() + " from saved progress"));
+        Position from = saved.orElse(new Position(Pass.CLEAR, null));
+        damaged.values().forEach(this::dropSurplusIndexes);
+        job.hold().note("rewriting documents");
+        if (from.pass() == Pass.CLEAR && damaged.values().stream().anyMatch(Kept::hasRivalValues)) {
+            run(Pass.CLEAR, from);
+            // Clearing again, once documents are back, would remove them.
+            shift.save(new Position(Pass.PUT, null));
+        }
+        run(Pass.PUT, from);
+        job.hold().note("building indexes");
+        Parallel.forEach(INDEX_BUILDS_AT_ONCE, damaged.values(), this::restoreIndexes);
+    }
+
+    private void run(Pass pass, Position from) {
+        try (InFlight<Key> inFlight = new InFlight<>(Fence.LANES, key -> reached(pass, key))) {
+            Batcher<Finding> batches = new Batcher<>(
+                    BATCH_DOCUMENTS,
+                    BATCH_BYTES,
+                    batch -> inFlight.add(admit(batch), batch.getLast().key()));
+            survey.visitWrong(finding -> {
+                bytesSeen += pass == Pass.PUT ? finding.body().length : 0;
+                job.hold().report(bytesSeen, survey.wrongBytes());
+                Finding due = from.covers(pass, finding.key()) ? null : dueIn(pass, finding);
+                if (due != null) {
+                    batches.add(due.key(), due, due.body().length);
+                }
+            });
+            batches.flush();
+            inFlight.drain();
+        }
+    }
+
+    /** Under a collation, deleting an unwanted id in the second pass could remove a wanted one that equals it. */
+    private @Nullable Finding dueIn(Pass pass, Finding finding) {
+        Kept collection = damaged.get(finding.key().collection());
+        if (collection == null) {
+            return null;
+        }
+        if (pass == Pass.CLEAR) {
+            return collection.hasRivalValues()
+                    ? new Finding(finding.key(), false, Ids.only(finding.body()), true)
+                    : null;
+        }
+        return finding.wanted() || !collection.hasRivalValues() ? finding : null;
+    }
+
+    private Runnable admit(List<Finding> batch) {
+        Kept collection = survey.collection(batch.getFirst().key().collection());
+        List<byte[]> bodies = Lists.transform(batch, Finding::body);
+        job.hold().addBytesRead(bodies.stream().mapToLong(body -> body.length).sum());
+        return throttle.admit(bodies, () -> transactions.write(collection, batch));
+    }
+
+    private void reached(Pass pass, Key key) {
+        if (clock.since(lastSaved).compareTo(SAVE_EVERY) >= 0) {
+            shift.save(new Position(pass, key.bytes()));
+            lastSaved = clock.uptime();
+        }
+    }
+
+    private void dropSurplusIndexes(Kept collection) {
+        for (String index : collection.indexChanges(job.shard()).surplus()) {
+            indexes(collection).drop(index);
+        }
+    }
+
+    private void restoreIndexes(Kept collection) {
+        IndexChanges changes = collection.indexChanges(job.shard());
+        changes.toggled().forEach((index, hidden) -> indexes(collection).hide(index, hidden));
+        if (!changes.missing().isEmpty()) {
+            indexes(collection).build(changes.missing());
+        }
+        dropSurplusIndexes(collection); // The shard key may have needed one until now.
+    }
+
+    /** The fence does not cover index commands, so each follows a proof that this holder is still current. */
+    private Indexes indexes(Kept collection) {
+        job.hold().renew();
+        return new Indexes(group, collection.name(), collection.uuid());
+    }
+}

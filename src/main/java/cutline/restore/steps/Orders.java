@@ -1,0 +1,42 @@
+package cutline.restore.steps;
+
+import cutline.base.ClusterTime;
+import cutline.base.Fenced;
+import cutline.control.Control;
+import cutline.control.Row;
+import cutline.control.Rows;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Supplier;
+
+/** The terms of tasks that need more than a name. Each is written once, so a leader and its successor cannot give different ones. */
+public final class Orders {
+    private final Rows<Order> rows;
+
+    /** @param collections by the UUIDs that they had at the time restored */
+    public record Order(ClusterTime horizon, List<UUID> collections) {}
+
+    public Orders(Control control, String operation) {
+        this.rows = new Rows<>(control.table(), "restore/orders/" + operation + "/", Order.class);
+    }
+
+    /** The task's order, which is {@code proposal} unless it has one already. */
+    public Order fix(String task, Supplier<Order> proposal) {
+        return find(task)
+                .or(() -> rows.insert(task, proposal.get()).map(Row::value))
+                .orElseGet(() -> require(task));
+    }
+
+    public Optional<Order> find(String task) {
+        return rows.value(task);
+    }
+
+    public Order require(String task) {
+        return find(task).orElseThrow(() -> new Fenced("the restore has ended", 0));
+    }
+
+    void discard() {
+        rows.list().forEach(rows.table()::delete);
+    }
+}
