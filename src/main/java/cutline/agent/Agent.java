@@ -2,6 +2,7 @@ package cutline.agent;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.ConnectionString;
+import com.mongodb.MongoCommandException;
 import com.mongodb.MongoException;
 import cutline.archive.Archive;
 import cutline.base.Clock;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import org.bson.BsonString;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -103,13 +105,19 @@ public final class Agent implements AutoCloseable {
                 return new Posting(member, found, this::archive, stateDir, clock);
             });
         } catch (MongoException e) {
-            if (e.getCode() == COMMAND_NOT_FOUND || e.getCode() == NO_REPLICATION_ENABLED) {
+            if (e.getCode() == COMMAND_NOT_FOUND || e.getCode() == NO_REPLICATION_ENABLED || isFromRouter(e)) {
                 throw new Refused(node.getHosts().getFirst() + " is not a replica set member; an agent stands beside"
                         + " each mongod of a shard or of the config group, and not beside a mongos");
             }
             waitFor("the member: " + e.getMessage());
             return Optional.empty();
         }
+    }
+
+    /** A mongos turns down {@code replSetGetStatus} with no error code. */
+    private static boolean isFromRouter(MongoException e) {
+        return e instanceof MongoCommandException refusal
+                && new BsonString("mongos").equals(refusal.getResponse().get("info"));
     }
 
     private void waitFor(String what) {

@@ -9,6 +9,7 @@ import cutline.base.Refused;
 import cutline.store.StoreUnavailable;
 import java.io.PrintWriter;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.bson.BsonDocument;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.UnmatchedArgumentException;
@@ -17,6 +18,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
 final class Errors {
     private static final String DEBUG_VARIABLE = "CUTLINE_DEBUG";
     private static final Pattern URI_PASSWORD = Pattern.compile("(://[^:/\\s]*:)\\S*@");
+
+    private static final Pattern SERVER_ERROR = Pattern.compile("address=([^,]+),[^{}]*exception=.*?: ([^{}]*)}}");
 
     private final StandardOut out;
     private final PrintWriter err;
@@ -27,13 +30,19 @@ final class Errors {
     }
 
     int wrongUsage(ParameterException wrong) {
+        if (wrong.getCommandLine().getParseResult().originalArgs().isEmpty()) {
+            wrong.getCommandLine().usage(err);
+            return ExitStatus.WRONG_USAGE;
+        }
         report("failed", String.valueOf(wrong.getMessage()));
-        UnmatchedArgumentException.printSuggestions(wrong, err);
+        if (!UnmatchedArgumentException.printSuggestions(wrong, err) && isStrayWord(wrong)) {
+            err.println("A value that has spaces or a * in it goes in quotes.");
+        }
         err.println("See '" + wrong.getCommandLine().getCommandSpec().qualifiedName() + " --help'.");
         return ExitStatus.WRONG_USAGE;
     }
 
-    int ended(Exception thrown) {
+    int ended(Throwable thrown) {
         if (System.getenv(DEBUG_VARIABLE) != null) {
             err.print(withoutPasswords(Throwables.getStackTraceAsString(thrown)));
         }
@@ -46,14 +55,15 @@ final class Errors {
         };
     }
 
-    static String explain(Exception thrown) {
+    static String explain(Throwable thrown) {
         return switch (thrown) {
             case Failure _, WrongUsage _, StoreUnavailable _ -> String.valueOf(thrown.getMessage());
             case MongoSecurityException _ ->
                 "MongoDB refused the user name or password. Check them, and authSource, in the URI.";
             case MongoTimeoutException _ ->
-                "MongoDB did not answer in time. Check the address, and that the config group has a primary. ("
-                        + thrown.getMessage() + ")";
+                "MongoDB did not answer in time (" + serversTried(String.valueOf(thrown.getMessage()))
+                        + "). Check the address, and that the config group has a primary. 'cutline list --from' needs no cluster.";
+            case OutOfMemoryError _ -> "out of memory. Give the command more, with CUTLINE_JAVA_OPTS=-Xmx4g.";
             case MongoException mongo
             when Failovers.isUnauthorized(mongo) ->
                 "the MongoDB user lacks a privilege; 'cutline doctor' lists what is needed. (" + thrown.getMessage()
@@ -65,6 +75,20 @@ final class Errors {
 
     static String withoutPasswords(String text) {
         return URI_PASSWORD.matcher(text).replaceAll("$1****@");
+    }
+
+    /** The driver's whole view of the cluster, cut down to each address and what went wrong there. */
+    private static String serversTried(String message) {
+        String servers = SERVER_ERROR
+                .matcher(message)
+                .results()
+                .map(server -> server.group(1) + ": " + server.group(2))
+                .collect(Collectors.joining("; "));
+        return servers.isEmpty() ? message : servers;
+    }
+
+    private static boolean isStrayWord(ParameterException wrong) {
+        return wrong instanceof UnmatchedArgumentException unmatched && !unmatched.isUnknownOption();
     }
 
     private void report(String state, String message) {

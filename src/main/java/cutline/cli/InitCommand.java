@@ -98,6 +98,10 @@ final class InitCommand implements Runnable {
             StoreAddress store = store(current.map(row -> row.value().store()));
             current.ifPresent(row -> checkMove(control, row.value().store(), store));
             claim(connected, store);
+            current.map(row -> row.value().store())
+                    .filter(old -> !isSameFolder(old, store))
+                    .ifPresent(
+                            old -> output.note("Leaving " + old.describe() + " as it is; --from can still read it."));
             Settings defaults = new Settings(store, Schedule.HOURLY, USUAL_RETENTION, false, null);
             Settings wanted = changed(current.map(Row::value).orElse(defaults), store);
             Optional<Row<Settings>> written = current.isEmpty()
@@ -124,14 +128,13 @@ final class InitCommand implements Runnable {
         return one.bucket().equals(other.bucket()) && one.prefix().equals(other.prefix());
     }
 
-    private void checkMove(Control control, StoreAddress from, StoreAddress to) {
+    private static void checkMove(Control control, StoreAddress from, StoreAddress to) {
         if (isSameFolder(from, to)) {
             return;
         }
         control.operations().running().ifPresent(operation -> {
             throw new Refused("the store cannot change while " + operation.describe() + " is running");
         });
-        output.note("Leaving " + from.describe() + " as it is; 'cutline restore --from' can still read it.");
     }
 
     /** Marks the store as this cluster's, or is refused because it is another's. */

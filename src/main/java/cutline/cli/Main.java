@@ -21,6 +21,7 @@ import picocli.CommandLine.ScopeType;
         mixinStandardHelpOptions = true,
         versionProvider = Main.Release.class,
         scope = ScopeType.INHERIT,
+        usageHelpWidth = 100,
         usageHelpAutoWidth = true,
         sortOptions = false)
 public final class Main {
@@ -98,16 +99,20 @@ public final class Main {
         StandardOut standardOut = new StandardOut(out, args);
         Errors errors = new Errors(standardOut, err);
         Converters.register(command);
-        int status = command.setOut(standardOut)
+        command.setOut(standardOut)
                 .setErr(err)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setParameterExceptionHandler((wrong, ignored) -> errors.wrongUsage(wrong))
-                .setExecutionExceptionHandler((thrown, ignored, parsed) -> errors.ended(thrown))
-                .execute(args);
-        standardOut.flush();
-        err.flush();
-        return status;
+                .setExecutionExceptionHandler((thrown, ignored, parsed) -> errors.ended(thrown));
+        try {
+            return command.execute(args);
+        } catch (Error fatal) {
+            return errors.ended(fatal);
+        } finally {
+            standardOut.flush();
+            err.flush();
+        }
     }
 
     /** The version in the jar's manifest. */

@@ -36,7 +36,10 @@ public final class Outcomes {
             text = "See what happened with: cutline events " + result.id();
         }
         output.result(json(result), text);
-        return result.done() ? ExitStatus.DONE : result.refused() ? ExitStatus.REFUSED : ExitStatus.FAILED;
+        if (result.done()) {
+            return ExitStatus.DONE;
+        }
+        return result.refused() ? ExitStatus.REFUSED : ExitStatus.FAILED;
     }
 
     static String describe(Result result) {

@@ -27,6 +27,10 @@ final class StatusCommand implements Runnable {
         try (Cluster connected = cluster.connect();
                 OpenStores stores = new OpenStores()) {
             Status status = new StatusReader(connected, stores, new SystemClock()).read();
+            if (output.json() && status.stored().error() != null) {
+                output.note("cutline: what is restorable is unknown: "
+                        + status.stored().error());
+            }
             StatusScreen screen = new StatusScreen(status);
             output.result(StatusJson.of(status), all ? screen.full() : screen.brief());
         }

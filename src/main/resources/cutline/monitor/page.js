@@ -9,6 +9,8 @@ let hoursShown = 168;
 
 const byId = (id) => document.getElementById(id);
 const seconds = (clusterTime) => parseInt(clusterTime, 10);
+// A typed time means the end of its second, so a span's last second counts only if all of it is there.
+const lastWholeSecond = (clusterTime) => seconds(clusterTime) - (clusterTime.endsWith(",4294967295") ? 0 : 1);
 const utc = (epochSeconds) => new Date(epochSeconds * 1000).toISOString().replace(/\.\d+/, "");
 const hoverText = (text) => ({ textContent: text, title: text });
 
@@ -31,7 +33,7 @@ function drawHeadings() {
     : "";
   byId("updated").textContent = `as of ${status.at}`;
   byId("window").textContent = newest
-    ? `${utc(seconds(newest.from))} to ${utc(seconds(newest.to))}` + (restorable.length > 1 ? ", and earlier spans" : "")
+    ? `${utc(seconds(newest.from))} to ${utc(lastWholeSecond(newest.to))}` + (restorable.length > 1 ? ", and earlier spans" : "")
     : "nothing yet";
   byId("operation").textContent = operation ? `${operation.kind} ${operation.id} is running` : "no backup or restore is running";
 }
@@ -52,7 +54,7 @@ function drawTimeline() {
     return node;
   };
   byId("spans").replaceChildren(...status.restorable
-    .map(({ from, to }) => [seconds(from), seconds(to)])
+    .map(({ from, to }) => [seconds(from), lastWholeSecond(to)])
     .filter(([, to]) => to >= start)
     .map(([from, to]) => placed(element("div", { className: "restorable", title: `${utc(from)} to ${utc(to)}` }), from, to)));
   byId("backups").replaceChildren(...status.backups

@@ -10,6 +10,7 @@ import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalCluster;
 import cutline.lab.sandbox.Node;
+import cutline.lab.sandbox.Ports;
 import cutline.lab.sandbox.Sandbox;
 import java.io.IOException;
 import java.net.URI;
@@ -55,6 +56,22 @@ class CommandsIT {
         assertThat(cli.run("doctor").status()).isEqualTo(1);
         assertThat(cli.run("init").status()).isEqualTo(2);
         assertThat(LAB.cli().with("CUTLINE_CLUSTER", "").run("status").status()).isEqualTo(2);
+    }
+
+    @Test
+    @Order(1)
+    void aWrongAddressIsNamedAtOnce() {
+        Cli.Result agent = cli.limitedTo(Duration.ofMinutes(1))
+                .run("agent", "--node", sandbox.cluster().uri(), "--listen", "off");
+        assertThat(agent.status()).isEqualTo(3);
+        assertThat(agent.err()).contains("not beside a mongos");
+
+        String nobody = Ports.HOST + ":" + Ports.take();
+        Cli.Result status = cli.run("status", "--cluster", nobody);
+        assertThat(status.status()).isEqualTo(1);
+        assertThat(status.err())
+                .contains("(" + nobody + ": Connection refused)")
+                .hasLineCount(1);
     }
 
     @Test

@@ -62,6 +62,24 @@ class MainTest {
     }
 
     @Test
+    void anUnquotedValueGetsAHint() {
+        assertThat(run(_ -> {}, "probe", "MB")).isEqualTo(2);
+
+        assertThat(err.toString()).contains("in quotes");
+    }
+
+    @Test
+    void runningOutOfMemoryIsAFailureLikeAnyOther() {
+        Consumer<Output> greedy = _ -> {
+            throw new OutOfMemoryError();
+        };
+
+        assertThat(run(greedy, "probe", "--json")).isEqualTo(1);
+
+        assertThat(out.toString()).contains("CUTLINE_JAVA_OPTS");
+    }
+
+    @Test
     void passwordsAreHidden() {
         run(throwing(new Failure("cannot reach mongodb://ann:hun@ter2@db1:27017")), "probe", "--json");
 
