@@ -1,5 +1,6 @@
 package cutline.restore.load;
 
+import com.google.common.collect.Lists;
 import cutline.base.Parallel;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Part;
@@ -16,6 +17,9 @@ final class CollectionFill {
 
     /** Below this, keeping indexes up to date costs less than the rounds of a replicated index build. */
     private static final long SMALL_BYTES = 4 << 20;
+
+    /** The most that a server runs by default. */
+    private static final int BUILDS_AT_ONCE = 3;
 
     private final Assignment job;
     private final StagingCopy copy;
@@ -92,14 +96,15 @@ final class CollectionFill {
         }
     }
 
-    /** One build uses one core, so each index gets its own, and the documents are read back meanwhile. */
+    /** One build uses one core, so the indexes are shared among several, and the documents are read back meanwhile. */
     private void finish(Fingerprint expected, boolean indexed) {
         copy.restoreCap();
         List<Runnable> steps = new ArrayList<>();
         steps.add(() -> throttle.reading(() -> copy.verify(expected)));
         if (!indexed) {
             job.hold().note("building indexes and verifying");
-            steps.add(() -> indexes.build(specs));
+            int perBuild = Math.max(1, Math.ceilDiv(specs.size(), BUILDS_AT_ONCE));
+            Lists.partition(specs, perBuild).forEach(some -> steps.add(() -> indexes.build(some)));
         }
         Parallel.forEach(steps.size(), steps, Runnable::run);
         indexes.requireOnly(specs);

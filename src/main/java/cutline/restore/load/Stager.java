@@ -10,6 +10,7 @@ import cutline.past.CollectionAt.Zone;
 import cutline.restore.plan.Name;
 import cutline.restore.plan.Planned;
 import cutline.restore.target.Assignment;
+import cutline.restore.target.Endpoint;
 import cutline.restore.target.Fields;
 import cutline.restore.target.Furnishing;
 import cutline.restore.target.Hosts;
@@ -76,7 +77,9 @@ final class Stager {
     }
 
     private void create(Name staging, BsonDocument create) {
-        Rejected.unless(() -> hosts.router().change(staging.db(), create), Rejected.NAMESPACE_EXISTS);
+        // The cluster keeps no record of a new unsharded collection, so there is nothing for a router to coordinate.
+        Endpoint endpoint = staging.holdsBuckets() ? hosts.router() : hosts.homeOf(staging.db());
+        Rejected.unless(() -> endpoint.change(staging.db(), create), Rejected.NAMESPACE_EXISTS);
     }
 
     /** Zones that cover every value give exactly those ranges on those shards, and no migration runs. */

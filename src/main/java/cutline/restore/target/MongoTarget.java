@@ -7,6 +7,7 @@ import cutline.mongo.Server;
 import cutline.restore.plan.Name;
 import cutline.restore.steps.Target;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -54,7 +55,7 @@ public record MongoTarget(Hosts hosts) implements Target {
             rename.putAll(Fields.of("dropTarget", outgoing));
         }
         Rejected.unless(
-                () -> hosts.router().change(Server.ADMIN, rename),
+                () -> ddlEndpoint(from, to).change(Server.ADMIN, rename),
                 Rejected.UUID_MISMATCH,
                 Rejected.NAMESPACE_NOT_FOUND,
                 Rejected.NAMESPACE_EXISTS);
@@ -67,7 +68,7 @@ public record MongoTarget(Hosts hosts) implements Target {
                 && !hosts.config("collections", Fields.of("_id", name)).isEmpty();
         BsonDocument drop = Fields.of("drop", (byView ? name.visible() : name).collection(), "collectionUUID", uuid);
         Rejected.unless(
-                () -> hosts.router().change(name.db(), drop), Rejected.UUID_MISMATCH, Rejected.NAMESPACE_NOT_FOUND);
+                () -> ddlEndpoint(name).change(name.db(), drop), Rejected.UUID_MISMATCH, Rejected.NAMESPACE_NOT_FOUND);
     }
 
     @Override
@@ -89,5 +90,18 @@ public record MongoTarget(Hosts hosts) implements Target {
             }
         }
         new Zones(hosts).removeStaging(staging);
+    }
+
+    /**
+     * A router has the whole cluster agree on each rename or drop, which takes ten times as long as the shard's own. That
+     * is not needed for a collection that only its shard knows of, while the write block keeps all other DDL out.
+     */
+    private Endpoint ddlEndpoint(Name... names) {
+        boolean local = hosts.isSharded()
+                && !names[0].holdsBuckets()
+                && hosts.config("collections", Fields.of("_id", Fields.of("$in", List.of(names))))
+                        .isEmpty()
+                && writesBlocked();
+        return local ? hosts.homeOf(names[0].db()) : hosts.router();
     }
 }
