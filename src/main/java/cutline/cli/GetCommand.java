@@ -10,7 +10,9 @@ import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.store.ObjectStore;
 import java.util.List;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
+import org.bson.BsonValue;
 import org.bson.json.JsonWriterSettings;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -58,7 +60,7 @@ final class GetCommand implements Runnable {
 
     private BsonDocument find(ArchiveView view, MongoNamespace name, TypedId id) {
         ClusterAt cluster = ClusterAt.of(view, time != null ? time : Past.newest(view));
-        Lookup lookup = new Lookup(cluster, collection(cluster, name));
+        Lookup lookup = new Lookup(cluster, collection(cluster, name, id));
         List<Found> found = lookup.find(id.readings()).stream()
                 .filter(each -> shard == null || each.shard().equals(shard))
                 .toList();
@@ -75,8 +77,10 @@ final class GetCommand implements Runnable {
         return found.getFirst().document();
     }
 
-    private static CollectionAt collection(ClusterAt cluster, MongoNamespace name) {
-        return cluster.collection(name.getDatabaseName(), name.getCollectionName())
+    private static CollectionAt collection(ClusterAt cluster, MongoNamespace name, TypedId id) {
+        List<BsonValue> ids =
+                Stream.concat(id.readings().stream(), id.nearMisses().stream()).toList();
+        return cluster.collectionHolding(name.getDatabaseName(), name.getCollectionName(), ids)
                 .orElseThrow(() -> {
                     boolean view = cluster.views(name.getDatabaseName()).stream()
                             .anyMatch(each -> each.name().equals(name.getCollectionName()));

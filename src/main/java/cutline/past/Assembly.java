@@ -1,6 +1,7 @@
 package cutline.past;
 
 import cutline.base.Failure;
+import cutline.bson.RawDocument;
 import cutline.fold.CatalogEntry;
 import cutline.past.CollectionAt.Chunk;
 import cutline.past.CollectionAt.Part;
@@ -8,21 +9,24 @@ import cutline.past.CollectionAt.Sharding;
 import cutline.past.Home.Named;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
+import org.bson.BsonValue;
+import org.jspecify.annotations.Nullable;
 
 /** Puts one collection's description together from the config group and the shards that own it. */
-record Assembly(Routing routing, Function<String, GroupCatalog> catalogs) {
-    CollectionAt describe(Named named, Home home) {
+record Assembly(Routing routing, Function<String, GroupCatalog> catalogs, Consumer<List<String>> prefetch) {
+    /** With {@code ids}, parts that cannot hold any of them are left out where the shard key shows it. */
+    CollectionAt describe(Named named, Home home, List<BsonValue> ids) {
         BsonDocument tracked = named.tracked();
         List<Chunk> chunks = tracked == null ? List.of() : routing.chunks(tracked);
-        List<String> owners = tracked == null
-                ? List.of(home.shardOfUntracked(named))
-                : chunks.stream().map(Chunk::shard).distinct().toList();
         Sharding sharding = tracked == null || isUnsplittable(tracked)
                 ? null
                 : new Sharding(tracked, chunks, routing.zones(tracked));
+        List<String> owners = tracked == null ? List.of(home.shardOfUntracked(named)) : owners(chunks, sharding, ids);
+        prefetch.accept(owners);
         List<CatalogEntry> entries = new ArrayList<>();
         List<Part> parts = new ArrayList<>();
         for (String shard : owners) {
@@ -32,6 +36,24 @@ record Assembly(Routing routing, Function<String, GroupCatalog> catalogs) {
         BsonDocument options = entries.getFirst().options().clone();
         options.remove("temp");
         return new CollectionAt(named.db(), named.name(), options, commonIndexes(entries), sharding, parts);
+    }
+
+    private static List<String> owners(List<Chunk> chunks, @Nullable Sharding sharding, List<BsonValue> ids) {
+        if (sharding == null
+                || ids.isEmpty()
+                || !sharding.key().keySet().stream().allMatch(Assembly::isInId)) {
+            return chunks.stream().map(Chunk::shard).distinct().toList();
+        }
+        Ownership ownership = new Ownership(sharding);
+        return ids.stream()
+                .map(id -> ownership.shardOf(
+                        RawDocument.of(new BsonDocument("_id", id)).copy()))
+                .distinct()
+                .toList();
+    }
+
+    private static boolean isInId(String path) {
+        return path.equals("_id") || path.startsWith("_id.");
     }
 
     /** A collection on one shard can get a new UUID there (convertToCapped does it) before the config group hears. */

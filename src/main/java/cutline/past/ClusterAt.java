@@ -115,21 +115,31 @@ public final class ClusterAt {
 
     /** In order of namespace. A time series is here as its buckets collection. */
     public List<CollectionAt> collections() {
+        Assembly assembly =
+                new Assembly(routing.get(), this::catalog, _ -> {}); // Listing the databases reads them all.
         return databases().stream()
                 .map(DatabaseAt::primaryShard)
                 .distinct()
-                .flatMap(shard -> home(shard).collections().stream().map(named -> describe(named, shard)))
+                .flatMap(shard -> home(shard).collections().stream()
+                        .map(named -> assembly.describe(named, home(shard), List.of())))
                 .sorted(Comparator.comparing(CollectionAt::namespace))
                 .toList();
     }
 
     /** A time series answers to both of its names. */
     public Optional<CollectionAt> collection(String db, String name) {
+        return collectionHolding(db, name, List.of());
+    }
+
+    /** Good only for looking up {@code ids}: it may lack the parts that cannot hold them, so as not to read those shards. */
+    public Optional<CollectionAt> collectionHolding(String db, String name, List<BsonValue> ids) {
+        Assembly assembly = new Assembly(
+                routing.get(), this::catalog, owners -> Parallel.forEach(GROUPS_AT_ONCE, owners, this::catalog));
         return primaryShard(db)
-                .flatMap(shard -> home(shard)
-                        .collection(db + "." + name)
-                        .or(() -> home(shard).collection(db + "." + Namespaces.BUCKETS_PREFIX + name))
-                        .map(named -> describe(named, shard)));
+                .map(this::home)
+                .flatMap(home -> home.collection(db + "." + name)
+                        .or(() -> home.collection(db + "." + Namespaces.BUCKETS_PREFIX + name))
+                        .map(named -> assembly.describe(named, home, ids)));
     }
 
     /** Without the views of time series, which come and go with their buckets. */
@@ -199,10 +209,6 @@ public final class ClusterAt {
     /** About how many bytes reading {@code part} decodes, orphans and superseded versions included. */
     public long estimateBytes(Part part) {
         return group(part.shard()).estimateBytes(KeyRange.of(part.uuid()));
-    }
-
-    private CollectionAt describe(Home.Named named, String primaryShard) {
-        return new Assembly(routing.get(), this::catalog).describe(named, home(primaryShard));
     }
 
     private Optional<String> primaryShard(String db) {

@@ -21,9 +21,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.bson.BsonInt32;
+import org.bson.BsonValue;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Times the real commands, each in a new JVM, at the end of a week of layers with 20 ms added to every store call. */
 class GetBenchmark {
@@ -34,24 +35,27 @@ class GetBenchmark {
     private static final ClusterTime LAST = ClusterTime.of(SyntheticWeek.START + SyntheticWeek.SECONDS, 0);
 
     @ParameterizedTest
-    @ValueSource(ints = {100_000, 1_000_000})
-    void getAndHistory(int documents) throws IOException {
+    @CsvSource({"100000, _id", "1000000, _id", "100000, depot", "1000000, depot"})
+    void getAndHistory(int documents, String shardKey) throws IOException {
         MemoryStore week = new MemoryStore();
-        new SyntheticWeek(new Archive(week), documents).store();
+        new SyntheticWeek(new Archive(week), documents, shardKey).store();
         week.resetCounts();
         ClusterAt cluster = ClusterAt.of(new Archive(week).view(), LAST);
-        assertThat(new Lookup(cluster, cluster.collection("a", "parcels").orElseThrow())
-                        .find(List.of(new BsonInt32(documents / 2))))
+        List<BsonValue> id = List.of(new BsonInt32(documents / 100 * 31));
+        assertThat(new Lookup(
+                                cluster,
+                                cluster.collectionHolding("a", "parcels", id).orElseThrow())
+                        .find(id))
                 .hasSize(1);
         System.out.printf(
-                "%d documents: one get makes %d requests for %s%n",
-                documents, week.requests(), Units.bytes(week.bytesRead()));
+                "%d documents by %s: one get makes %d requests for %s%n",
+                documents, shardKey, week.requests(), Units.bytes(week.bytesRead()));
         LocalStore store = LAB.store();
         try (ObjectStore real = Stores.open(StoreAddress.parse(store.url(), store.endpoint()));
                 FaultyStoreProxy proxy = new FaultyStoreProxy(store.endpoint())) {
             real.each(week.list(""), object -> real.create(object.key(), week.require(object.key())));
             proxy.inject(_ -> true, Fault.delay(Duration.ofMillis(20)));
-            for (String command : List.of("get", "history")) {
+            for (String command : System.getProperty("commands", "get").split(",", -1)) {
                 time(command, documents, store, proxy);
             }
         }

@@ -40,7 +40,7 @@ import org.bson.BsonString;
  * Stores a week of {@code a.parcels} on three shards with no database: an image, then slices that the real compactor
  * merges. Each 1 KB document is updated about twice. The last half minute is left as two-second slices.
  */
-record SyntheticWeek(Archive archive, int documents) {
+record SyntheticWeek(Archive archive, int documents, String shardKey) {
     static final long START = 1_800_000_000;
     static final int SECONDS = 7 * 24 * 3_600 - 60;
 
@@ -130,6 +130,7 @@ record SyntheticWeek(Archive archive, int documents) {
                                 .mapToObj(id -> image(
                                         PARCELS,
                                         new BsonDocument("_id", new BsonInt32(id))
+                                                .append("depot", new BsonInt32(id))
                                                 .append("scan", text(random, 40))
                                                 .append("rest", text(random, 460)))))
                 .iterator();
@@ -147,17 +148,19 @@ record SyntheticWeek(Archive archive, int documents) {
                 image(databases, BsonDocument.parse("{_id: 'a', primary: 's0'}")),
                 image(
                         collections,
-                        BsonDocument.parse("{_id: 'a.parcels', key: {_id: 1}}").append("uuid", uuid))));
+                        BsonDocument.parse("{_id: 'a.parcels', key: {" + shardKey + ": 1}}")
+                                .append("uuid", uuid))));
         for (int min = 0; min < documents; min += DOCUMENTS_IN_A_CHUNK) {
             int max = min + DOCUMENTS_IN_A_CHUNK;
             versions.add(image(
                     chunks,
                     new BsonDocument("_id", new BsonInt32(min))
                             .append("uuid", uuid)
-                            .append("min", new BsonDocument("_id", min == 0 ? new BsonMinKey() : new BsonInt32(min)))
+                            .append("min", new BsonDocument(shardKey, min == 0 ? new BsonMinKey() : new BsonInt32(min)))
                             .append(
                                     "max",
-                                    new BsonDocument("_id", max >= documents ? new BsonMaxKey() : new BsonInt32(max)))
+                                    new BsonDocument(
+                                            shardKey, max >= documents ? new BsonMaxKey() : new BsonInt32(max)))
                             .append("shard", new BsonString("s" + shardOf(min)))));
         }
         return versions.stream().sorted().iterator();

@@ -82,7 +82,9 @@ final class RewindDocumentsIT {
         String remarks = shop.rewindTo(good);
 
         assertThat(shop.uuid("orders")).isEqualTo(uuid);
-        assertThat(remarks).as("16 changed, and 2 orphans were edited; those that only moved are left alone").contains("Rewound 18 documents");
+        assertThat(remarks)
+                .as("16 changed, and 2 orphans were edited; those that only moved are left alone")
+                .contains("Rewound 18 documents");
         shop.move("orders", 400, 500, 2, CLEAN);
         shop.undo(remarks);
         shop.restoring().assertHolds(damaged);
