@@ -1,12 +1,12 @@
 package cutline.image;
 
-import cutline.chain.ChainWriter;
 import cutline.job.Hold;
 import cutline.mongo.Server;
 import cutline.run.RunBytes;
 import cutline.run.RunReader;
-import cutline.run.RunRef;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.bson.BsonDocument;
@@ -19,17 +19,18 @@ final class Copying {
     final Hold hold;
     final Committed committed;
     final RunReader reader;
-    private final ChainWriter<ImageState, Chunk> writer;
+    final Queue<byte[]> sparePages = new ConcurrentLinkedQueue<>();
+    private final Committer committer;
     private final List<BsonValue> incarnation;
     private final Lock bulkyWork = new ReentrantLock(true);
     private volatile long bytesTotal;
 
-    Copying(Scanner scanner, Pace pace, ChainWriter<ImageState, Chunk> writer, Committed committed, RunReader reader) {
+    Copying(Scanner scanner, Pace pace, Committer committer, RunReader reader) {
         this.scanner = scanner;
         this.pace = pace;
         this.hold = scanner.retries().hold();
-        this.writer = writer;
-        this.committed = committed;
+        this.committer = committer;
+        this.committed = committer.committed();
         this.reader = reader;
         this.incarnation = incarnation();
     }
@@ -44,10 +45,7 @@ final class Copying {
     }
 
     void commit(List<RunBytes> runs, List<IdRange> ranges) {
-        List<RunRef> stored = runs.stream().map(writer::put).toList();
-        Chunk chunk = new Chunk(stored, scanner.snapshots().newest(), ranges);
-        writer.commit(writer.state(), List.of(chunk), chunk.objects());
-        committed.add(chunk);
+        committer.commit(new Chunk(committer.upload(runs), scanner.snapshots().newest(), ranges));
         report();
     }
 

@@ -111,7 +111,8 @@ public final class ImageCopy {
         Snapshots snapshots = new Snapshots(member.server(), committed.time());
         Pace pace =
                 new Pace(request.bytesPerSecond(), clock, () -> member.status().lag());
-        Copying copying = new Copying(new Scanner(snapshots, retries, release, clock), pace, writer, committed, reader);
+        Copying copying = new Copying(
+                new Scanner(snapshots, retries, release, clock), pace, new Committer(writer, committed), reader);
         List<List<Part>> tasks = new Planner(copying).plan(sources(committed));
         hold.note("copying");
         Parallel.forEach(pace.workers(), tasks, task -> copy(copying, task));

@@ -43,8 +43,10 @@ final class Pace {
         return status.applied().isBefore(status.committed());
     }
 
+    /** Each keeps about one core busy, in the agent or in the member, and half the cores are left to the member. */
     int workers() {
-        return Math.clamp(Math.ceilDiv(limit, BYTES_PER_WORKER_SECOND), 1, MOST_WORKERS);
+        int cores = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, MOST_WORKERS);
+        return Math.clamp(Math.ceilDiv(limit, BYTES_PER_WORKER_SECOND), 1, cores);
     }
 
     int batchBytes() {
