@@ -20,6 +20,7 @@ final class Errors {
     private static final Pattern URI_PASSWORD = Pattern.compile("(://[^:/\\s]*:)\\S*@");
 
     private static final Pattern SERVER_ERROR = Pattern.compile("address=([^,]+),[^{}]*exception=.*?: ([^{}]*)}}");
+    private static final Pattern KEY_PASSWORD = Pattern.compile("(?i)(tlsCertificateKeyFilePassword=)[^&;\\s]*");
 
     private final StandardOut out;
     private final PrintWriter err;
@@ -59,22 +60,38 @@ final class Errors {
         return switch (thrown) {
             case Failure _, WrongUsage _, StoreUnavailable _ -> String.valueOf(thrown.getMessage());
             case MongoSecurityException _ ->
-                "MongoDB refused the user name or password. Check them, and authSource, in the URI.";
+                "MongoDB refused the user name or password, or the certificate. Check them, and authSource, in the URI.";
+            case MongoTimeoutException _
+            when says(thrown, "javax.net.ssl.") ->
+                "TLS failed. Check tlsCAFile, tlsCertificateKeyFile, and that the server's certificate names this address. (" + serversTried(String.valueOf(thrown.getMessage())) + ")";
+            case MongoTimeoutException _
+            when says(thrown, "MongoSocketReadException:") ->
+                "MongoDB hung up. If it demands TLS, add tls=true and tlsCAFile=FILE to the URI. (" + serversTried(String.valueOf(thrown.getMessage())) + ")";
+            case MongoException _
+            when says(thrown, "requires authentication") ->
+                "MongoDB needs you to log in. Put USER:PASSWORD@ in the URI, or authMechanism=MONGODB-X509.";
             case MongoTimeoutException _ ->
                 "MongoDB did not answer in time (" + serversTried(String.valueOf(thrown.getMessage()))
                         + "). Check the address, and that the config group has a primary. 'cutline list --from' needs no cluster.";
             case OutOfMemoryError _ -> "out of memory. Give the command more, with CUTLINE_JAVA_OPTS=-Xmx4g.";
             case MongoException mongo
             when Failovers.isUnauthorized(mongo) ->
-                "the MongoDB user lacks a privilege; 'cutline doctor' lists what is needed. (" + thrown.getMessage()
+                "the MongoDB user lacks a privilege; 'cutline roles' grants what is needed. (" + thrown.getMessage()
                         + ")";
             case MongoException _ -> thrown.getMessage() + ". Run 'cutline doctor' to check the cluster.";
             default -> Throwables.getRootCause(thrown) + ". Run again with " + DEBUG_VARIABLE + "=1 for details.";
         };
     }
 
+    /** The driver keeps the cause of a failed connection only in its message. */
+    private static boolean says(Throwable thrown, String words) {
+        return String.valueOf(thrown.getMessage()).contains(words);
+    }
+
     static String withoutPasswords(String text) {
-        return URI_PASSWORD.matcher(text).replaceAll("$1****@");
+        return URI_PASSWORD
+                .matcher(KEY_PASSWORD.matcher(text).replaceAll("$1****"))
+                .replaceAll("$1****@");
     }
 
     /** The driver's whole view of the cluster, cut down to each address and what went wrong there. */

@@ -27,6 +27,7 @@ import picocli.CommandLine.ScopeType;
 public final class Main {
     private static final List<Class<?>> COMMANDS = List.of(
             // Setting up and backing up
+            RolesCommand.class,
             InitCommand.class,
             AgentCommand.class,
             BackupCommand.class,

@@ -25,7 +25,7 @@ public final class MongoUris {
 
     /** The driver quotes the part it stumbled on, which after a stray '/' or '?' is a piece of the password. */
     private static String cause(String uri, RuntimeException wrong) {
-        return uri.contains("@")
+        return uri.contains("@") || Ascii.toLowerCase(uri).contains("password")
                 ? "Check its form; any of : / ? # [ ] @ % in the user name or password must be percent-encoded."
                 : String.valueOf(wrong.getMessage());
     }

@@ -8,7 +8,6 @@ import cutline.control.Control;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
-import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;
 import org.slf4j.Logger;
@@ -73,10 +72,7 @@ public final class Cluster implements AutoCloseable {
     /** Empty for a plain replica set. */
     public List<Shard> shards() {
         return config.find(Server.CONFIG, "shards", Filters.empty()).stream()
-                .map(shard -> new Shard(
-                        shard.getString("_id").getValue(),
-                        shard.getString("host").getValue(),
-                        shard.getBoolean("draining", BsonBoolean.FALSE).getValue()))
+                .map(Shard::of)
                 .toList();
     }
 
@@ -118,7 +114,7 @@ public final class Cluster implements AutoCloseable {
         }
     }
 
-    private static boolean isRouter(BsonDocument hello) {
+    public static boolean isRouter(BsonDocument hello) {
         return hello.isString("msg") && hello.getString("msg").getValue().equals("isdbgrid");
     }
 

@@ -3,6 +3,7 @@ package cutline.mongo;
 import com.google.common.base.Splitter;
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoClientSettings;
+import com.mongodb.MongoCredential;
 import com.mongodb.ReadConcern;
 import com.mongodb.ReadPreference;
 import com.mongodb.ServerAddress;
@@ -17,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.bson.UuidRepresentation;
+import org.jspecify.annotations.Nullable;
 
 /** Opens and keeps connections to any part of one cluster, all with the credentials and TLS options of one URI. */
 public final class Connector implements AutoCloseable {
@@ -25,11 +27,20 @@ public final class Connector implements AutoCloseable {
     private static final Duration IDLE_CONNECTION = Duration.ofMinutes(1);
 
     private final ConnectionString uri;
+    private final @Nullable MongoCredential credential;
+    private final Tls tls;
     private final Gossip gossip = new Gossip();
     private final Map<String, Server> servers = new ConcurrentHashMap<>();
 
     public Connector(ConnectionString uri) {
+        this(uri, uri.getCredential());
+    }
+
+    /** Logs in with {@code credential} rather than as the URI says. */
+    public Connector(ConnectionString uri, @Nullable MongoCredential credential) {
         this.uri = uri;
+        this.credential = credential;
+        this.tls = Tls.of(uri);
     }
 
     /** The addresses in the URI. */
@@ -78,8 +89,11 @@ public final class Connector implements AutoCloseable {
     }
 
     private MongoClientSettings settings(Consumer<ClusterSettings.Builder> target) {
-        return MongoClientSettings.builder()
-                .applyConnectionString(uri)
+        MongoClientSettings.Builder settings = MongoClientSettings.builder().applyConnectionString(uri);
+        if (credential != null) {
+            settings.credential(credential);
+        }
+        return settings.applyToSslSettings(tls::applyTo)
                 .applicationName("cutline")
                 .uuidRepresentation(UuidRepresentation.STANDARD)
                 .readPreference(ReadPreference.primary())

@@ -62,7 +62,7 @@ public record Doctor(Cluster cluster, Function<StoreAddress, Archive> archives, 
         if (!denied.isEmpty()) {
             findings.add(problem(
                     "This user could not do an agent's work on " + some(denied) + ".",
-                    "Create the agents' user on every shard as well as through mongos, and run the doctor as it."));
+                    "Create the agents' user on every shard with 'cutline roles', and run the doctor as it."));
         }
         List<Seen> seen = only(Seen.class, exams);
         if (!seen.isEmpty()) {

@@ -3,12 +3,9 @@ package cutline.monitor;
 import com.mongodb.MongoCommandException;
 import com.mongodb.MongoException;
 import com.mongodb.MongoSecurityException;
+import cutline.mongo.Login;
 import cutline.mongo.Server;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
-import org.bson.BsonArray;
-import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;
 
@@ -47,19 +44,10 @@ sealed interface MemberExam {
     }
 
     private static List<String> lackingActions(Server member) {
-        BsonDocument who = member.run(
-                        Server.ADMIN, Server.command("connectionStatus").append("showPrivileges", BsonBoolean.TRUE))
-                .getDocument("authInfo");
-        Set<String> granted = who.getArray("authenticatedUserPrivileges", new BsonArray()).stream()
-                .flatMap(privilege -> privilege.asDocument().getArray("actions").stream())
-                .map(action -> action.asString().getValue())
-                .collect(Collectors.toSet());
-        if (who.getArray("authenticatedUsers").isEmpty() || granted.contains("anyAction")) {
-            return List.of();
-        }
+        Login login = Login.on(member);
         List<String> needed =
                 List.of("find", "listCollections", "appendOplogNote", "replSetGetStatus", "replSetGetConfig");
-        return needed.stream().filter(action -> !granted.contains(action)).toList();
+        return needed.stream().filter(action -> !login.may(action)).toList();
     }
 
     private static long dataBytes(Server member) {

@@ -3,12 +3,14 @@ package cutline.restore;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.base.Failure;
+import cutline.base.Parallel;
 import cutline.base.Records;
 import cutline.base.Refused;
 import cutline.control.Operation;
 import cutline.job.Hold;
 import cutline.job.Job;
 import cutline.job.Site;
+import cutline.mongo.Access;
 import cutline.past.ClusterAt;
 import cutline.restore.documents.DocumentsRoute;
 import cutline.restore.load.LoadRoute;
@@ -87,6 +89,9 @@ public final class RestoreJob implements Job {
     }
 
     private Placement check(Hosts hosts, @Nullable Dirty dirty) {
+        Parallel.forEach(Hosts.SIDE_BY_SIDE, hosts.dataGroups(), group -> Access.RESTORE.require(group.server()));
+        (request.users() ? Access.ACCOUNTS : Access.RESTORE)
+                .require(hosts.leading().server());
         Archive source = restores.source(request.from());
         if (request.from() == null) {
             source.ledger().pin(operation.id(), request.time());

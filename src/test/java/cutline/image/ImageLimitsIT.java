@@ -13,16 +13,18 @@ import cutline.base.Parallel;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.Sandbox;
-import cutline.mongo.Connector;
-import cutline.mongo.Member;
+import cutline.lab.server.LocalStore;
 import cutline.store.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.Random;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.bson.Document;
+import org.bson.types.ObjectId;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,7 +41,15 @@ class ImageLimitsIT {
 
     @BeforeEach
     void start(@TempDir Path folder) {
-        sandbox = Sandbox.start(ClusterSpec.replicaSet().members(1).cacheMb(2048), folder);
+        // A collection is two files, and a process may be allowed no more than 20,000.
+        ClusterSpec spec = ClusterSpec.replicaSet()
+                .members(1)
+                .cacheMb(2048)
+                .mongodArguments(
+                        "--syncdelay=5",
+                        "--setParameter=wiredTigerFileHandleCloseIdleTime=2",
+                        "--setParameter=wiredTigerFileHandleCloseScanInterval=1");
+        sandbox = Sandbox.start(spec, folder);
         sandbox.init();
         node = sandbox.cluster().config().primary();
         db = sandbox.cluster().client().getDatabase("limits").withWriteConcern(WriteConcern.W1);
@@ -72,7 +82,7 @@ class ImageLimitsIT {
 
     /** Returns how many runs the image has. */
     private int backUpExactly() throws IOException {
-        Document backup = sandbox.cli().limitedTo(java.time.Duration.ofMinutes(3)).json("backup");
+        Document backup = sandbox.cli().limitedTo(Duration.ofMinutes(3)).json("backup");
         Path status = Path.of("/proc/" + sandbox.agent(node).handle().pid() + "/status");
         long peakKb = Files.readAllLines(status).stream()
                 .filter(line -> line.startsWith("VmHWM"))
@@ -80,17 +90,24 @@ class ImageLimitsIT {
                 .sum();
         System.out.printf("%s; the agent's peak RSS was %d MB%n", backup.toJson(), peakKb / 1024);
         assertThat(peakKb).isLessThan(MOST_RSS_KB);
-        try (ObjectStore store = cutline.lab.server.LocalStore.connect(sandbox.store().endpoint(), PREFIX)) {
+        try (ObjectStore store = LocalStore.connect(sandbox.store().endpoint(), PREFIX)) {
             String group = node.admin(new Document("replSetGetConfig", 1))
-                    .getEmbedded(java.util.List.of("config", "settings", "replicaSetId"), org.bson.types.ObjectId.class).toHexString();
-            Base base = ImageCopy.chain(new Archive(store), backup.getString("id"), group).tail().state().base();
+                    .getEmbedded(List.of("config", "settings", "replicaSetId"), ObjectId.class)
+                    .toHexString();
+            Base base = ImageCopy.chain(new Archive(store), backup.getString("id"), group)
+                    .tail()
+                    .state()
+                    .base();
             Truth.assertExact(node, store, base);
             return Manifest.FORM.require(store, base.manifest()).runs().size();
         }
     }
 
     private long connectionsEverMade() {
-        return node.admin(new Document("serverStatus", 1)).get("connections", Document.class).get("totalCreated", Number.class).longValue();
+        return node.admin(new Document("serverStatus", 1))
+                .get("connections", Document.class)
+                .get("totalCreated", Number.class)
+                .longValue();
     }
 
     /** As large as a document can be, and incompressible. */

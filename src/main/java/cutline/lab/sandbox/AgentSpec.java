@@ -7,8 +7,15 @@ import java.util.Map;
 
 /** How one agent is started, beyond what every agent of a sandbox gets. */
 public record AgentSpec(String nodeUri, Map<String, String> environment, List<String> arguments) {
+    static final String NODE_VARIABLE = "CUTLINE_NODE";
+
     public static AgentSpec of(String nodeUri) {
         return new AgentSpec(nodeUri, Map.of(), List.of());
+    }
+
+    /** Keeps the URI, and any password in it, off the command line. */
+    public static AgentSpec byVariable(String nodeUri) {
+        return of(nodeUri).with(NODE_VARIABLE, nodeUri);
     }
 
     public static AgentSpec beside(Node member) {

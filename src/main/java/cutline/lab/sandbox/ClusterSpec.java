@@ -1,5 +1,6 @@
 package cutline.lab.sandbox;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +27,7 @@ public final class ClusterSpec {
     Duration electionTimeout = Duration.ofSeconds(10);
     boolean smallJournal = true;
     boolean keyFile;
+    String uriOptions = "";
     final List<String> mongodArguments = new ArrayList<>();
     final List<String> mongosArguments = new ArrayList<>();
 
@@ -107,6 +109,18 @@ public final class ClusterSpec {
     public ClusterSpec keyFile() {
         keyFile = true;
         return this;
+    }
+
+    /** Demands TLS. A client may show a certificate from {@code authority}, but need not. Its URIs carry no TLS option. */
+    public ClusterSpec tls(Path authority, Path serverCertificateAndKey) {
+        uriOptions = "tlsCAFile=" + authority;
+        String[] demand = {
+            "--tlsMode=requireTLS",
+            "--tlsCAFile=" + authority,
+            "--tlsCertificateKeyFile=" + serverCertificateAndKey,
+            "--tlsAllowConnectionsWithoutCertificates"
+        };
+        return mongodArguments(demand).mongosArguments(demand);
     }
 
     public ClusterSpec mongodArguments(String... arguments) {

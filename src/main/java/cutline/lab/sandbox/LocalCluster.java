@@ -110,6 +110,11 @@ public final class LocalCluster implements AutoCloseable {
         return Stream.concat(members().stream(), routers.stream()).toList();
     }
 
+    /** Exists only with authentication. The key is also the password of the cluster's administrator, "sandbox". */
+    public Path keyFile() {
+        return servers.keyFile();
+    }
+
     public Path logs() {
         return servers.logs();
     }

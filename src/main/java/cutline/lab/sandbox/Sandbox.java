@@ -79,8 +79,10 @@ public final class Sandbox implements AutoCloseable {
     /** Kills the member's agent, if it has one, and starts another with the same state folder. */
     public Child startAgent(Node member, AgentSpec spec) {
         List<String> command = new ArrayList<>(List.of(Checkout.launcher().toString(), "agent"));
-        command.addAll(List.of(
-                "--node", spec.nodeUri(), "--state-dir", stateFolder(member).toString()));
+        if (!spec.environment().containsKey(AgentSpec.NODE_VARIABLE)) {
+            command.addAll(List.of("--node", spec.nodeUri()));
+        }
+        command.addAll(List.of("--state-dir", stateFolder(member).toString()));
         command.addAll(spec.arguments());
         Map<String, String> environment = new HashMap<>(LocalStore.CREDENTIALS);
         environment.putAll(spec.environment());
@@ -123,9 +125,13 @@ public final class Sandbox implements AutoCloseable {
 
     /** Waits until {@code cutline list} shows {@code time} inside a restorable span. */
     public void awaitRestorable(ClusterTime time) {
+        awaitRestorable(time, cli());
+    }
+
+    public void awaitRestorable(ClusterTime time, Cli cli) {
         Await.until(
                 time + " to be restorable",
-                () -> cli().json("list").getList("restorable", Document.class).stream()
+                () -> cli.json("list").getList("restorable", Document.class).stream()
                         .anyMatch(span -> !time(span, "from").isAfter(time)
                                 && !time(span, "to").isBefore(time)));
     }

@@ -5,6 +5,7 @@ import com.mongodb.MongoClientSettings;
 import com.mongodb.MongoCredential;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
+import cutline.mongo.Tls;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -38,6 +39,10 @@ final class Servers {
 
     Path logs() {
         return folder.resolve("logs");
+    }
+
+    Path keyFile() {
+        return folder.resolve("key");
     }
 
     Node mongod(String name, String replicaSet, List<String> role) {
@@ -76,6 +81,7 @@ final class Servers {
     private MongoClient connect(String uri, String user, String database) {
         MongoClientSettings.Builder settings = MongoClientSettings.builder()
                 .applyConnectionString(new ConnectionString(uri))
+                .applyToSslSettings(Tls.of(new ConnectionString("mongodb://any/?" + spec.uriOptions))::applyTo)
                 .uuidRepresentation(UuidRepresentation.STANDARD);
         if (spec.keyFile) {
             settings.credential(MongoCredential.createScramSha256Credential(user, database, key.toCharArray()));
@@ -93,7 +99,7 @@ final class Servers {
                 "--nounixsocket",
                 "--setParameter=diagnosticDataCollectionEnabled=false"));
         if (spec.keyFile) {
-            command.add("--keyFile=" + folder.resolve("key"));
+            command.add("--keyFile=" + keyFile());
         }
         command.addAll(arguments);
         return new Node(new Child(name, command, Map.of(), logs().resolve(name + ".log")), port, data, connect);
@@ -101,8 +107,7 @@ final class Servers {
 
     private void writeKeyFile() {
         try {
-            Files.setPosixFilePermissions(
-                    Folders.write(folder.resolve("key"), key), PosixFilePermissions.fromString("rw-------"));
+            Files.setPosixFilePermissions(Folders.write(keyFile(), key), PosixFilePermissions.fromString("rw-------"));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -1,0 +1,202 @@
+package cutline.cli;
+
+import com.google.common.base.CharMatcher;
+import com.mongodb.MongoCredential;
+import com.mongodb.MongoException;
+import cutline.archive.Group;
+import cutline.base.Failure;
+import cutline.mongo.Access;
+import cutline.mongo.Cluster;
+import cutline.mongo.Connector;
+import cutline.mongo.Server;
+import cutline.mongo.Shard;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import javax.security.auth.x500.X500Principal;
+import org.bson.BsonArray;
+import org.bson.BsonDocument;
+import org.bson.BsonString;
+import org.bson.json.JsonWriterSettings;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "roles",
+        description = {
+            "Create Cutline's MongoDB roles, and a user with one of them, on the cluster and on each shard.",
+            "Log in with --cluster as a user administrator. Run it again to change the password or the level, and"
+                    + " after adding a shard. Given the address of one replica set, it changes only that."
+        },
+        footer = {
+            "%nExamples:",
+            "  cutline roles --user cutline --password-file pw --key-file /etc/mongo.key",
+            "  cutline roles --subject 'CN=cutline,OU=backup,O=Tollmere'",
+            "  cutline roles --print --level backup"
+        })
+final class RolesCommand implements Runnable {
+    private static final String PASSWORD_VARIABLE = "CUTLINE_PASSWORD";
+
+    @Option(names = "--user", paramLabel = "NAME", description = "A user with a password.")
+    @Nullable
+    String user;
+
+    @Option(
+            names = "--password-file",
+            paramLabel = "FILE",
+            description = "Holds its password. Default: the value of $" + PASSWORD_VARIABLE + ".")
+    @Nullable
+    Path passwordFile;
+
+    @Option(
+            names = "--subject",
+            paramLabel = "DN",
+            description = "Or a user with an x.509 certificate, by its RFC 2253 subject.")
+    @Nullable
+    String subject;
+
+    @Option(
+            names = "--level",
+            paramLabel = "LEVEL",
+            defaultValue = "restore",
+            description =
+                    "operator (commands only), backup, restore, or accounts (restores users too). Default: restore.")
+    Access level;
+
+    @Option(
+            names = "--key-file",
+            paramLabel = "FILE",
+            description = "The cluster's key file, to log in to shards that have no administrator of their own.")
+    @Nullable
+    Path keyFile;
+
+    @Option(names = "--print", description = "Show the roles, and change nothing.")
+    boolean print;
+
+    @Mixin
+    ClusterOption cluster;
+
+    @Mixin
+    Output output;
+
+    @Override
+    public void run() {
+        if (print) {
+            BsonDocument roles = new BsonDocument("roles", new BsonArray(level.definitions()));
+            output.result(
+                    roles,
+                    roles.toJson(JsonWriterSettings.builder().indent(true).build()));
+            return;
+        }
+        String name = name();
+        String password = subject == null ? password() : null;
+        try (Connector asAdministrator = new Connector(cluster.uri());
+                Connector forShards = new Connector(cluster.uri(), keyHolder())) {
+            Server given = asAdministrator.asGiven();
+            boolean sharded = Cluster.isRouter(given.run(Server.ADMIN, Server.command("hello")));
+            level.grant(sharded ? given : primary(given, forShards), name, password);
+            List<Shard> shards = sharded ? shardsOf(given) : List.of();
+            grantOnShards(shards, shard -> level.grant(forShards.primary(shard.seeds()), name, password));
+            report(name, sharded, shards.stream().map(Shard::name).toList());
+        }
+    }
+
+    private static Server primary(Server member, Connector connector) {
+        BsonDocument hello = member.run(Server.ADMIN, Server.command("hello"));
+        if (!hello.containsKey("setName")) {
+            throw new WrongUsage("this server is a standalone mongod; give the address of a mongos or a replica set");
+        }
+        return connector.primary(hello.getString("setName").getValue() + "/"
+                + hello.getString("me").getValue());
+    }
+
+    /** A config group that is also a shard shares the cluster's users. */
+    private static List<Shard> shardsOf(Server router) {
+        return router.run(Server.ADMIN, Server.command("listShards")).getArray("shards").stream()
+                .map(listed -> Shard.of(listed.asDocument()))
+                .filter(shard -> !shard.name().equals(Group.CONFIG_SHARD))
+                .toList();
+    }
+
+    private static void grantOnShards(List<Shard> shards, Consumer<Shard> grant) {
+        List<String> failed = new ArrayList<>();
+        for (Shard shard : shards) {
+            try {
+                grant.accept(shard);
+            } catch (MongoException e) {
+                failed.add(shard.seeds() + ": " + Errors.explain(e));
+            }
+        }
+        if (!failed.isEmpty()) {
+            throw new Failure("the user exists on the cluster, but not yet on " + failed.size() + " of its shards."
+                    + " A shard has users of its own: give --key-file, or run this again with --cluster naming each"
+                    + " shard and its administrator.\n" + String.join("\n", failed));
+        }
+    }
+
+    private void report(String name, boolean sharded, List<String> shards) {
+        BsonDocument result = new BsonDocument("user", new BsonString(name))
+                .append("role", new BsonString(level.role()))
+                .append(
+                        "shards",
+                        new BsonArray(shards.stream().map(BsonString::new).toList()));
+        String where = sharded ? "the cluster and on shards " + String.join(", ", shards) : "this replica set";
+        output.result(result, name + " has the role " + level.role() + " on " + where + ".");
+    }
+
+    private String name() {
+        if (subject != null && user == null && passwordFile == null) {
+            return asServerSpellsIt(subject);
+        }
+        if (user == null || subject != null) {
+            throw new WrongUsage("give --user with a password, or --subject for a certificate");
+        }
+        return user.strip();
+    }
+
+    /** OpenSSL prints a label before the subject, and people put spaces after its commas. */
+    private static String asServerSpellsIt(String subject) {
+        try {
+            String bare = subject.strip().replaceFirst("^subject\\s*=\\s*", "");
+            return new X500Principal(bare)
+                    .getName(X500Principal.RFC2253, Map.of("1.2.840.113549.1.9.1", "emailAddress"));
+        } catch (IllegalArgumentException e) {
+            throw new WrongUsage(
+                    "--subject is not a name like CN=cutline,O=Tollmere. This prints it: openssl x509 -in FILE -noout -subject -nameopt RFC2253");
+        }
+    }
+
+    private String password() {
+        String password = passwordFile == null
+                ? System.getenv().getOrDefault(PASSWORD_VARIABLE, "")
+                : CharMatcher.anyOf("\r\n").trimTrailingFrom(read("--password-file", passwordFile));
+        if (password.isEmpty()) {
+            throw new WrongUsage("the user needs a password: give --password-file, or set " + PASSWORD_VARIABLE);
+        }
+        return password;
+    }
+
+    /** Members log in to each other in this way. */
+    private @Nullable MongoCredential keyHolder() {
+        if (keyFile == null) {
+            return cluster.uri().getCredential();
+        }
+        String key = CharMatcher.whitespace().removeFrom(read("--key-file", keyFile));
+        return MongoCredential.createScramSha256Credential("__system", "local", key.toCharArray());
+    }
+
+    private static String read(String option, Path file) {
+        try {
+            return Files.readString(file);
+        } catch (IOException e) {
+            throw new WrongUsage(option + " names " + file + ", which cannot be read as text ("
+                    + e.getClass().getSimpleName() + ")");
+        }
+    }
+}
