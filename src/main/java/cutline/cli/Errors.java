@@ -63,10 +63,12 @@ final class Errors {
                 "MongoDB refused the user name or password, or the certificate. Check them, and authSource, in the URI.";
             case MongoTimeoutException _
             when says(thrown, "javax.net.ssl.") ->
-                "TLS failed. Check tlsCAFile, tlsCertificateKeyFile, and that the server's certificate names this address. (" + serversTried(String.valueOf(thrown.getMessage())) + ")";
+                "TLS failed. Check tlsCAFile, tlsCertificateKeyFile, and that the server's certificate names this address. ("
+                        + serversTried(String.valueOf(thrown.getMessage())) + ")";
             case MongoTimeoutException _
             when says(thrown, "MongoSocketReadException:") ->
-                "MongoDB hung up. If it demands TLS, add tls=true and tlsCAFile=FILE to the URI. (" + serversTried(String.valueOf(thrown.getMessage())) + ")";
+                "MongoDB hung up. If it demands TLS, add tls=true and tlsCAFile=FILE to the URI. ("
+                        + serversTried(String.valueOf(thrown.getMessage())) + ")";
             case MongoException _
             when says(thrown, "requires authentication") ->
                 "MongoDB needs you to log in. Put USER:PASSWORD@ in the URI, or authMechanism=MONGODB-X509.";

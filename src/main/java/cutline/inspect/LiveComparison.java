@@ -107,8 +107,10 @@ public final class LiveComparison {
                     return;
                 }
             } catch (MongoCommandException e) {
-                if (e.getErrorCodeName().equals("Unauthorized")) { throw e; }
-obstacle = e.getErrorMessage();
+                if (e.getErrorCodeName().equals("Unauthorized")) {
+                    throw e;
+                }
+                obstacle = e.getErrorMessage();
                 refreshLater();
             } catch (MissingObject e) { // Compaction has replaced it.
                 obstacle = String.valueOf(e.getMessage());

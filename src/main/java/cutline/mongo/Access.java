@@ -53,7 +53,8 @@ public enum Access {
     /** Creates or updates the roles, and a user with this level alone. With no password, the name is an x.509 subject. */
     public void grant(Server primary, String user, @Nullable String password) {
         for (BsonDocument definition : definitions()) {
-            BsonValue name = definition.getString("role"); definition.remove("role");
+            BsonValue name = definition.getString("role");
+            definition.remove("role");
             createOrUpdate(primary, Server.ADMIN, "Role", name, definition);
         }
         BsonDocument held = new BsonDocument("role", new BsonString(role)).append("db", new BsonString(Server.ADMIN));

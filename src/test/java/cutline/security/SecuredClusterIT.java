@@ -114,8 +114,9 @@ class SecuredClusterIT {
                 .isEqualTo("kept");
         assertThat(operator.json("status").getList("restorable", Document.class))
                 .isNotEmpty();
-        assertThat(as(byCertificate(router())).run("verify").succeeded().out()).contains("equal the cluster's own snapshot");
-assertThat(operator.run("verify").err()).contains("lacks a privilege");
+        assertThat(as(byCertificate(router())).run("verify").succeeded().out())
+                .contains("equal the cluster's own snapshot");
+        assertThat(operator.run("verify").err()).contains("lacks a privilege");
         operator.run("events").succeeded();
         assertThat(as(byCertificate(router())).run("doctor").succeeded().out())
                 .doesNotContain("lacks", "not authorized");
