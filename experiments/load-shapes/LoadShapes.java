@@ -15,7 +15,7 @@ import org.bson.BsonDocument;
 import org.bson.Document;
 import org.bson.RawBsonDocument;
 
-/** Loads the same documents into one replica set of three in several ways. Arguments: a folder, a count, the rounds. */
+/** Loads the same documents into one replica set of three in several ways. Arguments: a folder, a count, the rounds, and any fourth for the runs on contention. */
 public final class LoadShapes {
     private static final String TRACKING = "{key: {tracking: 1}, name: 'a'}";
     private static final String CUSTOMER = "{key: {customer: 1, bookedAt: 1}, name: 'b'}";
@@ -45,7 +45,11 @@ public final class LoadShapes {
         try (LocalCluster cluster = LocalCluster.start(spec, Path.of(args[0]))) {
             LoadShapes shapes = new LoadShapes(cluster, Integer.parseInt(args[1]));
             for (int round = 0; round < Integer.parseInt(args[2]); round++) {
-                shapes.round();
+                if (args.length > 3) {
+                    shapes.contention();
+                } else {
+                    shapes.round();
+                }
             }
         }
     }
@@ -72,6 +76,15 @@ public final class LoadShapes {
             index(HASHED);
             insert(8, 2000, MAJORITY);
         });
+    }
+
+    private void contention() {
+        fresh("insert 8 x 2 MB, majority", () -> insert(8, 2000, MAJORITY));
+        fresh("insert 2 x 8 MB, majority", () -> insert(2, 8000, MAJORITY));
+        fresh("insert 4 x 8 MB, majority", () -> insert(4, 8000, MAJORITY));
+        fresh("insert 8 x 6 MB, majority", () -> insert(8, 6000, MAJORITY));
+        fresh("insert 1 x 8 MB, w:1, then a barrier", () -> insert(1, 8000, "writeConcern: {w: 1}"));
+        fresh("insert 2 x 2 MB, w:1, then a barrier", () -> insert(2, 2000, "writeConcern: {w: 1}"));
     }
 
     private void insert(int threads, int batch, String concern) {

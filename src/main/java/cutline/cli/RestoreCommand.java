@@ -110,7 +110,7 @@ final class RestoreCommand implements Callable<Integer> {
                 if (!dryRun) {
                     restores.requireIdle();
                 }
-                Request asked = request(cluster, restores.source(from), scope, from);
+                Request asked = request(restores, scope, from);
                 return new Checked(asked, restores.check(asked));
             });
             if (yes && !dryRun && method != Method.AUTO) {
@@ -137,8 +137,10 @@ final class RestoreCommand implements Callable<Integer> {
         return new RestorePlan(asked.by(forecast.method()), forecast);
     }
 
-    private Request request(Cluster cluster, Archive source, Scope scope, @Nullable StoreAddress from) {
+    private Request request(Restores restores, Scope scope, @Nullable StoreAddress from) {
+        Archive source = restores.source(from);
         ClusterTime time = time(source);
+        restores.awaitIfRecent(source, time);
         List<BsonDocument> ids = part.ids(source, time);
         Request.Method route = method == Method.REWIND ? Request.Method.REWIND : Request.Method.LOAD;
         return new Request(
@@ -150,7 +152,7 @@ final class RestoreCommand implements Callable<Integer> {
                 users,
                 keepTtlPaused,
                 !noUndo,
-                cluster.connector().hosts());
+                restores.cluster().connector().hosts());
     }
 
     private ClusterTime time(Archive source) {

@@ -1,7 +1,9 @@
 package cutline.restore;
 
 import cutline.archive.Archive;
+import cutline.archive.Span;
 import cutline.base.Clock;
+import cutline.base.ClusterTime;
 import cutline.base.Records;
 import cutline.base.Refused;
 import cutline.control.Control;
@@ -27,6 +29,7 @@ import cutline.restore.target.Hosts;
 import cutline.restore.target.MongoTarget;
 import cutline.store.MissingObject;
 import cutline.store.StoreAddress;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Function;
@@ -34,6 +37,22 @@ import org.jspecify.annotations.Nullable;
 
 /** What commands and agents do about restores without holding a lease. {@code archives} opens a store and keeps it open. */
 public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives, Clock clock) {
+    private static final Duration LOG_LAG = Duration.ofSeconds(10);
+    private static final Duration LOG_POLL = Duration.ofMillis(100);
+
+    /** A second that has only just passed will be in the store in a moment, so it is waited for rather than refused. */
+    public void awaitIfRecent(Archive source, ClusterTime time) {
+        if (Duration.between(time.instant(), clock.now()).compareTo(LOG_LAG) > 0
+                || time.instant().isAfter(clock.now())) {
+            return;
+        }
+        Duration start = clock.uptime();
+        while (endsBefore(source.view().window().spans(), time)
+                && clock.since(start).compareTo(LOG_LAG) < 0) {
+            clock.sleep(LOG_POLL);
+        }
+    }
+
     /** Refuses what the leader would refuse, and changes nothing. The result is what the target would hold. */
     public Blueprint check(Request request) {
         Dirty dirty = State.rows(control()).value(Rows.ONLY).map(State::dirty).orElse(null);
@@ -110,6 +129,10 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
             Rewindable.check(request, source(request.from()), blueprint);
         }
         return blueprint;
+    }
+
+    private static boolean endsBefore(List<Span> spans, ClusterTime time) {
+        return !spans.isEmpty() && spans.getLast().to().isBefore(time);
     }
 
     private Ending ending(Request request) {

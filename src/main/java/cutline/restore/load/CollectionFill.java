@@ -45,7 +45,7 @@ final class CollectionFill {
         Open position = from;
         boolean indexed = false;
         if (!position.inserted()) {
-            indexes.dropOthers(specs);
+            dropStandIns();
             indexed = indexesComeFirst();
             if (indexed) {
                 indexes.build(specs);
@@ -64,6 +64,15 @@ final class CollectionFill {
                 parts.stream()
                         .mapToLong(part -> FillProgress.mark(copy.uuid(), part))
                         .sum());
+    }
+
+    /** The server gives a new time series an index of its own, which the source may have defined otherwise. */
+    private void dropStandIns() {
+        if (source.isTimeSeries()) {
+            indexes.dropOthers(specs);
+        } else if (copy.planned().isSharded()) {
+            indexes.dropOtherNames(specs);
+        }
     }
 
     /** An index that is being made unique refuses new duplicates, though it may hold old ones. */

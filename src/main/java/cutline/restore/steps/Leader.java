@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes a restore through its {@link Phase}s. It keeps nothing in memory that its successor could not read back. */
 public final class Leader {
+    private static final long USUAL_LOG_LAG_SECONDS = 4;
+
     private final Control control;
     private final Hold hold;
     private final Target target;
@@ -76,6 +78,11 @@ public final class Leader {
 
     private void prepare() {
         route.prepare(crew);
+        if (wantsUndo()) {
+            // A log that is far behind catches up now, and not while writes are blocked.
+            history.awaitRestorable(
+                    state().operation(), ClusterTime.of(target.now().seconds() - USUAL_LOG_LAG_SECONDS, 0), hold);
+        }
         Dirty inherited = state().dirty();
         boolean leftBlocked = inherited != null && inherited.blocked();
         boolean asked = route.blocksWrites() || leftBlocked;
@@ -99,9 +106,7 @@ public final class Leader {
             command.advance(state -> state.with(timed));
         }
 
-        boolean undoable = state().request().undoable()
-                && state().dirty() == null
-                && history.awaitRestorable(state().operation(), blockedAt(), hold);
+        boolean undoable = wantsUndo() && history.awaitRestorable(state().operation(), blockedAt(), hold);
         List<Swap> swaps = route.plan(crew, blockedAt());
         int pages = new FrozenPlans(control).save(state(), swaps);
         State.Frozen frozen = new State.Frozen(hold.token(), pages, target.now(), undoable);
@@ -139,6 +144,11 @@ public final class Leader {
             swaps.requireNoWrites(frozen);
         }
         command.advance(state -> state.succeeded(cleanAt, Remarks.onSuccess(state, cleanAt, route.remarks())));
+    }
+
+    /** A mixed state is not worth going back to. */
+    private boolean wantsUndo() {
+        return state().request().undoable() && state().dirty() == null;
     }
 
     private void announce(String step) {

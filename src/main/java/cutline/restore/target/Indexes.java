@@ -1,5 +1,6 @@
 package cutline.restore.target;
 
+import com.google.common.collect.Sets;
 import cutline.base.Failure;
 import cutline.fold.CatalogEntry;
 import cutline.past.CollectionAt;
@@ -52,6 +53,11 @@ public record Indexes(Endpoint group, Name name, UUID uuid) {
         }
     }
 
+    /** Safe for a stale holder, as it can never remove an index that is wanted. */
+    public void dropOtherNames(List<BsonDocument> specs) {
+        Sets.difference(names(list()), names(specs)).forEach(this::drop);
+    }
+
     /** Does nothing if the shard key still needs it. */
     public void drop(String index) {
         BsonDocument drop = Fields.of("dropIndexes", name.collection(), "index", index, "collectionUUID", uuid);
@@ -65,12 +71,9 @@ public record Indexes(Endpoint group, Name name, UUID uuid) {
 
     /** Once {@code specs} are built: drops any index of another name, and fails unless exactly those are left. */
     public void requireOnly(List<BsonDocument> specs) {
-        List<BsonDocument> present = list();
         Set<String> wanted = names(specs);
-        if (!names(present).equals(wanted)) {
-            dropOthers(present.stream()
-                    .filter(spec -> wanted.contains(CatalogEntry.indexName(spec)))
-                    .toList());
+        if (!names(list()).equals(wanted)) {
+            dropOtherNames(specs);
             Set<String> left = names(list());
             if (!left.equals(wanted)) {
                 throw new Failure(name + " has the indexes " + left + " instead of " + wanted);
