@@ -48,4 +48,5 @@ Six agents, two full backups, RSS in MB a few seconds later:
 | Much the same, without the start-up cache | 111 to 146 | 174 | 78 s |
 
 The guess that the start-up cache (56 MB resident) was the trouble was wrong: without it, metaspace and symbols take nearly as much.
-The third design is the one in use (`HeapTrimmer`). An agent that has just copied still misses the goal.
+The third row is a draft of the design that `HeapTrimmer` has. With that class in place, two minutes after a 20 MB backup, seven of
+nine agents were at 129 to 144 MB and two at 163 and 165, so the goal is still missed by some.

@@ -4,6 +4,7 @@ import cutline.base.ClusterTime;
 import cutline.base.SystemClock;
 import cutline.base.Units;
 import cutline.control.Control;
+import cutline.control.Operation;
 import cutline.control.Result;
 import cutline.store.StoreAddress;
 import cutline.store.Stores;
@@ -49,8 +50,12 @@ public final class Outcomes {
         }
         return name + " is done"
                 + (result.time() == null ? "" : ", at " + result.time().describe())
-                + "\n  read " + Units.bytes(result.bytesRead()) + ", stored " + Units.bytes(result.bytesStored())
+                + (result.kind() == Operation.Kind.BACKUP ? amounts(result) : "")
                 + (result.reason() == null ? "" : "\n  " + result.reason());
+    }
+
+    private static String amounts(Result result) {
+        return "\n  read " + Units.bytes(result.bytesRead()) + ", stored " + Units.bytes(result.bytesStored());
     }
 
     static BsonDocument json(Result result) {

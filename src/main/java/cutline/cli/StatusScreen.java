@@ -71,7 +71,7 @@ final class StatusScreen {
                             + since(running.operation().startedAt()));
             summary.row("", running.doing() + amounts(running.bytesDone(), running.bytesTotal()));
         }
-        summary.row("Restorable", restorable());
+        addRestorable(summary);
         status.stored()
                 .lastGoodBackup()
                 .ifPresent(backup -> summary.row("Last backup", backup.id() + ", " + since(backup.endedAt()) + " ago"));
@@ -82,14 +82,20 @@ final class StatusScreen {
         return (findings.isEmpty() ? "Nothing needs attention.\n" : lines(findings)) + "\n" + summary + "\n";
     }
 
-    private String restorable() {
-        List<Span> spans = status.stored().restorable();
+    /** Two spans, because after a restore the newest is seconds long and the one before holds the history. */
+    private void addRestorable(Columns summary) {
+        List<Span> spans = status.stored().restorable().reversed();
         if (spans.isEmpty()) {
-            return status.stored().error() == null ? "nothing" : "unknown";
+            summary.row("Restorable", status.stored().error() == null ? "nothing" : "unknown");
+            return;
         }
-        Span newest = spans.getLast();
-        return Times.wholeSeconds(newest) + " (" + since(newest.to().instant()) + " ago)"
-                + (spans.size() > 1 ? ", +" + (spans.size() - 1) + " earlier" : "");
+        Span newest = spans.getFirst();
+        summary.row(
+                "Restorable",
+                Times.wholeSeconds(newest) + " (" + since(newest.to().instant()) + " ago)");
+        if (spans.size() > 1) {
+            summary.row("", Times.wholeSeconds(spans.get(1)) + (spans.size() > 2 ? ", and more in 'list'" : ""));
+        }
     }
 
     private String table() {
@@ -129,9 +135,11 @@ final class StatusScreen {
 
     private static String work(Running.Part part) {
         long total = part.progress().bytesTotal();
-        String note =
-                part.state() == Running.State.WORKING ? " " + part.progress().note() : "";
-        return share(part) + (total == 0 ? "" : " of " + Units.bytes(total)) + note;
+        String note = part.progress().note();
+        if (part.state() != Running.State.WORKING || (total == 0 && note.isEmpty())) {
+            return share(part);
+        }
+        return total == 0 ? note : share(part) + " of " + Units.bytes(total) + " " + note;
     }
 
     private static String share(Running.Part part) {

@@ -70,6 +70,12 @@ class StatusScreenTest {
     }
 
     @Test
+    void showsTheSpanBeforeAGapToo() {
+        assertThat(screen(cluster.withGapHoursAgo(40)))
+                .anySatisfy(line -> assertThat(line).contains("2026-12-29T14:20:00Z to"));
+    }
+
+    @Test
     void namesCannotSteerTheTerminal() {
         assertThat(new StatusScreen(cluster.named(0, "a\u001b[2Jb").status()).full())
                 .doesNotContain("\u001b")
