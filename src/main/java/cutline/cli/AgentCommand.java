@@ -38,6 +38,11 @@ final class AgentCommand implements Runnable {
                     + Listener.USUAL_ADDRESS + ". If the port is taken it uses a free one, and logs it.")
     String listen;
 
+    /** Scripts give this to every command. An agent learns its cluster from its member. */
+    @Option(names = "--cluster", hidden = true)
+    @Nullable
+    String cluster;
+
     @Override
     public void run() {
         System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.cutline", "info");
