@@ -10,8 +10,8 @@ public record Layer(
         String manifest,
         long rawBytes,
         long storedBytes,
-        Growth growth) {
+        long deletes) {
     public Layer inTier(int higher) {
-        return new Layer(higher, oldest, newest, manifest, rawBytes, storedBytes, growth);
+        return new Layer(higher, oldest, newest, manifest, rawBytes, storedBytes, deletes);
     }
 }

@@ -1,65 +1,70 @@
 package cutline.compaction;
 
 import cutline.archive.Base;
-import cutline.archive.Growth;
 import cutline.archive.Layer;
 import cutline.base.ClusterTime;
 import cutline.run.RunRef;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
- * When a base should be followed by another.
- *
- * @param overlap the most of its runs that cover one key
+ * When one base should be followed by another: at the end of the first large layer with which a restore would read twice
+ * the live data. So no restore reads more than that and one more layer. The live data is measured, but only when the
+ * last measurement and the deletes since leave room for doubt.
  */
-record BaseRule(Base base, long documents, int overlap) {
+final class BaseRule {
     /** Chunks copied in storage order all overlap, and every read of such a base has to open them all. */
     private static final int MAX_OVERLAP = 32;
 
     /** A group that hardly changes would otherwise never let go of a layer. Two weeks, at the default. */
     private static final int MAX_LAYERS = 336;
 
-    static BaseRule of(Base base, List<RunRef> runs) {
-        return new BaseRule(base, runs.stream().mapToLong(RunRef::versions).sum(), RunRef.overlap(runs));
+    /** A delete does not say how large its document was, so it is suspected of being this many average ones. */
+    private static final int DELETE_WEIGHT = 3;
+
+    private final Base base;
+    private final double bytesADelete;
+    private int layersSeen;
+    private long read;
+    private double leastLive;
+    private ClusterTime newest;
+    private @Nullable ClusterTime due;
+
+    BaseRule(Base base, List<RunRef> runs) {
+        long documents = runs.stream().mapToLong(RunRef::versions).sum();
+        this.base = base;
+        bytesADelete = (double) DELETE_WEIGHT * base.storedBytes() / Math.max(1, documents);
+        read = base.storedBytes();
+        leastLive = (double) base.storedBytes();
+        newest = base.time();
+        due = RunRef.overlap(runs) > MAX_OVERLAP ? base.time() : null;
     }
 
-    /**
-     * The time of the next base. It is the end of the first large layer with which a restore would read twice the live
-     * data, so no restore reads more than that and one more layer.
-     */
-    Optional<ClusterTime> nextTime(List<Layer> layers) {
-        if (overlap > MAX_OVERLAP) {
-            return Optional.of(base.time());
+    /** {@code layers} must hold those of every earlier call, in the same order. */
+    Optional<ClusterTime> nextTime(List<Layer> layers, ToLongFunction<ClusterTime> liveBytesAt) {
+        List<Layer> large = layers.stream()
+                .filter(layer -> layer.tier() == Tiers.TOP && layer.newest().isAfter(base.from()))
+                .toList();
+        while (due == null && layersSeen < large.size()) {
+            consider(large.get(layersSeen), liveBytesAt);
         }
-        long read = base.storedBytes();
-        int count = 0;
-        Growth growth = Growth.NONE;
-        ClusterTime newest = base.time();
-        for (Layer layer : layers) {
-            if (layer.tier() == Tiers.TOP && layer.newest().isAfter(base.from())) {
-                read += layer.storedBytes();
-                count++;
-                growth = growth.plus(layer.growth());
-                newest = newest.max(layer.newest());
-                if ((read >= 2 * liveBytes(growth) || count >= MAX_LAYERS) && newest.isAfter(base.time())) {
-                    return Optional.of(newest);
-                }
-            }
+        return Optional.ofNullable(due);
+    }
+
+    /** Changes nothing if the measurement fails. */
+    private void consider(Layer layer, ToLongFunction<ClusterTime> liveBytesAt) {
+        ClusterTime end = newest.max(layer.newest());
+        long total = read + layer.storedBytes();
+        double live = leastLive - layer.deletes() * bytesADelete;
+        if (end.isAfter(base.time())) {
+            live = total >= 2 * live ? (double) liveBytesAt.applyAsLong(end) : live;
+            due = total >= 2 * live || layersSeen >= MAX_LAYERS ? end : null;
         }
-        return Optional.empty();
-    }
-
-    /** What a new base would take in the store. It errs low: deleted documents count as large, and a gain as half. */
-    private double liveBytes(Growth growth) {
-        double deletedSize =
-                Math.max(average(base.rawBytes(), documents), average(growth.insertedBytes(), growth.inserts()));
-        double gain = growth.insertedBytes() - growth.deletes() * deletedSize;
-        return base.storedBytes()
-                + Math.min(gain, gain / 2) * Math.min(1, average(base.storedBytes(), base.rawBytes()));
-    }
-
-    private static double average(long total, long count) {
-        return (double) total / Math.max(1, count);
+        newest = end;
+        read = total;
+        leastLive = live;
+        layersSeen++;
     }
 }

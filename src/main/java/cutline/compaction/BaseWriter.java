@@ -2,24 +2,22 @@ package cutline.compaction;
 
 import cutline.archive.Archive;
 import cutline.archive.Base;
+import cutline.archive.Draft;
 import cutline.archive.Group;
 import cutline.archive.GroupView;
+import cutline.archive.Layer;
 import cutline.archive.LedgerState;
-import cutline.archive.Sources;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.compaction.LayersWriter.Written;
-import cutline.past.GroupAt;
 import cutline.retention.Needs;
 import cutline.run.RunReader;
 import cutline.run.RunRef;
-import cutline.run.Version;
-import cutline.run.Version.Kind;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Folds a base and the log after it into a new base, and lets go of the bases and layers that have expired. */
@@ -49,7 +47,8 @@ public final class BaseWriter {
         Needs needs = Needs.of(view, ledger.floor());
         writer.commit(needs::trim, List.of());
         rules.keySet().retainAll(needs.bases());
-        Optional<Plan> plan = needs.bases().stream()
+        // Newest first, so that a damaged old base holds up nothing after the next full backup.
+        Optional<Plan> plan = needs.bases().reversed().stream()
                 .flatMap(base -> planAfter(base, view).stream())
                 .findFirst();
         if (plan.isEmpty()) {
@@ -67,12 +66,18 @@ public final class BaseWriter {
         return true;
     }
 
-    /** Nothing is due if a later base already serves that time, or if the log does not lead to it. */
+    /** Nothing is due once a later base has taken over, or where the log does not lead. */
     private Optional<Plan> planAfter(Base base, GroupView view) {
-        return rules.computeIfAbsent(base, _ -> BaseRule.of(base, view.runsOf(base.manifest())))
-                .nextTime(view.layers().layers())
-                .filter(time -> view.coverage().baseFor(time).equals(Optional.of(base)))
-                .map(time -> new Plan(base, time));
+        Predicate<ClusterTime> serves = time -> view.coverage().baseFor(time).equals(Optional.of(base));
+        List<Layer> served = view.layers().layers().stream()
+                .takeWhile(layer -> !layer.newest().isAfter(base.time()) || serves.test(layer.newest()))
+                .toList();
+        Draft draft = writer.state().baseDraft();
+        Optional<ClusterTime> time = draft != null && draft.inputs().contains(base.manifest())
+                ? Optional.of(draft.time())
+                : rules.computeIfAbsent(base, _ -> new BaseRule(base, view.runsOf(base.manifest())))
+                        .nextTime(served, at -> new Images(reader, view.sourcesAt(at)).estimateStoredBytes());
+        return time.filter(serves).map(at -> new Plan(base, at));
     }
 
     private void writePiece(Plan plan, GroupView view) {
@@ -98,16 +103,8 @@ public final class BaseWriter {
         List<String> inputs = List.of(plan.source().manifest());
         if (rewrite == null
                 || !rewrite.canGoOn(inputs, plan.time(), writer.state().baseDraft())) {
-            Sources sources = view.sourcesAt(plan.time());
-            GroupAt state = new GroupAt(reader, sources);
-            Rewrite.Source source = new Rewrite.Source(
-                    inputs,
-                    plan.time(),
-                    Stream.concat(sources.baseRuns().stream(), sources.logRuns().stream())
-                            .toList(),
-                    range -> state.documents(range)
-                            .map(each ->
-                                    new Version(each.key(), plan.time(), each.position(), Kind.IMAGE, each.bytes())));
+            Images images = new Images(reader, view.sourcesAt(plan.time()));
+            Rewrite.Source source = new Rewrite.Source(inputs, plan.time(), images.inputs(), images::in);
             rewrite =
                     new Rewrite(archive.store(), reader, source, writer.state().baseDraft(), pieceBytes);
         }

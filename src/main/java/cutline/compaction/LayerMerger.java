@@ -1,25 +1,31 @@
 package cutline.compaction;
 
 import cutline.archive.Archive;
-import cutline.archive.Growth;
 import cutline.archive.Layer;
 import cutline.archive.LogState;
 import cutline.archive.Manifest;
 import cutline.base.ClusterTime;
+import cutline.base.Damaged;
 import cutline.chain.Chain;
 import cutline.chain.Link;
 import cutline.compaction.LayersWriter.Written;
 import cutline.compaction.Tiers.Batch;
+import cutline.run.Cursor;
 import cutline.run.KeyRange;
 import cutline.run.RunReader;
 import cutline.run.RunRef;
+import cutline.run.Version;
+import cutline.store.MissingObject;
 import cutline.store.ObjectStore;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** Merges log slices into small layers, and those into larger ones. It drops no version: every second stays readable. */
+/**
+ * Merges log slices into small layers, and those into larger ones. It drops no version: every second stays readable.
+ * Inputs that cannot be read go to the top tier unmerged, so that damage spoils only the times that need them.
+ */
 public final class LayerMerger {
     private static final int MAX_LINKS_IN_A_LAYER = 32;
 
@@ -73,7 +79,14 @@ public final class LayerMerger {
             Layer promoted = only.inTier(due.get().tier());
             writer.commit(state -> state.replacing(List.of(only), promoted), List.of());
         } else {
-            mergePiece(due.get());
+            try {
+                mergePiece(due.get());
+            } catch (Damaged | MissingObject unreadable) {
+                for (Layer input : due.get().inputs()) {
+                    writer.commit(state -> state.replacing(List.of(input), input.inTier(Tiers.TOP)), List.of());
+                }
+                throw unreadable;
+            }
         }
         return due.isPresent();
     }
@@ -85,14 +98,21 @@ public final class LayerMerger {
             writer.commit(state -> state.absorbing(next, settled, List.of()), List.of());
             return;
         }
-        AtomicReference<Growth> growth = new AtomicReference<>(Growth.NONE);
-        Written written =
-                writer.write(List.of(), reader.scan(slices, KeyRange.ALL).map(version -> {
-                    growth.setPlain(growth.getPlain().plus(version));
-                    return version;
-                }));
-        Layer layer = layer(0, written, growth.get());
-        writer.commit(state -> state.absorbing(next, settled, List.of(layer)), written.objects());
+        try {
+            AtomicLong deletes = new AtomicLong();
+            Written written =
+                    writer.write(List.of(), reader.scan(slices, KeyRange.ALL).map(version -> {
+                        deletes.addAndGet(version.kind() == Version.Kind.DELETE ? 1 : 0);
+                        return version;
+                    }));
+            Layer layer = layer(0, written, deletes.get());
+            writer.commit(state -> state.absorbing(next, settled, List.of(layer)), written.objects());
+        } catch (Damaged | MissingObject unreadable) {
+            Written asTheyAre = writer.write(slices, Cursor.of(List.of()));
+            Layer layer = layer(Tiers.TOP, asTheyAre, 0);
+            writer.commit(state -> state.absorbing(next, settled, List.of(layer)), asTheyAre.objects());
+            throw unreadable;
+        }
     }
 
     private void mergePiece(Batch batch) {
@@ -103,7 +123,7 @@ public final class LayerMerger {
             Layer merged = layer(
                     batch.tier(),
                     written,
-                    batch.inputs().stream().map(Layer::growth).reduce(Growth.NONE, Growth::plus));
+                    batch.inputs().stream().mapToLong(Layer::deletes).sum());
             writer.commit(state -> state.replacing(batch.inputs(), merged), written.objects());
         } else {
             writer.commit(state -> state.withLayerDraft(current.draft(written)), written.objects());
@@ -126,7 +146,7 @@ public final class LayerMerger {
         return rewrite;
     }
 
-    private static Layer layer(int tier, Written written, Growth growth) {
+    private static Layer layer(int tier, Written written, long deletes) {
         List<RunRef> runs = written.runs();
         return new Layer(
                 tier,
@@ -135,6 +155,6 @@ public final class LayerMerger {
                 written.manifest(),
                 RunRef.rawBytes(runs),
                 RunRef.storedBytes(runs),
-                growth);
+                deletes);
     }
 }

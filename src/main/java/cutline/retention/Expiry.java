@@ -11,6 +11,7 @@ import cutline.archive.Pin;
 import cutline.base.ClusterTime;
 import cutline.base.Fenced;
 import cutline.chain.Chain;
+import cutline.chain.ChainWriter;
 import cutline.run.RunRef;
 import java.time.Duration;
 import java.util.Comparator;
@@ -46,7 +47,11 @@ public record Expiry(Archive archive, Duration retain) {
         if (!group.layers().equals(empty)) {
             long token = group.layersTail().token() + 1;
             try {
-                chain.takeOver(token, "retention " + UUID.randomUUID()).commit(empty, List.of(), List.of());
+                ChainWriter<Layers, RunRef> writer = chain.takeOver(token, "retention " + UUID.randomUUID());
+                // The group may have come back to life since it was looked at.
+                if (writer.state().equals(group.layers())) {
+                    writer.commit(empty, List.of(), List.of());
+                }
             } catch (Fenced alive) {
                 // Someone else is looking after it.
             }

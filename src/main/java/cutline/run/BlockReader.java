@@ -30,6 +30,8 @@ final class BlockReader implements Iterator<Version> {
         time ^= input.varint();
         long ordinal = input.varint();
         Kind kind = KINDS.get(input.atMost(KINDS.size() - 1));
-        return new Version(key, new ClusterTime(time), ordinal, kind, input.string());
+        byte[] body = input.string();
+        input.releaseIfRead();
+        return new Version(key, new ClusterTime(time), ordinal, kind, body);
     }
 }

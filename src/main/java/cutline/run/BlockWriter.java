@@ -5,8 +5,9 @@ import java.util.Arrays;
 /** Encodes versions into one block after another. Each key and time is written relative to the one before it. */
 final class BlockWriter {
     private static final byte[] NO_KEY = {};
+    private static final int USUAL_BYTES = Block.TARGET_BYTES + Block.TARGET_BYTES / 4;
 
-    private final Output raw = new Output(Block.TARGET_BYTES + Block.TARGET_BYTES / 4);
+    private Output raw = new Output(USUAL_BYTES);
     private byte[] previousKey = NO_KEY;
     private long previousTime;
 
@@ -38,6 +39,9 @@ final class BlockWriter {
             throw new IllegalArgumentException("a version of " + raw.size() + " bytes is too large to store");
         }
         byte[] stored = Compression.compress(raw.array(), raw.size());
+        if (raw.size() > RunReader.MAX_REQUEST_BYTES) {
+            raw = new Output(USUAL_BYTES);
+        }
         raw.clear();
         previousKey = NO_KEY;
         previousTime = 0;

@@ -8,7 +8,7 @@ final class Input {
     private static final byte[] NOTHING = {};
 
     private final String object;
-    private final byte[] bytes;
+    private byte[] bytes;
     private final int end;
     private int position;
 
@@ -21,6 +21,13 @@ final class Input {
 
     int remaining() {
         return end - position;
+    }
+
+    /** Lets go of the bytes once all are read, as a block may be as large as the largest document. */
+    void releaseIfRead() {
+        if (position == end) {
+            bytes = NOTHING;
+        }
     }
 
     long varint() {

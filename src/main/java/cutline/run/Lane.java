@@ -31,7 +31,10 @@ record Lane(List<RunRef> runs) {
 
     /** What reading this lane holds in memory, with the least read-ahead. */
     long memory() {
-        int largestBlock = runs.stream().mapToInt(RunRef::largestBlock).max().orElse(0);
-        return 3L * Math.max(largestBlock, Block.TARGET_BYTES);
+        return 3L * Math.max(largestBlock(), Block.TARGET_BYTES);
+    }
+
+    int largestBlock() {
+        return runs.stream().mapToInt(RunRef::largestBlock).max().orElse(0);
     }
 }

@@ -23,7 +23,7 @@ final class LaneCursor extends AbstractIterator<Version> implements Cursor<Versi
         this.readAhead = readAhead;
         unopened = new ArrayDeque<>(lane.runs());
         long firstRequest = Math.clamp(lane.storedBytes() / lane.runs().size(), 1, readAhead.requestBytes());
-        openRuns = Math.clamp(readAhead.totalBytes() / firstRequest, 1, MAX_OPEN_RUNS);
+        openRuns = Math.clamp(readAhead.totalBytes() / Math.max(firstRequest, lane.largestBlock()), 1, MAX_OPEN_RUNS);
         openNext();
     }
 

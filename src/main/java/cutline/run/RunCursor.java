@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the selected versions of one run. It starts fetching when it is made, and keeps ahead of its reader. */
@@ -21,7 +22,7 @@ final class RunCursor extends AbstractIterator<Version> implements Cursor<Versio
     private final Deque<Future<Fetched>> requested = new ArrayDeque<>();
     private @Nullable Future<Fetched> opening;
     private long requestedBytes;
-    private Iterator<Iterator<Version>> blocks = Collections.emptyIterator();
+    private final Deque<Supplier<Iterator<Version>>> blocks = new ArrayDeque<>();
     private Iterator<Version> block = Collections.emptyIterator();
 
     /** How much one request reads, and how much may have been requested and not yet used. */
@@ -54,8 +55,8 @@ final class RunCursor extends AbstractIterator<Version> implements Cursor<Versio
                 if (selection.contains(version.key())) {
                     return version;
                 }
-            } else if (blocks.hasNext()) {
-                block = blocks.next();
+            } else if (!blocks.isEmpty()) {
+                block = blocks.remove().get();
             } else if (opening != null) {
                 Fetched first = RunFetcher.await(opening);
                 opening = null;
@@ -65,6 +66,8 @@ final class RunCursor extends AbstractIterator<Version> implements Cursor<Versio
                 Fetched next = RunFetcher.await(requested.remove());
                 requestedBytes -= next.bytes().length;
                 use(next);
+            } else if (!unrequested.isEmpty()) {
+                requestNext();
             } else {
                 return endOfData();
             }
@@ -76,20 +79,24 @@ final class RunCursor extends AbstractIterator<Version> implements Cursor<Versio
             return;
         }
         Extent extent = fetched.extents().getFirst();
-        blocks = extent.blocks().stream()
-                .map(each -> each.read(run.object(), fetched.bytes(), extent.offset()))
-                .iterator();
+        extent.blocks().forEach(each -> blocks.add(() -> each.read(run.object(), fetched.bytes(), extent.offset())));
         while (!unrequested.isEmpty() && hasRoomFor(unrequested.element())) {
-            Extent next = unrequested.remove();
-            requestedBytes += next.length();
-            requested.add(fetcher.ahead(() -> new Fetched(List.of(next), fetcher.read(run, next))));
+            requestNext();
         }
     }
 
+    private void requestNext() {
+        Extent next = unrequested.remove();
+        requestedBytes += next.length();
+        requested.add(fetcher.ahead(() -> new Fetched(List.of(next), fetcher.read(run, next))));
+    }
+
+    /** A huge document is not fetched until it is needed. */
     private boolean hasRoomFor(Extent extent) {
-        return requested.isEmpty()
-                || (requested.size() < MAX_REQUESTS_AHEAD
-                        && requestedBytes + extent.length() <= readAhead.totalBytes());
+        if (requested.isEmpty()) {
+            return extent.length() <= RunReader.MAX_REQUEST_BYTES;
+        }
+        return requested.size() < MAX_REQUESTS_AHEAD && requestedBytes + extent.length() <= readAhead.totalBytes();
     }
 
     @Override

@@ -16,7 +16,7 @@ import java.util.List;
  */
 public final class RunReader {
     private static final int MIN_REQUEST_BYTES = Block.TARGET_BYTES;
-    private static final int MAX_REQUEST_BYTES = 1 << 20;
+    static final int MAX_REQUEST_BYTES = 1 << 20;
     private static final int REQUESTS_AHEAD = 3;
     /** Shared between the lanes of a merge by their size. */
     private static final int REQUEST_BYTES_OF_ALL_LANES = 2 << 20;

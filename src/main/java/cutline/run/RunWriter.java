@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds one run in memory from versions in order. It compresses as it goes, and keeps no version's body. */
 public final class RunWriter {
+    /** Finishing a run holds its stored bytes twice, so data that does not compress is cut sooner. */
+    private static final long MAX_CUT_STORED_BYTES = 20 << 20;
+
     private final BlockWriter block = new BlockWriter();
     private final List<byte[]> parts = new ArrayList<>();
     private final List<Block> blocks = new ArrayList<>();
@@ -39,8 +42,8 @@ public final class RunWriter {
     }
 
     /**
-     * Cuts a sorted stream into runs whose {@link #size} is about {@code runBytes}, each built when it is asked for. A
-     * key's versions stay in one run unless that would double its size.
+     * Cuts a sorted stream into runs whose {@link #size} is about {@code runBytes}, each built when it is asked for. It
+     * goes a little over to keep a key's versions together.
      */
     public static Iterator<RunBytes> cut(Iterator<Version> sorted, long runBytes) {
         PeekingIterator<Version> versions = Iterators.peekingIterator(sorted);
@@ -48,7 +51,7 @@ public final class RunWriter {
             @Override
             protected @Nullable RunBytes computeNext() {
                 RunWriter writer = new RunWriter();
-                while (versions.hasNext() && writer.hasRoom(versions.peek().key(), runBytes)) {
+                while (versions.hasNext() && writer.hasRoom(versions.peek(), runBytes)) {
                     writer.add(versions.next());
                 }
                 return writer.isEmpty() ? endOfData() : writer.finish();
@@ -114,10 +117,12 @@ public final class RunWriter {
         return new RunBytes(bytes, object -> run.storedAs(object, length));
     }
 
-    private boolean hasRoom(Key key, long runBytes) {
-        return last == null
-                || size < runBytes
-                || (size < 2 * runBytes && last.key().equals(key));
+    private boolean hasRoom(Version next, long runBytes) {
+        if (last == null) {
+            return true;
+        }
+        long limit = last.key().equals(next.key()) ? runBytes + runBytes / 4 : runBytes;
+        return size + next.body().length <= limit && storedBytes + next.body().length <= MAX_CUT_STORED_BYTES;
     }
 
     private void endBlock(Key lastKey) {

@@ -6,6 +6,7 @@ import com.mongodb.ConnectionString;
 import com.mongodb.client.MongoClient;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
+import cutline.archive.Base;
 import cutline.archive.GroupView;
 import cutline.archive.Layer;
 import cutline.archive.Sources;
@@ -64,6 +65,7 @@ class CompressedWeekIT {
     private static final Tollmere DATA = Tollmere.of(5, 4000);
     private static final int BACKUPS = 168;
     private static final int FULL_BACKUP = 120;
+    private static final int TIDY_UP = 130;
     private static final int BACKUPS_PER_FAULT = 28;
     private static final Duration RETAIN = Duration.ofSeconds(100);
     private static final Duration HOUR = Duration.ofMillis(900);
@@ -104,6 +106,10 @@ class CompressedWeekIT {
         expected.add(judge.at(window.to().bson()));
         random.longs(RANDOM_SECONDS, window.from().seconds(), window.to().seconds())
                 .forEach(second -> expected.add(judge.at(endOf(second).bson())));
+        compactedBases().stream()
+                .limit(1)
+                .forEach(base ->
+                        expected.add(judge.at(base.time().max(window.from()).bson())));
         source.destroyCluster();
         target = LAB.sandbox(ClusterSpec.sharded(2).members(1).prefix("new-"));
     }
@@ -123,9 +129,27 @@ class CompressedWeekIT {
                     Await.value("backup " + id, () -> control.operations().result(id));
             assertThat(result.reason()).as(id).isNull();
             logBytes.put(result.time(), archive.outcome(id).orElseThrow().logBytes());
+            if (hour == TIDY_UP) {
+                deleteAndPrune(id);
+            }
             nextHour.join();
         }
         faults.forEach(CompletableFuture::join);
+    }
+
+    private static void deleteAndPrune(String id) {
+        Cli cli = source.cli();
+        assertThat(cli.json("delete", id, "--dry-run").getBoolean("dryRun")).isTrue();
+        assertThat(cli.json("list").toJson()).contains(id);
+        cli.json("delete", id);
+        assertThat(cli.json("list").toJson()).doesNotContain(id);
+        assertThat(cli.run("delete", id).status()).isEqualTo(3);
+        assertThat(cli.json("prune", "--dry-run")
+                        .get("bytesFreed", Number.class)
+                        .longValue())
+                .isPositive();
+        assertThat(cli.json("prune").get("bytesFreed", Number.class).longValue())
+                .isPositive();
     }
 
     /** Kills and pauses by turns. Every third victim holds a log, and the others a compaction. */
@@ -170,10 +194,13 @@ class CompressedWeekIT {
         assertThat(window.to().seconds() - window.from().seconds())
                 .isBetween(RETAIN.toSeconds() - 2, RETAIN.toSeconds() + 40);
         assertThat(view.backup("hour-1")).isEmpty();
-        assertThat(view.groups()).filteredOn(group -> !group.group().leads()).allSatisfy(shard -> {
-            assertThat(shard.layers().layers()).extracting(Layer::tier).contains(Tiers.TOP);
-            assertThat(shard.layers().bases()).isNotEmpty();
-        });
+        assertThat(view.groups())
+                .filteredOn(group -> !group.group().leads())
+                .allSatisfy(shard -> assertThat(shard.layers().layers())
+                        .extracting(Layer::tier)
+                        .contains(Tiers.TOP));
+        // Not on every shard: one whose log is mostly inserts has no use for a new base.
+        assertThat(compactedBases()).isNotEmpty();
     }
 
     @Test
@@ -202,6 +229,13 @@ class CompressedWeekIT {
                         .isLessThanOrEqualTo(2 * liveBytes(sources) + largestLayer);
             });
         }
+    }
+
+    private static List<Base> compactedBases() {
+        return view.groups().stream()
+                .filter(group -> !group.group().leads())
+                .flatMap(shard -> shard.layers().bases().stream())
+                .toList();
     }
 
     /** What the documents at that time take when stored, which is well under their BSON size. */

@@ -7,11 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import cutline.archive.Archive;
 import cutline.archive.Base;
 import cutline.archive.Group;
+import cutline.archive.GroupView;
 import cutline.archive.Layers;
 import cutline.archive.Membership;
 import cutline.archive.Outcome;
 import cutline.archive.Sources;
 import cutline.base.ClusterTime;
+import cutline.base.Damaged;
 import cutline.base.Fenced;
 import cutline.base.Refused;
 import cutline.chain.ChainWriter;
@@ -98,6 +100,42 @@ class RetentionTest {
         Sources sources = group.sourcesAt(group.now());
         group.assertExact(sources);
         assertThat(RunRef.storedBytes(sources.baseRuns())).isLessThan(large.storedBytes() / 10);
+    }
+
+    @Test
+    void aSuccessorGoesOnWithAnUnfinishedBase() {
+        Base overlapping = group.copy("b", 40);
+        group.done("b", overlapping);
+        compactor.writeBase();
+        compactor.writeBase();
+        GroupView before = archive.view().groups().getFirst();
+        List<RunRef> drafted = before.runsOf(before.layers().baseDraft().manifest());
+
+        new Compactor(archive, PLAIN, 2).settle();
+        Sources sources = group.sourcesAt(group.now());
+        group.assertExact(sources);
+        assertThat(sources.baseRuns())
+                .startsWith(drafted.toArray(RunRef[]::new))
+                .hasSizeGreaterThan(drafted.size());
+        assertThat(slotBytes(Archive.imageFolder("b", "g"))).isZero();
+    }
+
+    @Test
+    void aDamagedSliceSpoilsOnlyTheTimesThatNeedIt() {
+        group.done("before", group.copy("before", 1));
+        ClusterTime before = group.now();
+        group.advance(10, 10);
+        ClusterTime spoiled = group.now();
+        store.overwrite(archive.log("g").tail().entries().getFirst().object(), new byte[1]);
+        assertThatThrownBy(compactor::mergeLog).isInstanceOf(Damaged.class);
+        group.done("after", group.copy("after", 1));
+        group.advance(DAY, 10);
+        compactor.settle();
+
+        assertThat(archive.view().groups().getFirst().unmergedSlices()).isEmpty();
+        group.assertExact(group.sourcesAt(before));
+        group.assertExact(group.sourcesAt(group.now()));
+        assertThatThrownBy(() -> group.assertExact(group.sourcesAt(spoiled))).isInstanceOf(Damaged.class);
     }
 
     @Test

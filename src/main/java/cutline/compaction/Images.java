@@ -1,0 +1,60 @@
+package cutline.compaction;
+
+import com.google.common.collect.Streams;
+import cutline.archive.Sources;
+import cutline.past.GroupAt;
+import cutline.run.Cursor;
+import cutline.run.KeyRange;
+import cutline.run.RunReader;
+import cutline.run.RunRef;
+import cutline.run.RunWriter;
+import cutline.run.Version;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A group's state at one time, as the versions of a base. */
+final class Images {
+    private static final int SAMPLED_PIECES = 64;
+    private static final int MAX_PIECES = 8192;
+    private static final long MIN_PIECE_BYTES = 512 << 10;
+    private static final long SAMPLE_RUN_BYTES = 4 << 20;
+
+    private final Sources sources;
+    private final GroupAt state;
+
+    Images(RunReader reader, Sources sources) {
+        this.sources = sources;
+        this.state = new GroupAt(reader, sources);
+    }
+
+    List<RunRef> inputs() {
+        return Stream.concat(sources.baseRuns().stream(), sources.logRuns().stream())
+                .toList();
+    }
+
+    Cursor<Version> in(KeyRange range) {
+        return state.documents(range)
+                .map(each ->
+                        new Version(each.key(), sources.time(), each.position(), Version.Kind.IMAGE, each.bytes()));
+    }
+
+    /** What a base of them would take in the store, from evenly spread pieces. A small group is measured whole. */
+    long estimateStoredBytes() {
+        long pieceBytes = Math.max(MIN_PIECE_BYTES, RunRef.rawBytes(inputs()) / MAX_PIECES);
+        List<KeyRange> pieces = KeyRange.ALL.cutAt(state.splitPoints(KeyRange.ALL, pieceBytes));
+        int samples = Math.min(SAMPLED_PIECES, pieces.size());
+        long sampled = IntStream.range(0, samples)
+                .mapToLong(sample -> storedBytes(pieces.get((2 * sample + 1) * pieces.size() / (2 * samples))))
+                .sum();
+        return sampled * pieces.size() / samples;
+    }
+
+    private long storedBytes(KeyRange piece) {
+        try (Cursor<Version> images = in(piece)) {
+            return Streams.stream(RunWriter.cut(images, SAMPLE_RUN_BYTES))
+                    .mapToLong(run -> run.bytes().length)
+                    .sum();
+        }
+    }
+}
