@@ -127,7 +127,7 @@ class RetentionTest {
         group.advance(10, 10);
         ClusterTime spoiled = group.now();
         store.overwrite(archive.log("g").tail().entries().getFirst().object(), new byte[1]);
-        assertThatThrownBy(compactor::mergeLog).isInstanceOf(Damaged.class);
+        assertThatThrownBy(compactor::settle).isInstanceOf(Damaged.class);
         group.done("after", group.copy("after", 1));
         group.advance(DAY, 10);
         compactor.settle();
