@@ -61,7 +61,7 @@ class ClusterAtIT {
     static void start(String version, @TempDir Path folder) {
         ClusterSpec spec = version.startsWith("8.3") ? ClusterSpec.sharded(1).configShard() : ClusterSpec.sharded(2);
         cluster = LocalCluster.start(
-                spec.members(1)
+                spec.members(1).cacheMb(1024)
                         .version(version)
                         .mongodArguments(
                                 "--setParameter=orphanCleanupDelaySecs=0",
@@ -123,6 +123,37 @@ class ClusterAtIT {
             }
         }
         assertThat(withOrphans).isPositive();
+    }
+
+    @Test
+    void aPreparedTransactionOfSeveralEntriesAppearsOnBothShardsAtOnce() {
+        spread("p");
+        MongoCollection<Document> parcels = router.getDatabase("a").getCollection("p");
+        ClusterTime start = catchUp().getLast();
+        try (ClientSession session = router.startSession()) {
+            session.withTransaction(() -> {
+                for (int n : List.of(1, 2, 99)) {
+                    parcels.insertOne(session, new Document("n", n).append("scan", new byte[9_000_000]));
+                }
+                return true;
+            });
+        }
+        List<String> states = new ArrayList<>();
+        for (ClusterTime time : catchUp().stream().filter(start::isBefore).toList()) {
+            ClusterAt then = at(time);
+            states.add(Picture.documents(then, then.collection("a", "p").orElseThrow()));
+            assertThat(states.getLast()).as("at %s", time).isEqualTo(Picture.documents(router, "a", "p", time));
+        }
+        assertThat(states.stream().distinct()).hasSize(2);
+    }
+
+    /** A router refuses snapshots from before these commands, so the writer's acknowledgements are the reference. */
+    @Test
+    void noWriteIsLostOrDoubledWhileACollectionIsCopied() {
+        spread("p");
+        fill("q");
+        checkWritesDuring("p", "admin {reshardCollection: 'a.p', key: {_id: 1}, numInitialChunks: 4}");
+        checkWritesDuring("q", "admin {movePrimary: 'a', to: 'OTHER'}");
     }
 
     @Test
@@ -218,6 +249,31 @@ class ClusterAtIT {
         softly.assertThat(states)
                 .as(command)
                 .isEqualTo(before.equals(after) ? List.of(before) : List.of(before, after));
+    }
+
+    private void checkWritesDuring(String name, String command) {
+        ClusterTime start = catchUp().getLast();
+        CompletableFuture<Void> running = CompletableFuture.runAsync(() -> run(command));
+        List<ClusterTime> acknowledged = new ArrayList<>();
+        try (ClientSession session = router.startSession()) {
+            while (!running.isDone()) {
+                try {
+                    router.getDatabase("a").getCollection(name).insertOne(session, new Document("n", acknowledged.size()));
+                    acknowledged.add(ClusterTime.of(session.getOperationTime()));
+                } catch (MongoException e) {
+                    assertThat(e).hasMessageContaining("movePrimary");
+                }
+            }
+        }
+        running.join();
+        assertThat(acknowledged).isNotEmpty();
+        for (ClusterTime time : catchUp().stream().filter(start::isBefore).toList()) {
+            ClusterAt then = at(time);
+            CollectionAt collection = then.collection("a", name).orElseThrow();
+            long held = collection.parts().stream().mapToLong(part -> then.documents(collection, part).toList().size()).sum();
+            long due = PARCELS + 1 + acknowledged.stream().filter(each -> !each.isAfter(time)).count();
+            assertThat(held).as("%s at %s", command, time).isBetween(due, due + 1); // One insert may be under way.
+        }
     }
 
     private Map<String, String> pictureAt(ClusterTime time) {
