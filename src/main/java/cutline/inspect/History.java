@@ -26,6 +26,8 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.bson.BsonValue;
 import org.bson.RawBsonDocument;
 
@@ -71,6 +73,8 @@ public final class History {
         Set<String> names = Set.of(db + "." + name, db + "." + Namespaces.BUCKETS_PREFIX + name);
         Set<UUID> collections = new HashSet<>();
         trails.forEach(trail -> collections.addAll(trail.named(names)));
+        // A span can end when the config group has given the name to a resharded copy, and no shard has yet.
+        trails.forEach(trail -> collections.addAll(trail.named(reshardingNames(collections))));
         List<Cursor<Event>> streams = new ArrayList<>();
         try {
             trails.forEach(trail -> streams.addAll(trail.events(collections, ids)));
@@ -81,6 +85,12 @@ public final class History {
         } finally {
             streams.forEach(Cursor::close);
         }
+    }
+
+    private Set<String> reshardingNames(Set<UUID> originals) {
+        return originals.stream()
+                .flatMap(uuid -> Stream.of(db + ".system.resharding." + uuid, db + ".system.buckets.resharding." + uuid))
+                .collect(Collectors.toSet());
     }
 
     private void walk(

@@ -67,7 +67,7 @@ class RecordsIT {
     @BeforeAll
     static void makeSomeHistory() {
         sandbox = LAB.sandbox(
-                ClusterSpec.sharded(2).members(1).mongodArguments("--setParameter=orphanCleanupDelaySecs=3600"));
+                ClusterSpec.sharded(2).members(1).mongodArguments("--setParameter=orphanCleanupDelaySecs=3600", "--setParameter=reshardingMinimumOperationDurationMillis=0", "--setParameter=reshardingDelayBeforeRemainingOperationTimeQueryMillis=0"));
         client = sandbox.cluster().client();
         run("""
             admin {enableSharding: 'a', primaryShard: 'shard0'}
@@ -104,6 +104,10 @@ class RecordsIT {
             admin {renameCollection: 'a.parcels', to: 'a.archive'}
             a {delete: 'archive', deletes: [{q: {_id: 8, depot: 1}, limit: 1}]}
             a {insert: 'ring', documents: [{_id: 0}]}
+            a {insert: 'moved', documents: [{_id: 1, n: 1}]}
+            admin {moveCollection: 'a.moved', toShard: 'shard1'}
+            a {update: 'moved', updates: [{q: {_id: 1}, u: {$inc: {n: 1}}}]}
+            a {drop: 'moved'}
             """);
         end = now();
         sandbox.awaitRestorable(end);
@@ -164,6 +168,7 @@ class RecordsIT {
         }
         assertThat(cutline("history", "a.parcels", "--id", "7").succeeded().out())
                 .contains("state: \"new\" -> \"packed\"");
+        assertThat(versions("a.moved", "1")).extracting(each -> each.getString("change")).containsExactly("inserted", "updated", "deleted");
         assertThat(cutline("history", "a.parcels", "--id", "9").status()).isEqualTo(4);
     }
 
