@@ -73,7 +73,7 @@ final class GroupTrail {
             Life life = lives.get(Key.ofCatalogEntry(collection));
             if (life != null && !life.names().isEmpty()) {
                 streams.add(Cursor.of(life.events()));
-                Lookup.keys(collection, ids).forEach(key -> streams.add(statesOf(key)));
+                new Part(shard, collection).keys(ids).forEach(key -> streams.add(statesOf(key)));
             }
         }
         return streams;

@@ -89,7 +89,8 @@ public final class History {
 
     private Set<String> reshardingNames(Set<UUID> originals) {
         return originals.stream()
-                .flatMap(uuid -> Stream.of(db + ".system.resharding." + uuid, db + ".system.buckets.resharding." + uuid))
+                .flatMap(
+                        uuid -> Stream.of(db + ".system.resharding." + uuid, db + ".system.buckets.resharding." + uuid))
                 .collect(Collectors.toSet());
     }
 

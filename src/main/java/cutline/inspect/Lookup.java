@@ -1,14 +1,11 @@
 package cutline.inspect;
 
 import cutline.base.Parallel;
-import cutline.bson.SortKey;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Part;
-import cutline.run.Key;
 import java.util.List;
 import java.util.Objects;
-import java.util.UUID;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;
 import org.bson.RawBsonDocument;
@@ -29,20 +26,12 @@ public record Lookup(ClusterAt cluster, CollectionAt collection) {
     }
 
     private List<Found> findIn(Part part, List<BsonValue> ids) {
-        return cluster.lookup(collection, part, keys(part.uuid(), ids))
+        return cluster.lookup(collection, part, part.keys(ids))
                 .map(folded -> new Found(part.shard(), new RawBsonDocument(folded.bytes())))
                 .toList();
     }
 
     public static BsonValue id(BsonDocument document) {
         return Objects.requireNonNull(document.get("_id"));
-    }
-
-    static List<Key> keys(UUID collection, List<BsonValue> ids) {
-        return ids.stream()
-                .map(id -> Key.of(collection, SortKey.of(id)))
-                .distinct()
-                .sorted()
-                .toList();
     }
 }

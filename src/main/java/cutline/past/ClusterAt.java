@@ -9,7 +9,6 @@ import cutline.archive.GroupView;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Parallel;
-import cutline.bson.SortKey;
 import cutline.fold.Folded;
 import cutline.oplog.Namespaces;
 import cutline.past.CollectionAt.Part;
@@ -182,15 +181,8 @@ public final class ClusterAt {
 
     /** The documents with any of these ids. Shards do not compare ids, so one id can have a document on each. */
     public List<Folded> find(CollectionAt collection, List<BsonValue> ids) {
-        Function<Part, List<Folded>> inPart = part -> lookup(
-                        collection,
-                        part,
-                        ids.stream()
-                                .map(id -> Key.of(part.uuid(), SortKey.of(id)))
-                                .distinct()
-                                .sorted()
-                                .toList())
-                .toList();
+        Function<Part, List<Folded>> inPart =
+                part -> lookup(collection, part, part.keys(ids)).toList();
         return Parallel.map(collection.parts().size(), collection.parts(), inPart).stream()
                 .flatMap(List::stream)
                 .toList();

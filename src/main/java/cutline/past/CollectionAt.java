@@ -1,10 +1,13 @@
 package cutline.past;
 
+import cutline.bson.SortKey;
 import cutline.oplog.Namespaces;
+import cutline.run.Key;
 import java.util.List;
 import java.util.UUID;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
+import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +28,16 @@ public record CollectionAt(
         List<Part> parts) {
 
     /** What one shard holds of a collection. Keys in that group start with {@code uuid}. */
-    public record Part(String shard, UUID uuid) {}
+    public record Part(String shard, UUID uuid) {
+        /** In order, and once for equal ids. */
+        public List<Key> keys(List<BsonValue> ids) {
+            return ids.stream()
+                    .map(id -> Key.of(uuid, SortKey.of(id)))
+                    .distinct()
+                    .sorted()
+                    .toList();
+        }
+    }
 
     /**
      * @param config its document in {@code config.collections}

@@ -34,7 +34,8 @@ class ObjectCheckTest {
             Sources sources = view.groups().getFirst().sourcesAt(time);
             Stream.concat(sources.baseRuns().stream(), sources.logRuns().stream())
                     .map(RunRef::object)
-                    .forEach(object -> readers.computeIfAbsent(object, _ -> new ArrayList<>()).add(time));
+                    .forEach(object -> readers.computeIfAbsent(object, _ -> new ArrayList<>())
+                            .add(time));
         }
         readers.forEach((object, expected) -> {
             byte[] sound = store.require(object);
@@ -43,7 +44,8 @@ class ObjectCheckTest {
             store.overwrite(object, flipped);
             List<Damage> found = check();
             assertThat(found).extracting(Damage::object).containsExactly(object);
-            assertThat(times.stream().filter(time -> found.getFirst().times().stream().anyMatch(span -> span.contains(time))))
+            assertThat(times.stream()
+                            .filter(time -> found.getFirst().times().stream().anyMatch(span -> span.contains(time))))
                     .as(object)
                     .isEqualTo(expected);
             store.overwrite(object, sound);

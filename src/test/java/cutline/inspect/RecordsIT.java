@@ -66,8 +66,12 @@ class RecordsIT {
 
     @BeforeAll
     static void makeSomeHistory() {
-        sandbox = LAB.sandbox(
-                ClusterSpec.sharded(2).members(1).mongodArguments("--setParameter=orphanCleanupDelaySecs=3600", "--setParameter=reshardingMinimumOperationDurationMillis=0", "--setParameter=reshardingDelayBeforeRemainingOperationTimeQueryMillis=0"));
+        sandbox = LAB.sandbox(ClusterSpec.sharded(2)
+                .members(1)
+                .mongodArguments(
+                        "--setParameter=orphanCleanupDelaySecs=3600",
+                        "--setParameter=reshardingMinimumOperationDurationMillis=0",
+                        "--setParameter=reshardingDelayBeforeRemainingOperationTimeQueryMillis=0"));
         client = sandbox.cluster().client();
         run("""
             admin {enableSharding: 'a', primaryShard: 'shard0'}
@@ -168,7 +172,9 @@ class RecordsIT {
         }
         assertThat(cutline("history", "a.parcels", "--id", "7").succeeded().out())
                 .contains("state: \"new\" -> \"packed\"");
-        assertThat(versions("a.moved", "1")).extracting(each -> each.getString("change")).containsExactly("inserted", "updated", "deleted");
+        assertThat(versions("a.moved", "1"))
+                .extracting(each -> each.getString("change"))
+                .containsExactly("inserted", "updated", "deleted");
         assertThat(cutline("history", "a.parcels", "--id", "9").status()).isEqualTo(4);
     }
 

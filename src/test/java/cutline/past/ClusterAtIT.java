@@ -61,7 +61,8 @@ class ClusterAtIT {
     static void start(String version, @TempDir Path folder) {
         ClusterSpec spec = version.startsWith("8.3") ? ClusterSpec.sharded(1).configShard() : ClusterSpec.sharded(2);
         cluster = LocalCluster.start(
-                spec.members(1).cacheMb(1024)
+                spec.members(1)
+                        .cacheMb(1024)
                         .version(version)
                         .mongodArguments(
                                 "--setParameter=orphanCleanupDelaySecs=0",
@@ -258,7 +259,9 @@ class ClusterAtIT {
         try (ClientSession session = router.startSession()) {
             while (!running.isDone()) {
                 try {
-                    router.getDatabase("a").getCollection(name).insertOne(session, new Document("n", acknowledged.size()));
+                    router.getDatabase("a")
+                            .getCollection(name)
+                            .insertOne(session, new Document("n", acknowledged.size()));
                     acknowledged.add(ClusterTime.of(session.getOperationTime()));
                 } catch (MongoException e) {
                     assertThat(e).hasMessageContaining("movePrimary");
@@ -270,8 +273,12 @@ class ClusterAtIT {
         for (ClusterTime time : catchUp().stream().filter(start::isBefore).toList()) {
             ClusterAt then = at(time);
             CollectionAt collection = then.collection("a", name).orElseThrow();
-            long held = collection.parts().stream().mapToLong(part -> then.documents(collection, part).toList().size()).sum();
-            long due = PARCELS + 1 + acknowledged.stream().filter(each -> !each.isAfter(time)).count();
+            long held = collection.parts().stream()
+                    .mapToLong(part -> then.documents(collection, part).toList().size())
+                    .sum();
+            long due = PARCELS
+                    + 1
+                    + acknowledged.stream().filter(each -> !each.isAfter(time)).count();
             assertThat(held).as("%s at %s", command, time).isBetween(due, due + 1); // One insert may be under way.
         }
     }
