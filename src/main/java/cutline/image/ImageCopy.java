@@ -41,17 +41,14 @@ public final class ImageCopy {
     private final ChainWriter<ImageState, Chunk> writer;
 
     private ImageCopy(
-            Member member,
-            Hold hold,
-            Clock clock,
-            ImageRequest request,
+            Site site, Hold hold, ImageRequest request,
             RunReader reader,
             ChainWriter<ImageState, Chunk> writer) {
-        this.member = member;
+        this.member = site.member();
         this.hold = hold;
-        this.clock = clock;
+        this.clock = site.clock();
         this.request = request;
-        this.retries = new Retries(member, hold);
+        this.retries = new Retries(new Lag(site), hold);
         this.reader = reader;
         this.writer = writer;
     }
@@ -70,7 +67,7 @@ public final class ImageCopy {
             return finished;
         }
         ImageCopy copy =
-                new ImageCopy(site.member(), hold, site.clock(), request, new RunReader(archive.store()), writer);
+                new ImageCopy(site, hold, request, new RunReader(archive.store()), writer);
         Release release = Release.of(site.member().server());
         if (writer.state().epoch() != request.epoch()) {
             copy.storeCatalog();
@@ -110,7 +107,7 @@ public final class ImageCopy {
     private ClusterTime copyCollections(Committed committed, Release release) {
         Snapshots snapshots = new Snapshots(member.server(), committed.time());
         Pace pace =
-                new Pace(request.bytesPerSecond(), clock, () -> member.status().lag());
+                new Pace(request.bytesPerSecond(), clock, retries.lag()::measure);
         Copying copying = new Copying(
                 new Scanner(snapshots, retries, release, clock), pace, new Committer(writer, committed), reader);
         List<List<Part>> tasks = new Planner(copying).plan(sources(committed));

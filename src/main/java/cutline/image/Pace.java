@@ -38,10 +38,7 @@ final class Pace {
         this.lagChecked = paidUntil;
     }
 
-    /** Whether this member is what holds a majority read up. */
-    static boolean trailsMajority(MemberStatus status) {
-        return status.applied().isBefore(status.committed());
-    }
+    
 
     /** Each keeps about one core busy, in the agent or in the member, and half the cores are left to the member. */
     int workers() {

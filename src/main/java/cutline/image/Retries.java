@@ -10,7 +10,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Repeats a read that the member turned down for a passing reason, as a takeover would cost far more. */
-record Retries(Member member, Hold hold) {
+record Retries(Lag lag, Hold hold) {
     private static final int TIME_LIMIT = 50;
     /** Not found, cursor not found, capped position lost, plan killed, snapshot too old or unavailable, stale config. */
     private static final Set<Integer> PASSING = Set.of(Snapshots.NAMESPACE_NOT_FOUND, 43, 136, 175, 239, 246, 13388);
@@ -35,7 +35,8 @@ record Retries(Member member, Hold hold) {
                     return Optional.empty();
                 }
                 if (e.getCode() == TIME_LIMIT) {
-                    keepWaiting(e);
+                    // A peer would wait just as long for a prepared transaction or a slow majority.
+lag.requireKeepingUp(); hold.progressed();
                 } else if (PASSING.contains(e.getCode()) && ++failures < TRIES) {
                     hold.pause(BETWEEN_TRIES);
                 } else {
@@ -43,13 +44,5 @@ record Retries(Member member, Hold hold) {
                 }
             }
         }
-    }
-
-    /** A peer would wait just as long for a prepared transaction or a slow majority, but not for this member. */
-    private void keepWaiting(MongoException timedOut) {
-        if (Pace.trailsMajority(member.status())) {
-            throw timedOut;
-        }
-        hold.progressed();
     }
 }

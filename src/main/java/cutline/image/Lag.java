@@ -1,0 +1,46 @@
+package cutline.image;
+
+import com.mongodb.MongoException;
+import cutline.base.ClusterTime;
+import cutline.job.Site;
+import cutline.mongo.Server;
+import java.time.Duration;
+
+/** How far the holder's member is behind, and whether a peer would therefore do better. */
+record Lag(Site site) {
+    /** Slowing the copy down has not helped by now. */
+    private static final Duration HOPELESS = Duration.ofSeconds(30);
+
+    private static final long BEHIND_MAJORITY_SECONDS = 3;
+    private static final Duration PROBE = Duration.ofSeconds(2);
+
+    /** Behind the group's newest write. Ends the turn if that is far, and the rest of the group is keeping up. */
+    Duration measure() {
+        Duration lag = site.member().status().lag();
+        if (lag.compareTo(HOPELESS) > 0) {
+            requireKeepingUp();
+        }
+        return lag;
+    }
+
+    /** Ends the turn if the member is behind a majority. If the majority itself is slow, no peer could do better. */
+    void requireKeepingUp() {
+        long own = majorityPoint(site.member().server()).seconds();
+        long behind;
+        try {
+            behind = majorityPoint(site.place().primary()).seconds() - own;
+        } catch (MongoException noPrimary) {
+            return;
+        }
+        if (behind > BEHIND_MAJORITY_SECONDS) {
+            throw new IllegalStateException("this member is " + behind + " s behind a majority of its group");
+        }
+    }
+
+    private static ClusterTime majorityPoint(Server server) {
+        return ClusterTime.of(server.run(Server.ADMIN, Server.command("hello"), PROBE)
+                .getDocument("lastWrite")
+                .getDocument("majorityOpTime")
+                .getTimestamp("ts"));
+    }
+}
