@@ -41,9 +41,10 @@ public final class StoredForm<T> {
     public byte[] encode(T value) {
         byte[] bson = Records.toBytes(value, codec);
         if (bson.length > MAX_BSON_BYTES) {
- throw new Failure("cannot store a document of " + bson.length + " bytes, as no reader would take it; the group holds more data than this release can list");
-}
-byte[] compressed = Zstd.compress(bson, ZSTD_LEVEL);
+            throw new Failure("cannot store a document of " + bson.length
+                    + " bytes, as no reader would take it; the group holds more data than this release can list");
+        }
+        byte[] compressed = Zstd.compress(bson, ZSTD_LEVEL);
         ByteBuffer object = ByteBuffer.allocate(HEADER_BYTES + compressed.length + CHECKSUM_BYTES)
                 .putInt(MAGIC)
                 .putInt(FORMAT_VERSION)

@@ -41,9 +41,7 @@ public final class ImageCopy {
     private final ChainWriter<ImageState, Chunk> writer;
 
     private ImageCopy(
-            Site site, Hold hold, ImageRequest request,
-            RunReader reader,
-            ChainWriter<ImageState, Chunk> writer) {
+            Site site, Hold hold, ImageRequest request, RunReader reader, ChainWriter<ImageState, Chunk> writer) {
         this.member = site.member();
         this.hold = hold;
         this.clock = site.clock();
@@ -66,8 +64,7 @@ public final class ImageCopy {
         if (finished != null && finished.epoch() == request.epoch()) {
             return finished;
         }
-        ImageCopy copy =
-                new ImageCopy(site, hold, request, new RunReader(archive.store()), writer);
+        ImageCopy copy = new ImageCopy(site, hold, request, new RunReader(archive.store()), writer);
         Release release = Release.of(site.member().server());
         if (writer.state().epoch() != request.epoch()) {
             copy.storeCatalog();
@@ -106,8 +103,7 @@ public final class ImageCopy {
     /** Returns the time of the last read. */
     private ClusterTime copyCollections(Committed committed, Release release) {
         Snapshots snapshots = new Snapshots(member.server(), committed.time());
-        Pace pace =
-                new Pace(request.bytesPerSecond(), clock, retries.lag()::measure);
+        Pace pace = new Pace(request.bytesPerSecond(), clock, retries.lag()::measure);
         Copying copying = new Copying(
                 new Scanner(snapshots, retries, release, clock), pace, new Committer(writer, committed), reader);
         List<List<Part>> tasks = new Planner(copying).plan(sources(committed));

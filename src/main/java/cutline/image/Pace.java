@@ -2,7 +2,6 @@ package cutline.image;
 
 import cutline.base.Clock;
 import cutline.job.Hold;
-import cutline.mongo.MemberStatus;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -37,8 +36,6 @@ final class Pace {
         this.paidUntil = clock.uptime();
         this.lagChecked = paidUntil;
     }
-
-    
 
     /** Each keeps about one core busy, in the agent or in the member, and half the cores are left to the member. */
     int workers() {

@@ -2,7 +2,6 @@ package cutline.image;
 
 import com.mongodb.MongoException;
 import cutline.job.Hold;
-import cutline.mongo.Member;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
@@ -36,7 +35,8 @@ record Retries(Lag lag, Hold hold) {
                 }
                 if (e.getCode() == TIME_LIMIT) {
                     // A peer would wait just as long for a prepared transaction or a slow majority.
-lag.requireKeepingUp(); hold.progressed();
+                    lag.requireKeepingUp();
+                    hold.progressed();
                 } else if (PASSING.contains(e.getCode()) && ++failures < TRIES) {
                     hold.pause(BETWEEN_TRIES);
                 } else {

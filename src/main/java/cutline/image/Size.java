@@ -10,7 +10,7 @@ import org.bson.RawBsonDocument;
 
 /** The server's estimate of a collection. It shapes the work, and nothing that is copied depends on it. */
 record Size(long bytes, long documents) {
-    
+
     private static final int NOW_A_VIEW = 166;
     private static final BsonArray STATS = BsonArray.parse("""
             [{$collStats: {storageStats: {}}},

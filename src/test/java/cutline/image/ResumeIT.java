@@ -105,20 +105,23 @@ class ResumeIT {
     }
 
     @Test
-void aMemberThatHoldsTheCopyUpGivesWay() {
- Data.load(parcels, 1000, Data::orderedId, 1);
- Node member = secondaries.getFirst();
- member.admin(Document.parse("{configureFailPoint: 'stopReplProducer', mode: 'alwaysOn'}"));
- try {
-  assertThatThrownBy(() -> Data.during(random -> Data.change(parcels, 1000, Data::orderedId, random), () -> rig.copy(member, store, backup, 0))).hasMessageContaining("behind a majority");
-  Truth.assertExact(primary, store, rig.copy(secondaries.getLast(), store, backup, 0));
- } finally {
-  member.admin(Document.parse("{configureFailPoint: 'stopReplProducer', mode: 'off'}"));
- }
-}
+    void aMemberThatHoldsTheCopyUpGivesWay() {
+        Data.load(parcels, 1000, Data::orderedId, 1);
+        Node member = secondaries.getFirst();
+        member.admin(Document.parse("{configureFailPoint: 'stopReplProducer', mode: 'alwaysOn'}"));
+        try {
+            assertThatThrownBy(() -> Data.during(
+                            random -> Data.change(parcels, 1000, Data::orderedId, random),
+                            () -> rig.copy(member, store, backup, 0)))
+                    .hasMessageContaining("behind a majority");
+            Truth.assertExact(primary, store, rig.copy(secondaries.getLast(), store, backup, 0));
+        } finally {
+            member.admin(Document.parse("{configureFailPoint: 'stopReplProducer', mode: 'off'}"));
+        }
+    }
 
-@Test
-void chunksOfAnEarlierEpochDoNotCount() {
+    @Test
+    void chunksOfAnEarlierEpochDoNotCount() {
         Data.load(parcels, COUNT / 4, Data::orderedId, 1);
         Base first = rig.copy(primary, store, backup, 0);
         assertThat(rig.copy(secondaries.getFirst(), store, backup, 0)).isEqualTo(first);
