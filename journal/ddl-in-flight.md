@@ -40,4 +40,5 @@ The last one is the warning: a new server release can add such a moment, and onl
 
 ## Not checked
 
-A failover inside a command, an aborted reshard, and adding or removing a shard.
+A failover inside a command, and an aborted reshard. Adding and draining a shard is checked only at the few times that `BalancerIT`
+happens to compare.
