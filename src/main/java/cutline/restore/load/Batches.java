@@ -17,7 +17,7 @@ import java.util.List;
 
 /** One part's documents in batches for inserting, and the position and fingerprint that they lead to. */
 final class Batches implements Cursor<List<byte[]>> {
-    private static final int BATCH_BYTES = 2 << 20;
+    private static final int BATCH_BYTES = 1 << 20;
     private static final int BATCH_DOCUMENTS = 5000;
 
     private final Cursor<Folded> cursor;

@@ -13,8 +13,6 @@ import org.bson.BsonDocument;
 
 /** Fills one staging collection on one group, builds its indexes and verifies it. */
 final class CollectionFill {
-    private static final int BATCHES_IN_FLIGHT = 8;
-
     /** Below this, keeping indexes up to date costs less than the rounds of a replicated index build. */
     private static final long SMALL_BYTES = 4 << 20;
 
@@ -84,22 +82,21 @@ final class CollectionFill {
                         < SMALL_BYTES;
     }
 
-    /** Inserts the rest of one part, and returns the start of the next. A capped one is taken in order, and all at once. */
+    /** Inserts the rest of one part, and returns the start of the next once a majority holds it all. */
     private Open insert(Open from) {
-        boolean inOrder = source.isCapped();
-        try (Batches batches = job.hold()
-                        .waiting(() -> Batches.of(job.blueprint().past(), source, parts.get(from.part()), from));
-                InFlight<Open> inFlight =
-                        new InFlight<>(inOrder ? 1 : BATCHES_IN_FLIGHT, inOrder ? _ -> {} : tally::reached)) {
+        Part part = parts.get(from.part());
+        try (Batches batches =
+                        job.hold().waiting(() -> Batches.of(job.blueprint().past(), source, part, from));
+                Pipeline pipeline = new Pipeline(copy, tally)) {
             while (job.hold().waiting(batches::hasNext)) {
                 List<byte[]> batch = job.hold().waiting(batches::next);
                 job.hold()
                         .addBytesRead(batch.stream()
                                 .mapToLong(document -> document.length)
                                 .sum());
-                inFlight.add(throttle.admit(batch, () -> copy.insert(batch, parts.size() > 1)), batches.position());
+                pipeline.add(throttle.admit(batch, () -> copy.insert(batch, parts.size() > 1)), batches.position());
             }
-            inFlight.drain();
+            pipeline.drain();
             return new Open(
                     from.collection(), from.part() + 1, null, batches.position().fingerprint(), false);
         }

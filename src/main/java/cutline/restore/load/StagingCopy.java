@@ -35,11 +35,11 @@ record StagingCopy(Assignment job, Endpoint group, Planned planned, UUID uuid) {
         return new Indexes(group, name(), uuid);
     }
 
-    /** Returns once a majority holds {@code batch}. {@code merging} says that several shards' documents meet here. */
+    /** Only the primary is waited for; see {@link Barrier}. {@code merging} says that several shards' documents meet here. */
     void insert(List<byte[]> batch, boolean merging) {
         List<RawBsonDocument> documents = Lists.transform(batch, RawBsonDocument::new);
         BsonDocument insert = command("insert");
-        insert.putAll(Fields.of("documents", documents, "ordered", false));
+        insert.putAll(Fields.of("documents", documents, "ordered", false, "writeConcern", Fields.of("w", 1)));
         // Old documents may break a newer validator. Buckets have none of their own, and 8.3 refuses the flag for them.
         insert.putAll(
                 Fields.of("bypassDocumentValidation", !source().isTimeSeries(), "bypassEmptyTsReplacement", true));

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes a restore through its {@link Phase}s. It keeps nothing in memory that its successor could not read back. */
 public final class Leader {
-    private static final long USUAL_LOG_LAG_SECONDS = 4;
 
     private final Control control;
     private final Hold hold;
@@ -48,9 +47,6 @@ public final class Leader {
             Function<State, Route> routes) {
         String operation = hold.lease().job();
         Command command = Command.take(history.control(), operation, hold.token(), previous -> {
-            if (previous != null && previous.phase() != Phase.SWEPT) {
-                history.unpin(previous);
-            }
             Placement placement = check.apply(previous == null ? null : previous.dirty());
             return State.begin(operation, request, placement, previous);
         });
@@ -78,10 +74,9 @@ public final class Leader {
 
     private void prepare() {
         route.prepare(crew);
-        if (wantsUndo()) {
-            // A log that is far behind catches up now, and not while writes are blocked.
-            history.awaitRestorable(
-                    state().operation(), ClusterTime.of(target.now().seconds() - USUAL_LOG_LAG_SECONDS, 0), hold);
+        if (wantsUndo() && route.blocksWrites()) {
+            // A log that is behind catches up now, and not while writes are blocked.
+            history.awaitRestorable(state().operation(), target.now(), hold);
         }
         Dirty inherited = state().dirty();
         boolean leftBlocked = inherited != null && inherited.blocked();

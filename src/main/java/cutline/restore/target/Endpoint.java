@@ -67,9 +67,10 @@ public final class Endpoint {
         return change(db, command, Set.of());
     }
 
-    /** Write errors with a {@code tolerated} code are left in the reply. */
+    /** Write errors with a {@code tolerated} code are left in the reply. The command may name its own write concern. */
     public BsonDocument change(String db, BsonDocument command, Set<Integer> tolerated) {
-        BsonDocument durable = bypassing(command).append("writeConcern", MAJORITY);
+        BsonDocument durable = bypassing(command);
+        durable.putIfAbsent("writeConcern", MAJORITY);
         return retrying(() -> write(db, durable, tolerated));
     }
 

@@ -1,0 +1,51 @@
+package cutline.restore.load;
+
+import cutline.restore.load.FillProgress.Open;
+
+/**
+ * Keeps a primary busy with one collection's inserts while the secondaries follow. Progress is saved behind it, at
+ * each {@link Barrier}, and the inserts wait if the majority falls a few barriers behind.
+ */
+final class Pipeline implements AutoCloseable {
+    private static final int INSERTS_AT_ONCE = 6;
+    private static final long BYTES_BETWEEN_BARRIERS = 16 << 20;
+    private static final int BARRIERS_AT_ONCE = 8;
+
+    private final Barrier barrier;
+    private final InFlight<Open> inserts;
+    private final InFlight<Open> barriers;
+    private long bytesAtBarrier;
+
+    /** A capped collection takes its documents in order, so it is filled one batch at a time, and never resumed. */
+    Pipeline(StagingCopy copy, Tally tally) {
+        boolean inOrder = copy.planned().source().isCapped();
+        this.barrier = new Barrier(copy.group());
+        this.inserts = new InFlight<>(inOrder ? 1 : INSERTS_AT_ONCE, this::acknowledged);
+        this.barriers = new InFlight<>(BARRIERS_AT_ONCE, inOrder ? _ -> {} : tally::reached);
+    }
+
+    void add(Runnable insert, Open position) {
+        inserts.add(insert, position);
+    }
+
+    /** Returns once a majority holds everything. */
+    void drain() {
+        inserts.drain();
+        barriers.drain();
+        barrier.await();
+    }
+
+    @Override
+    public void close() {
+        inserts.close();
+        barriers.close();
+    }
+
+    private void acknowledged(Open position) {
+        long bytes = position.fingerprint().bytes();
+        if (bytes - bytesAtBarrier >= BYTES_BETWEEN_BARRIERS) {
+            bytesAtBarrier = bytes;
+            barriers.add(barrier::await, position);
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package cutline.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.mongodb.client.MongoDatabase;
+import cutline.kit.Lab;
+import cutline.lab.judge.Snapshot;
+import cutline.lab.load.Seeder;
+import cutline.lab.load.Tollmere;
+import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.Cli;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Node;
+import cutline.lab.sandbox.Sandbox;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Inserts wait only for the primary, so an election can undo some that were acknowledged. */
+class RollbackIT {
+    private static final int SHIPMENTS = 250_000;
+    private static final int LOST_AT_LEAST = 20_000;
+
+    @RegisterExtension
+    static final Lab LAB = new Lab();
+
+    @Test
+    void insertsThatAnElectionUndidAreMadeAgainAndEarlierOnesAreNot() {
+        Sandbox sandbox = LAB.sandbox(ClusterSpec.sharded(1).testCommands().electionTimeout(Duration.ofSeconds(3)));
+        Restoring cluster = new Restoring(sandbox);
+        Seeder.seed(cluster.client(), Tollmere.of(1, SHIPMENTS));
+        sandbox.init();
+        sandbox.cli().json("backup");
+        Snapshot good = cluster.remember();
+        Menagerie.insert(cluster.client(), "newer", "things", 1, _ -> "{}");
+        Node primary = sandbox.cluster().shard(0).primary();
+        List<Node> secondaries = sandbox.cluster().shard(0).secondaries();
+        slowInserts(primary);
+
+        Cli.Running restore = cluster.start(good);
+        Await.until("half of the fill", () -> staged(primary) > SHIPMENTS / 2);
+        secondaries.forEach(secondary -> stopReplication(secondary, "alwaysOn"));
+        long replicated = staged(primary);
+        Await.until("inserts that only the primary has", () -> staged(primary) > replicated + LOST_AT_LEAST);
+        primary.kill();
+        secondaries.forEach(secondary -> stopReplication(secondary, "off"));
+
+        long read = restore.await()
+                .succeeded()
+                .json()
+                .get("bytesRead", Number.class)
+                .longValue();
+        cluster.assertHolds(good);
+        assertThat(read).isBetween(good.bytes() + 1, good.bytes() * 3 / 2);
+    }
+
+    /** Leaves the test time to step in. */
+    private static void slowInserts(Node primary) {
+        Menagerie.run(primary.client(), "admin", """
+                {configureFailPoint: 'failCommand', mode: 'alwaysOn',
+                 data: {failCommands: ['insert'], appName: 'cutline', blockConnection: true, blockTimeMS: 400}}""");
+    }
+
+    private static void stopReplication(Node secondary, String mode) {
+        Menagerie.run(
+                secondary.client(), "admin", "{configureFailPoint: 'stopReplProducer', mode: '%s'}".formatted(mode));
+    }
+
+    private static long staged(Node member) {
+        MongoDatabase db = member.client().getDatabase(Tollmere.DATABASE);
+        return db.listCollectionNames().into(new ArrayList<>()).stream()
+                .filter(name -> name.startsWith("cutline.staging."))
+                .mapToLong(name -> db.getCollection(name).estimatedDocumentCount())
+                .sum();
+    }
+}
