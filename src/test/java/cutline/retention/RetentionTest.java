@@ -125,7 +125,7 @@ class RetentionTest {
         group.done("before", group.copy("before", 1));
         ClusterTime before = group.now();
         group.advance(10, 10);
-        ClusterTime spoiled = group.now();
+        ClusterTime spoiled = group.now().previous();
         store.overwrite(archive.log("g").tail().entries().getFirst().object(), new byte[1]);
         assertThatThrownBy(compactor::settle).isInstanceOf(Damaged.class);
         group.done("after", group.copy("after", 1));
