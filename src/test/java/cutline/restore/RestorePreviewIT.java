@@ -1,0 +1,128 @@
+package cutline.restore;
+
+import cutline.lab.sandbox.Cli;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import cutline.lab.sandbox.ClusterSpec;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.BeforeAll;
+import cutline.kit.Lab;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import cutline.lab.sandbox.Sandbox;
+import cutline.base.ClusterTime;
+import cutline.lab.judge.Snapshot;
+import java.util.concurrent.CompletableFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.bson.Document;
+
+/** The choice of route, the plan that is shown first, and a partial rewind beside live clients. */
+final class RestorePreviewIT {
+    @RegisterExtension
+    static final Lab LAB = new Lab();
+
+    private static final int ORDERS = 60_000;
+
+    private static Sandbox sandbox;
+    private static Rewinding shop;
+    private static Snapshot good;
+
+    @BeforeAll
+    static void start() {
+        sandbox = LAB.sandbox(ClusterSpec.sharded(2).members(1));
+        shop = Rewinding.in(sandbox, "shop");
+        shop.admin("{shardCollection: 'shop.orders', key: {_id: 'hashed'}}");
+        shop.insert("orders", ORDERS, i -> "{_id: %d, pad: '%s'}".formatted(i, "x".repeat(900)));
+        List.of("quiet", "gone").forEach(name -> shop.insert(name, 3, _ -> "{}"));
+        Rewinding.backedUp(sandbox);
+    }
+
+    @BeforeEach
+    void remember() {
+        good = shop.remember();
+    }
+
+    @Test
+    void aDryRunShowsThePlanAndChangesNothing() {
+        shop.delete("orders", "{_id: {$lt: 120}}");
+        shop.run("{createIndexes: 'orders', indexes: [{key: {a: 1}, name: 'extra'}]}");
+        shop.run("{drop: 'gone'}");
+        shop.insert("later", 1, _ -> "{}");
+        shop.run("{create: 'look', viewOn: 'orders', pipeline: []}");
+        Snapshot damaged = shop.remember();
+
+        String text = restore("--dry-run", "--yes").succeeded().out();
+        Document json = restore("--dry-run", "--json").succeeded().json();
+        Cli.Result unasked = restore();
+
+        assertThat(text)
+                .contains(ClusterTime.of(good.time()).describe(), "Route: rewind, because a load would take")
+                .containsPattern("shop.orders +rewind +120 .* drop index extra")
+                .containsPattern("shop.gone +load .* it was dropped or replaced")
+                .containsPattern("shop.later +drop")
+                .containsPattern("shop.look +drop")
+                .contains("Unchanged: 1 collection.", "Disk: ", "user writes blocked for about");
+        assertThat(json).containsEntry("method", "rewind").containsEntry("unchanged", 1);
+        assertThat(unasked.status()).isEqualTo(2);
+        assertThat(unasked.err()).contains("shop.orders", "add --yes");
+        assertThat(answering("no").status()).isEqualTo(3);
+        shop.restoring().assertHolds(damaged);
+
+        assertThat(answering(" Y").succeeded().err()).contains("Go ahead?");
+        shop.restoring().assertHolds(good);
+    }
+
+    @Test
+    void autoLoadsWhenMostHasChangedOrARewindIsNotPossible() {
+        shop.update("orders", "{}", "{$set: {bad: 1}}");
+        shop.remember();
+        String[] elsewhere = {"--only", "shop.quiet", "--as", "shop.copy", "--dry-run"};
+        assertThat(restore(elsewhere).succeeded().out()).contains("Route: load, because a rewind is not possible: --as");
+        assertThat(shop.start(good, shop.restoring().asSource()).await().status()).isEqualTo(3);
+
+        assertThat(restore("--yes").succeeded().err()).contains("Route: load, because so much has changed");
+
+        shop.restoring().assertHolds(good);
+    }
+
+    @Test
+    void aPartialRewindLeavesTheRestLiveAndAutoLoadsACollectionInUse() {
+        shop.delete("orders", "{_id: {$lt: 120}}");
+        Rewinding other = Rewinding.in(sandbox, "other");
+        AtomicBoolean stop = new AtomicBoolean();
+        CompletableFuture<Long> written = CompletableFuture.supplyAsync(() -> {
+            long count = 0;
+            for (; !stop.get(); count++) {
+                other.insert("visits", 1, _ -> "{}");
+            }
+            return count;
+        });
+        
+
+        String remarks = shop.start(good, "--only", "shop.orders").await().succeeded().json().getString("reason");
+        Snapshot busy = shop.remember();
+        String plan = sandbox.cli()
+                .run(Rewinding.restore(busy, "--only", "other.visits", "--dry-run"))
+                .succeeded()
+                .out();
+        stop.set(true);
+
+        assertThat(remarks).contains("Rewound 120 documents").doesNotContain("blocked");
+        assertThat(plan).contains("Route: load, because clients are writing to other.visits");
+        assertThat(written.join()).isEqualTo(other.collection("visits").countDocuments());
+        other.run("{dropDatabase: 1}");
+        shop.restoring().assertHolds(good);
+    }
+
+    private static Cli.Result restore(String... options) {
+        return sandbox.cli().run(Rewinding.restore(good, options));
+    }
+
+    private static Cli.Result answering(String answer) {
+        Cli cli = sandbox.cli();
+        String pipeline = "echo '%s' | '%s' %s".formatted(answer, cli.program(), String.join(" ", Rewinding.restore(good)));
+        return Cli.of(Path.of("/bin/sh"), cli.environment(), cli.logs()).run("-c", pipeline);
+    }
+}

@@ -1,0 +1,61 @@
+package cutline.restore.rewind;
+
+import com.mongodb.client.ClientSession;
+import com.mongodb.ConnectionString;
+import org.junit.jupiter.api.Test;
+import cutline.lab.sandbox.ClusterSpec;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import cutline.mongo.Cluster;
+import cutline.mongo.Server;
+import cutline.kit.Lab;
+import cutline.lab.sandbox.LocalCluster;
+import com.mongodb.MongoException;
+import cutline.base.Fenced;
+import cutline.restore.target.Endpoint;
+import cutline.base.ClusterTime;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+/** It is the server that refuses a stale worker. */
+final class FenceIT {
+    @RegisterExtension
+    static final Lab LAB = new Lab();
+
+    private static final ClusterTime FIRST = ClusterTime.of(100, 1);
+    private static final ClusterTime SECOND = ClusterTime.of(100, 2);
+
+    @Test
+    void aSealEndsOpenTransactionsAndShutsOutEveryEarlierWorker() {
+        LocalCluster servers = LAB.cluster(ClusterSpec.replicaSet().members(1));
+        Cluster cluster = LAB.closing(Cluster.connect(new ConnectionString(servers.uri())));
+        Endpoint group = new Endpoint(cluster.config(), () -> {});
+        Fence stale = new Fence(group, FIRST, 1);
+        Fence successor = new Fence(group, FIRST, 2);
+        stale.seal();
+
+        try (ClientSession stalled = group.server().client().startSession()) {
+            assertThat(enters(stale, stalled)).isTrue();
+            successor.seal();
+            assertThatThrownBy(stalled::commitTransaction).isInstanceOf(MongoException.class);
+        }
+
+        assertThat(passes(stale)).isFalse();
+        assertThatThrownBy(stale::seal).isInstanceOf(Fenced.class);
+        assertThat(passes(successor)).isTrue();
+
+        Fence nextRestore = new Fence(group, SECOND, 1);
+        nextRestore.seal();
+        assertThat(passes(successor)).isFalse();
+        assertThatThrownBy(new Fence(group, FIRST, 3)::seal).isInstanceOf(Fenced.class);
+        assertThat(passes(nextRestore)).isTrue();
+    }
+
+    private static boolean passes(Fence fence) {
+        return fence.group().server().inSession(session -> enters(fence, session));
+    }
+
+    private static boolean enters(Fence fence, ClientSession session) {
+        session.startTransaction();
+        return fence.group().server().run(session, Server.ADMIN, fence.passage(Fence.LANES - 1)).getNumber("n").intValue() == 1;
+    }
+}
