@@ -1,22 +1,22 @@
 package cutline.restore;
 
-import cutline.lab.sandbox.Cli;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import cutline.lab.sandbox.ClusterSpec;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.api.BeforeAll;
-import cutline.kit.Lab;
-import java.nio.file.Path;
-import org.junit.jupiter.api.BeforeEach;
-import cutline.lab.sandbox.Sandbox;
-import cutline.base.ClusterTime;
-import cutline.lab.judge.Snapshot;
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import cutline.base.ClusterTime;
+import cutline.kit.Lab;
+import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.Cli;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Sandbox;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.bson.Document;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** The choice of route, the plan that is shown first, and a partial rewind beside live clients. */
 final class RestorePreviewIT {
@@ -79,8 +79,10 @@ final class RestorePreviewIT {
         shop.update("orders", "{}", "{$set: {bad: 1}}");
         shop.remember();
         String[] elsewhere = {"--only", "shop.quiet", "--as", "shop.copy", "--dry-run"};
-        assertThat(restore(elsewhere).succeeded().out()).contains("Route: load, because a rewind is not possible: --as");
-        assertThat(shop.start(good, shop.restoring().asSource()).await().status()).isEqualTo(3);
+        assertThat(restore(elsewhere).succeeded().out())
+                .contains("Route: load, because a rewind is not possible: --as");
+        assertThat(shop.start(good, shop.restoring().asSource()).await().status())
+                .isEqualTo(3);
 
         assertThat(restore("--yes").succeeded().err()).contains("Route: load, because so much has changed");
 
@@ -99,9 +101,12 @@ final class RestorePreviewIT {
             }
             return count;
         });
-        
 
-        String remarks = shop.start(good, "--only", "shop.orders").await().succeeded().json().getString("reason");
+        String remarks = shop.start(good, "--only", "shop.orders")
+                .await()
+                .succeeded()
+                .json()
+                .getString("reason");
         Snapshot busy = shop.remember();
         String plan = sandbox.cli()
                 .run(Rewinding.restore(busy, "--only", "other.visits", "--dry-run"))
@@ -122,7 +127,8 @@ final class RestorePreviewIT {
 
     private static Cli.Result answering(String answer) {
         Cli cli = sandbox.cli();
-        String pipeline = "echo '%s' | '%s' %s".formatted(answer, cli.program(), String.join(" ", Rewinding.restore(good)));
+        String pipeline =
+                "echo '%s' | '%s' %s".formatted(answer, cli.program(), String.join(" ", Rewinding.restore(good)));
         return Cli.of(Path.of("/bin/sh"), cli.environment(), cli.logs()).run("-c", pipeline);
     }
 }

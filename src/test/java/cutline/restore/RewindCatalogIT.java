@@ -106,8 +106,14 @@ final class RewindCatalogIT {
                 () -> shop.start(good, "--dry-run").await().status() != 0);
         assertThat(shop.start(good).await().err()).contains("has no image and log yet");
         joined.members().forEach(member -> sandbox.startAgent(member, AgentSpec.beside(member)));
-        shop.remember();
-        Await.until("the automatic backup", () -> sandbox.cli().json("status").get("operation") == null);
+        Await.until(
+                "the automatic backup",
+                () -> sandbox.cli()
+                                        .json("list")
+                                        .getList("backups", Document.class)
+                                        .size()
+                                == 2
+                        && sandbox.cli().json("status").get("operation") == null);
         assertThat(shop.rewindTo(good)).contains("Rewound 12 documents in place, and loaded 1 collection anew.");
 
         Snapshot again = shop.remember();

@@ -1,30 +1,32 @@
 package cutline.restore;
 
-import cutline.lab.sandbox.Cli;
-import cutline.mongo.Cluster;
-import cutline.kit.Lab;
-import cutline.control.Control;
-import cutline.lab.sandbox.Await;
-import com.mongodb.ConnectionString;
-import cutline.lab.judge.Snapshot;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import cutline.lab.sandbox.Child;
-import cutline.control.Row;
-import java.util.Optional;
-import cutline.control.Lease;
-import cutline.lab.sandbox.ReplicaSet;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.List;
-import cutline.lab.sandbox.Node;
-import cutline.lab.sandbox.ClusterSpec;
-import cutline.lab.sandbox.Sandbox;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.mongodb.ConnectionString;
+import com.mongodb.MongoCommandException;
+import cutline.control.Control;
+import cutline.control.Lease;
+import cutline.control.Row;
+import cutline.kit.Lab;
+import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.Child;
+import cutline.lab.sandbox.Cli;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Node;
+import cutline.lab.sandbox.ReplicaSet;
+import cutline.lab.sandbox.Sandbox;
+import cutline.mongo.Cluster;
+import java.util.List;
+import java.util.Optional;
+import org.bson.BsonBoolean;
 import org.bson.Document;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** A rewind is hit while it rewrites, and still ends exact or says that it failed. */
 final class RewindFaultsIT {
@@ -38,14 +40,16 @@ final class RewindFaultsIT {
     private static Rewinding shop;
     private static ReplicaSet shard;
     private static Snapshot good;
-private static Control control;
+    private static Control control;
 
     @BeforeAll
     static void start() {
         sandbox = Rewinding.backedUp(LAB.sandbox(ClusterSpec.sharded(2).testCommands()));
         sandbox.cluster().admin(new Document("balancerStop", 1));
         shard = sandbox.cluster().shard(0);
-control = LAB.closing(Cluster.connect(new ConnectionString(sandbox.cluster().uri()))).control();
+        control = LAB.closing(
+                        Cluster.connect(new ConnectionString(sandbox.cluster().uri())))
+                .control();
         shop = Rewinding.in(sandbox, "shop");
         shop.shardByK("orders");
         shop.run("{createIndexes: 'orders', indexes: [{key: {k: 1, seat: 1}, name: 'seat', unique: true}]}");
@@ -90,7 +94,9 @@ control = LAB.closing(Cluster.connect(new ConnectionString(sandbox.cluster().uri
         List<Child> killed = List.of(holder(shard), holder(sandbox.cluster().config()));
         killed.forEach(Child::kill);
         assertThatThrownBy(() -> shop.delete("orders", "{k: 1}")).hasMessageContaining("User writes blocked");
-        assertThatThrownBy(() -> shop.move("orders", 0, 1, 1, false)).hasMessageContaining("migrations");
+        assertThatThrownBy(() -> shop.move("orders", 0, 1, 1, false)).isInstanceOf(MongoCommandException.class);
+        assertThat(shop.restoring().config("collections"))
+                .anyMatch(orders -> BsonBoolean.FALSE.equals(orders.get("permitMigrations")));
 
         String id = rewind.await().succeeded().json().getString("id");
 
@@ -143,8 +149,12 @@ control = LAB.closing(Cluster.connect(new ConnectionString(sandbox.cluster().uri
         fail(shard.primary(), "alwaysOn", SLOW_INSERTS);
         Cli.Running rewind = shop.start(good, options);
         Await.until("saved progress", () -> {
-            assertThat(rewind.process().isAlive()).as(() -> rewind.await().toString()).isTrue();
-            return lease(shard).filter(lease -> lease.toString().matches(".*\"PUT\", \"lastKey\".*")).isPresent();
+            assertThat(rewind.process().isAlive())
+                    .as(() -> rewind.await().toString())
+                    .isTrue();
+            return lease(shard)
+                    .filter(lease -> lease.toString().matches(".*\"PUT\", \"lastKey\".*"))
+                    .isPresent();
         });
         return rewind;
     }
@@ -158,19 +168,20 @@ control = LAB.closing(Cluster.connect(new ConnectionString(sandbox.cluster().uri
     }
 
     private static Child holder(ReplicaSet group) {
-        return sandbox.agent(sandbox.cluster().member(lease(group).orElseThrow().claimed().host()));
+        return sandbox.agent(
+                sandbox.cluster().member(lease(group).orElseThrow().claimed().host()));
     }
 
     private static void assertContinued(String id) {
         assertThat(events(id)).contains("from saved progress");
-}
+    }
 
-private static String events(String id) {
-return sandbox.cli().run("events", id).succeeded().out();
-}
+    private static String events(String id) {
+        return sandbox.cli().run("events", id).succeeded().out();
+    }
 
     private static void fail(Node member, String mode, String data) {
-        member.admin(Document.parse(
-                "{configureFailPoint: 'failCommand', mode: '%s', data: {%s, appName: 'cutline'}}".formatted(mode, data)));
+        member.admin(Document.parse("{configureFailPoint: 'failCommand', mode: '%s', data: {%s, appName: 'cutline'}}"
+                .formatted(mode, data)));
     }
 }

@@ -40,9 +40,7 @@ record StagingCopy(Assignment job, Endpoint group, Planned planned, UUID uuid) {
         List<RawBsonDocument> documents = Lists.transform(batch, RawBsonDocument::new);
         BsonDocument insert = command("insert");
         insert.putAll(Fields.of("documents", documents, "ordered", false, "writeConcern", Fields.of("w", 1)));
-        // Old documents may break a newer validator. Buckets have none of their own, and 8.3 refuses the flag for them.
-        insert.putAll(
-                Fields.of("bypassDocumentValidation", !source().isTimeSeries(), "bypassEmptyTsReplacement", true));
+        insert.putAll(Fields.asTheyWere(source()));
         BsonArray duplicates = send(insert).getArray("writeErrors", new BsonArray());
         if (merging && !duplicates.isEmpty()) {
             requireSame(duplicates.stream()

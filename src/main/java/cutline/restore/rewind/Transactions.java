@@ -93,7 +93,7 @@ final class Transactions {
                 .toList();
         if (!documents.isEmpty()) {
             BsonDocument insert = command("insert", collection, "documents", documents);
-            insert.putAll(Fields.of("bypassDocumentValidation", true, "bypassEmptyTsReplacement", true));
+            insert.putAll(Fields.asTheyWere(collection.then()));
             send(session, db, insert);
         }
         session.commitTransaction();

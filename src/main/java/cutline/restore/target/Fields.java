@@ -1,5 +1,6 @@
 package cutline.restore.target;
 
+import cutline.past.CollectionAt;
 import java.util.Collection;
 import java.util.UUID;
 import org.bson.BsonArray;
@@ -22,6 +23,14 @@ public final class Fields {
             document.append((String) namesAndValues[i], value(namesAndValues[i + 1]));
         }
         return document;
+    }
+
+    /**
+     * The options with which an insert stores documents unchanged, even if they break a newer validator. Buckets have no
+     * validator of their own, and 8.3 refuses that flag for them.
+     */
+    public static BsonDocument asTheyWere(CollectionAt collection) {
+        return of("bypassDocumentValidation", !collection.isTimeSeries(), "bypassEmptyTsReplacement", true);
     }
 
     public static String text(BsonDocument document, String field) {

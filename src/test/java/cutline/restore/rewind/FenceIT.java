@@ -1,20 +1,21 @@
 package cutline.restore.rewind;
 
-import com.mongodb.client.ClientSession;
-import com.mongodb.ConnectionString;
-import org.junit.jupiter.api.Test;
-import cutline.lab.sandbox.ClusterSpec;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import cutline.mongo.Cluster;
-import cutline.mongo.Server;
-import cutline.kit.Lab;
-import cutline.lab.sandbox.LocalCluster;
-import com.mongodb.MongoException;
-import cutline.base.Fenced;
-import cutline.restore.target.Endpoint;
-import cutline.base.ClusterTime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.mongodb.ConnectionString;
+import com.mongodb.MongoException;
+import com.mongodb.client.ClientSession;
+import cutline.base.ClusterTime;
+import cutline.base.Fenced;
+import cutline.kit.Lab;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.LocalCluster;
+import cutline.mongo.Cluster;
+import cutline.mongo.Server;
+import cutline.restore.target.Endpoint;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** It is the server that refuses a stale worker. */
 final class FenceIT {
@@ -56,6 +57,11 @@ final class FenceIT {
 
     private static boolean enters(Fence fence, ClientSession session) {
         session.startTransaction();
-        return fence.group().server().run(session, Server.ADMIN, fence.passage(Fence.LANES - 1)).getNumber("n").intValue() == 1;
+        return fence.group()
+                        .server()
+                        .run(session, Server.ADMIN, fence.passage(Fence.LANES - 1))
+                        .getNumber("n")
+                        .intValue()
+                == 1;
     }
 }
