@@ -96,6 +96,10 @@ public final class RestoreJob implements Job {
         if (request.from() == null) {
             source.ledger().pin(operation.id(), request.time());
         }
+        if (request.method() == Request.Method.REWIND) {
+            // The log catches up while the check runs.
+            site.control().operations().publishCut(operation.id(), new MongoTarget(hosts).now());
+        }
         return restores.check(request, hosts, dirty).placement();
     }
 

@@ -30,14 +30,10 @@ final class Outlook {
         return sight(horizon).present();
     }
 
-    Comparison comparison(ClusterTime horizon) {
-        return sight(horizon).comparison();
-    }
-
     /** Those of the order's collections that can still be rewound in place. */
     List<Kept> kept(Order order) {
         Set<UUID> named = Set.copyOf(order.collections());
-        return comparison(order.horizon()).kept().stream()
+        return sight(order.horizon()).comparison().kept().stream()
                 .filter(collection -> named.contains(collection.uuid()))
                 .toList();
     }

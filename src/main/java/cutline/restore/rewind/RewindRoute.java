@@ -1,10 +1,10 @@
 package cutline.restore.rewind;
 
-import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Units;
+import cutline.control.Operation;
 import cutline.restore.load.Staging;
 import cutline.restore.plan.Name;
 import cutline.restore.plan.Scope;
@@ -63,10 +63,10 @@ public final class RewindRoute implements Route {
     @Override
     public void prepare(Crew crew) {
         Duration start = job.site().clock().uptime();
-        surveyAndStage(crew, 1, rounds(crew)::awaitHorizon);
+        surveyAndStage(crew, 1, this::startTime);
         if (crew.hasStarted(Task.SURVEY.in(2))
                 || job.site().clock().since(start).compareTo(SHORT_ROUND) > 0) {
-            surveyAndStage(crew, 2, rounds(crew)::awaitHorizon);
+            surveyAndStage(crew, 2, job.target()::now);
         }
     }
 
@@ -105,7 +105,7 @@ public final class RewindRoute implements Route {
         if (blocksWrites()) {
             Switch.requireNoWrites(job.target(), rounds(crew).provedAt(), Set.copyOf(kept));
         }
-        long documents = rounds(crew).survey(Task.FIRST_BLOCKED_ROUND).documents();
+        long documents = rounds(crew).damage(Task.FIRST_BLOCKED_ROUND).documents();
         int loaded = job.blueprint().collections().size() - kept.size();
         remarks.clear();
         remarks.add("Rewound " + Units.count(documents, "document") + " in place"
@@ -131,17 +131,19 @@ public final class RewindRoute implements Route {
     /** Surveys what can be kept at a new horizon, and stages whatever else is not staged yet. */
     private void surveyAndStage(Crew crew, int round, Supplier<ClusterTime> horizon) {
         Set<UUID> open = new HashSet<>(unstaged(round - 1));
-        Order survey = orders.fix(Task.SURVEY.in(round), () -> {
-            Order all = new Order(horizon.get(), List.copyOf(open));
-            return new Order(all.horizon(), Lists.transform(outlook.kept(all), Kept::uuid));
-        });
-        List<UUID> unfit = rounds(crew).survey(round).unfit();
-        survey.collections().forEach(open::remove);
+        Order survey = orders.fix(Task.SURVEY.in(round), () -> new Order(horizon.get(), List.copyOf(open)));
+        List<UUID> unfit = rounds(crew).survey(round, survey).unfit();
+        outlook.kept(survey).forEach(collection -> open.remove(collection.uuid()));
         open.addAll(unfit);
         if (!open.isEmpty()) {
             orders.fix(Task.FILL.in(round), () -> new Order(survey.horizon(), List.copyOf(open)));
             staging(round).orElseThrow().build(crew);
         }
+    }
+
+    /** The log was asked to hurry to this time when the restore began. */
+    private ClusterTime startTime() {
+        return job.site().control().operations().running().map(Operation::cut).orElseGet(job.target()::now);
     }
 
     private List<UUID> kept() {

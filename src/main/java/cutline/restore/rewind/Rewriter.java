@@ -77,7 +77,7 @@ final class Rewriter {
             shift.save(new Position(Pass.PUT, null));
         }
         run(Pass.PUT, from);
-        job.hold().note("building indexes");
+
         Parallel.forEach(INDEX_BUILDS_AT_ONCE, damaged.values(), this::restoreIndexes);
     }
 
@@ -138,6 +138,7 @@ final class Rewriter {
         IndexChanges changes = collection.indexChanges(job.shard());
         changes.toggled().forEach((index, hidden) -> indexes(collection).hide(index, hidden));
         if (!changes.missing().isEmpty()) {
+            job.hold().note("building indexes");
             indexes(collection).build(changes.missing());
         }
         dropSurplusIndexes(collection); // The shard key may have needed one until now.

@@ -24,8 +24,9 @@ record Rounds(Assignment job, Crew crew, Orders orders, Outlook outlook) {
 
     void run(List<UUID> kept) {
         for (int round = current(); ; round++) {
-            Order order = orders.fix(Task.SURVEY.in(round), () -> new Order(awaitHorizon(), kept));
-            Damage damage = survey(round);
+            Order order = orders.fix(
+                    Task.SURVEY.in(round), () -> new Order(job.target().now(), kept));
+            Damage damage = survey(round, order);
             Order rewrite = new Order(order.horizon(), kept);
             requireFit(rewrite, damage);
             boolean rewritten = hasRewrittenBefore(round);
@@ -43,19 +44,21 @@ record Rounds(Assignment job, Crew crew, Orders orders, Outlook outlook) {
         }
     }
 
-    Damage survey(int round) {
-        crew.run(Task.SURVEY.in(round));
+    /** The leader reads the catalogs while the shards do. */
+    Damage survey(int round, Order order) {
+        crew.start(Task.SURVEY.in(round));
+        outlook.present(order.horizon());
+        crew.awaitDone(Task.SURVEY.in(round));
+        return damage(round);
+    }
+
+    Damage damage(int round) {
         return Damage.total(crew.saved(Task.SURVEY.in(round), Damage.class));
     }
 
     /** After {@link #run}, the time at which the kept collections were proved exact. */
     ClusterTime provedAt() {
         return orders.require(Task.SURVEY.in(current())).horizon();
-    }
-
-    /** A time after every write so far, once the log has reached it. */
-    ClusterTime awaitHorizon() {
-        return outlook.present(job.target().now()).horizon();
     }
 
     private int current() {
