@@ -23,6 +23,11 @@ public record LogState(List<Epoch> epochs, @Nullable LogPosition position, long 
         return epochs.isEmpty() ? ClusterTime.MIN : epochs.getLast().settled();
     }
 
+    /** The last entry read. It is past {@link #settled} while a prepared transaction is undecided. */
+    public ClusterTime readThrough() {
+        return position == null ? settled() : position.time();
+    }
+
     public long nextEpochNumber() {
         return epochs.isEmpty() ? 1 : epochs.getLast().number() + 1;
     }

@@ -98,14 +98,25 @@ final class Cut {
             if (behind.isEmpty()) {
                 return;
             }
-            patience.pause("waiting for the log of "
-                    + some(behind.stream().map(Group::name).toList()));
+            patience.pause(describeWait(behind, time));
             List<LogState> fresh = archive.store()
                     .each(behind, group -> archive.log(group.id()).tail().state());
             for (int i = 0; i < behind.size(); i++) {
                 logs.put(behind.get(i).id(), fresh.get(i));
             }
         }
+    }
+
+    /** A group that has passed the cut may still wait for a laggard's vote, and is then not the one to blame. */
+    private String describeWait(List<Group> behind, ClusterTime time) {
+        List<String> laggards = behind.stream()
+                .filter(group -> logOf(group).readThrough().isBefore(time))
+                .map(Group::name)
+                .toList();
+        return laggards.isEmpty()
+                ? "waiting for a prepared transaction on "
+                        + some(behind.stream().map(Group::name).toList())
+                : "waiting for the log of " + some(laggards);
     }
 
     private boolean isBehind(Group group, ClusterTime time) {

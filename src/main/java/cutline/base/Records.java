@@ -31,7 +31,8 @@ import org.bson.io.BasicOutputBuffer;
 
 /**
  * Turns public Java records into BSON and back, for control rows and stored objects alike. A null component is left
- * out, and a field that the record lacks is ignored.
+ * out, and a field that the record lacks is ignored. So a component that a later release adds must be nullable, and then
+ * old and new agents read each other.
  */
 public final class Records {
     private static final CodecRegistry CODECS = CodecRegistries.fromRegistries(

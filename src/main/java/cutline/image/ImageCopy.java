@@ -76,7 +76,6 @@ public final class ImageCopy {
     private void storeCatalog() {
         hold.note("reading the catalog");
         Snapshots snapshots = new Snapshots(member.server(), request.notBefore());
-        retries.get(snapshots::now);
         Chunk catalog = retries.get(() -> uploadCatalog(snapshots));
         writer.commit(
                 new ImageState(request.epoch(), catalog.time(), writer.tail().index() + 1, null),
@@ -85,6 +84,8 @@ public final class ImageCopy {
     }
 
     private Chunk uploadCatalog(Snapshots snapshots) {
+        // No chunk may be read before the catalog, so this is the only chance to get behind a stuck transaction.
+        snapshots.stepBackFromPrepared();
         try (Sorter sorter = new Sorter(CATALOG_RUN_BYTES)) {
             ClusterTime from = snapshots.listCatalog((entry, time) -> {
                 Source.requireRestorable(entry);

@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 
 /** Repeats a read that the member turned down for a passing reason, as a takeover would cost far more. */
 record Retries(Lag lag, Hold hold) {
-    private static final int TIME_LIMIT = 50;
+    static final int TIME_LIMIT = 50;
     /** Not found, cursor not found, capped position lost, plan killed, snapshot too old or unavailable, stale config. */
     private static final Set<Integer> PASSING = Set.of(Snapshots.NAMESPACE_NOT_FOUND, 43, 136, 175, 239, 246, 13388);
 

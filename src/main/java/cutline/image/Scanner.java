@@ -1,6 +1,7 @@
 package cutline.image;
 
 import com.mongodb.MongoCommandException;
+import com.mongodb.MongoException;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.bson.RawDocument;
@@ -57,7 +58,20 @@ record Scanner(Snapshots snapshots, Retries retries, Release release, Clock cloc
 
     /** Empty if the collection has been dropped. */
     <T> Optional<T> attempt(Source source, Supplier<T> read) {
-        return retries.getUnless(() -> snapshots.isDropped(source), read);
+        return retries.getUnless(() -> snapshots.isDropped(source), () -> chooseTimeAfterFailure(read));
+    }
+
+    private <T> T chooseTimeAfterFailure(Supplier<T> read) {
+        try {
+            return read.get();
+        } catch (MongoException e) {
+            if (e.getCode() == Retries.TIME_LIMIT) {
+                snapshots.stepBackFromPrepared();
+            } else {
+                snapshots.readAtMajorityPoint();
+            }
+            throw e;
+        }
     }
 
     private List<byte[]> peekTimed(Source source, BsonDocument query) {

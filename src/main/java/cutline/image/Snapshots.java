@@ -3,6 +3,7 @@ package cutline.image;
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
 import cutline.fold.CatalogEntry;
+import cutline.mongo.OpenTransactions;
 import cutline.mongo.RawCursor;
 import cutline.mongo.Server;
 import cutline.oplog.Namespaces;
@@ -33,6 +34,7 @@ final class Snapshots {
     private final ClusterTime floor;
     private final AtomicReference<ClusterTime> newest;
     private @Nullable Set<UUID> lastListed;
+    private volatile @Nullable ClusterTime steppedBackTo;
 
     Snapshots(Server server, ClusterTime floor) {
         this.server = server;
@@ -58,9 +60,25 @@ final class Snapshots {
         }
     }
 
+    /**
+     * Makes later reads take a time before every transaction that is now prepared, if the floor allows. A read at a later
+     * time waits for the decision, which a lagging shard can hold up on all the others.
+     */
+    void stepBackFromPrepared() {
+        ClusterTime majorityPoint = now();
+        steppedBackTo = OpenTransactions.oldestPrepare(server)
+                .map(ClusterTime::previous)
+                .filter(time -> !time.isBefore(floor) && time.isBefore(majorityPoint))
+                .orElse(null);
+    }
+
+    void readAtMajorityPoint() {
+        steppedBackTo = null;
+    }
+
     /** Opens {@code query} on the collection, under whatever name it has now. Ask {@link #timeOf} before using it. */
     RawCursor open(Source source, BsonDocument query) {
-        return server.open(source.db(), bounded(find(source, query), "snapshot"));
+        return server.open(source.db(), atSnapshot(find(source, query)));
     }
 
     /** The same, but each document may come from any majority point during the call. */
@@ -87,7 +105,7 @@ final class Snapshots {
         BsonDocument aggregate =
                 Server.command("aggregate").append("pipeline", LIST_CATALOG).append("cursor", new BsonDocument());
         try (RawCursor cursor =
-                server.open(Server.ADMIN, bounded(aggregate, "snapshot").append("maxTimeMS", CATALOG_MAX_TIME_MS))) {
+                server.open(Server.ADMIN, atSnapshot(aggregate).append("maxTimeMS", CATALOG_MAX_TIME_MS))) {
             ClusterTime time = timeOf(cursor);
             cursor.forEach(bytes -> visit(new RawBsonDocument(bytes), entry -> visitor.accept(entry, time)));
             return time;
@@ -120,6 +138,12 @@ final class Snapshots {
         BsonDocument find = new BsonDocument("find", new BsonBinary(source.uuid()));
         find.putAll(query);
         return find;
+    }
+
+    private BsonDocument atSnapshot(BsonDocument command) {
+        ClusterTime time = steppedBackTo;
+        BsonDocument bounded = bounded(command, "snapshot");
+        return time == null ? bounded : bounded.append("readConcern", Server.snapshotAt(time));
     }
 
     private BsonDocument bounded(BsonDocument command, String level) {

@@ -5,14 +5,12 @@ import cutline.base.ClusterTime;
 import cutline.bson.RawDocument;
 import cutline.job.Hold;
 import cutline.job.Site;
+import cutline.mongo.OpenTransactions;
 import cutline.mongo.RawCursor;
 import cutline.mongo.Server;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import org.bson.BsonDocument;
-import org.bson.RawBsonDocument;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,13 +37,13 @@ final class Oplog {
 
     /** Where to start reading so as to see the whole of every transaction that is decided from now on. */
     ClusterTime startOfOpenTransactions() {
-        List<ClusterTime> times = new ArrayList<>();
-        read(LOCAL, "{find: 'oplog.rs', sort: {$natural: -1}, limit: 1, readConcern: {level: 'majority'}}")
-                .forEach(entry -> times.add(timeOf(entry)));
-        read(Server.CONFIG, "{find: 'transactions', filter: {state: {$in: ['prepared', 'inProgress']}}}").stream()
-                .map(transaction -> new RawBsonDocument(transaction).getDocument("startOpTime"))
-                .forEach(start -> times.add(ClusterTime.of(start.getTimestamp("ts"))));
-        return times.stream().reduce(ClusterTime::min).orElseThrow();
+        Server member = site.member().server();
+        BsonDocument last = BsonDocument.parse(
+                "{find: 'oplog.rs', sort: {$natural: -1}, limit: 1, readConcern: {level: 'majority'}}");
+        try (RawCursor cursor = member.open(LOCAL, last)) {
+            ClusterTime committed = timeOf(cursor.batch().getFirst());
+            return OpenTransactions.oldestStart(member).map(committed::min).orElse(committed);
+        }
     }
 
     /**
@@ -115,13 +113,5 @@ final class Oplog {
             cursor.close();
         }
         return starts;
-    }
-
-    private List<byte[]> read(String database, String command) {
-        List<byte[]> documents = new ArrayList<>();
-        try (RawCursor cursor = site.member().server().open(database, BsonDocument.parse(command))) {
-            cursor.forEach(documents::add);
-        }
-        return documents;
     }
 }

@@ -32,10 +32,8 @@ final class ShardRoll {
     }
 
     static List<Membership> readAt(Server config, ClusterTime time) {
-        BsonDocument find = new BsonDocument("find", new BsonString("shards"))
-                .append(
-                        "readConcern",
-                        new BsonDocument("level", new BsonString("snapshot")).append("atClusterTime", time.bson()));
+        BsonDocument find =
+                new BsonDocument("find", new BsonString("shards")).append("readConcern", Server.snapshotAt(time));
         List<Membership> members = new ArrayList<>();
         try (RawCursor shards = config.open(Server.CONFIG, find)) {
             shards.forEach(shard -> join(members, shard, ClusterTime.MIN));

@@ -5,6 +5,7 @@ import com.mongodb.ReadConcern;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoDatabase;
+import cutline.base.ClusterTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
+import org.bson.BsonString;
 import org.bson.RawBsonDocument;
 import org.bson.conversions.Bson;
 
@@ -36,6 +38,11 @@ public final class Server {
     /** {@code {name: 1}}, to which more fields can be appended. */
     public static BsonDocument command(String name) {
         return new BsonDocument(name, new BsonInt32(1));
+    }
+
+    /** The read concern of a snapshot read at {@code time}. */
+    public static BsonDocument snapshotAt(ClusterTime time) {
+        return new BsonDocument("level", new BsonString("snapshot")).append("atClusterTime", time.bson());
     }
 
     public RawBsonDocument run(String database, BsonDocument command) {

@@ -34,6 +34,7 @@ public final class Attention {
         checkLastOperation();
         checkCoverage();
         checkLag();
+        checkTransactions();
         checkCut();
         checkAgents();
         checkPastGaps();
@@ -103,7 +104,18 @@ public final class Attention {
         if (!laggards.isEmpty()) {
             findings.add(problem(
                     "Restorable time is held back by " + some(laggards) + ".",
-                    "Check the group's majority, agents and open transactions."));
+                    "Check the group's majority and agents."));
+        }
+    }
+
+    private void checkTransactions() {
+        List<String> undecided = names(
+                group -> group.undecidedFor().compareTo(LAGGING) > 0,
+                group -> group.name() + " (" + Units.span(group.undecidedFor()) + ")");
+        if (!undecided.isEmpty()) {
+            findings.add(warning(
+                    "Restorable time waits for a prepared transaction on " + some(undecided) + ".",
+                    "It is decided once every shard in it has a majority."));
         }
     }
 

@@ -20,13 +20,15 @@ import org.jspecify.annotations.Nullable;
  * @param agents the ones that are alive
  * @param logHolder null while nobody holds its log
  * @param stored null if the store has nothing of it, or cannot be read
+ * @param readThrough the last oplog entry that is stored
  */
 public record GroupStatus(
         String name,
         List<String> members,
         List<AgentInfo> agents,
         @Nullable Holder logHolder,
-        @Nullable Coverage stored) {
+        @Nullable Coverage stored,
+        ClusterTime readThrough) {
     private static final Pattern DIGITS = Pattern.compile("\\d+");
     private static final int WIDEST_NUMBER = 9;
 
@@ -42,7 +44,15 @@ public record GroupStatus(
     }
 
     public Optional<ClusterTime> storedThrough() {
-        return lastEpoch().map(Epoch::settled);
+        return lastEpoch().map(epoch -> epoch.settled().max(readThrough));
+    }
+
+    /** How long its oldest prepared transaction has been waiting, as a rule for another shard. */
+    Duration undecidedFor() {
+        return lastEpoch()
+                .map(epoch -> Duration.ofSeconds(
+                        Math.max(0, readThrough.seconds() - epoch.settled().seconds())))
+                .orElse(Duration.ZERO);
     }
 
     /** How far its stored log is behind. */

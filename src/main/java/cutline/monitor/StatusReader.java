@@ -3,9 +3,9 @@ package cutline.monitor;
 import com.google.common.base.Throwables;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
-import cutline.archive.Coverage;
 import cutline.archive.GroupView;
 import cutline.base.Clock;
+import cutline.base.ClusterTime;
 import cutline.control.AgentInfo;
 import cutline.control.Control;
 import cutline.control.Holder;
@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 public record StatusReader(Cluster cluster, Function<StoreAddress, Archive> archives, Clock clock) {
     private static final int STORE_PATIENCE_SECONDS = 8;
 
-    private record Reading(Status.Stored stored, List<Coverage> groups) {
+    private record Reading(Status.Stored stored, List<GroupView> groups) {
         static Reading nothing(@Nullable String error) {
             return new Reading(new Status.Stored(List.of(), List.of(), error), List.of());
         }
@@ -71,8 +71,7 @@ public record StatusReader(Cluster cluster, Function<StoreAddress, Archive> arch
                     .orTimeout(STORE_PATIENCE_SECONDS, TimeUnit.SECONDS)
                     .join();
             return new Reading(
-                    new Status.Stored(view.window().spans(), view.ledger().backups(), null),
-                    view.groups().stream().map(GroupView::coverage).toList());
+                    new Status.Stored(view.window().spans(), view.ledger().backups(), null), view.groups());
         } catch (CompletionException e) {
             Throwable cause = Throwables.getCausalChain(e).get(1);
             return Reading.nothing(
@@ -90,7 +89,7 @@ public record StatusReader(Cluster cluster, Function<StoreAddress, Archive> arch
     }
 
     private static GroupStatus group(
-            Topology.ReplicaSet set, List<AgentInfo> allAgents, List<Row<Lease>> leases, List<Coverage> stored) {
+            Topology.ReplicaSet set, List<AgentInfo> allAgents, List<Row<Lease>> leases, List<GroupView> stored) {
         String name = set.name();
         List<AgentInfo> agents = allAgents.stream()
                 .filter(agent -> agent.group().name().equals(name))
@@ -100,10 +99,16 @@ public record StatusReader(Cluster cluster, Function<StoreAddress, Archive> arch
                 .distinct()
                 .toList();
         // The ledger lists groups in the order they came, so of two sets with one name the later is today's.
-        Optional<Coverage> coverage = stored.reversed().stream()
+        Optional<GroupView> view = stored.reversed().stream()
                 .filter(group -> group.group().name().equals(name))
                 .findFirst();
-        return new GroupStatus(name, members, agents, logHolder(name, leases).orElse(null), coverage.orElse(null));
+        return new GroupStatus(
+                name,
+                members,
+                agents,
+                logHolder(name, leases).orElse(null),
+                view.map(GroupView::coverage).orElse(null),
+                view.map(group -> group.log().readThrough()).orElse(ClusterTime.MIN));
     }
 
     private static Optional<Holder> logHolder(String group, List<Row<Lease>> leases) {

@@ -136,7 +136,8 @@ public final class BigCluster {
                 members,
                 alive,
                 new Holder(members.getFirst(), "run", 1),
-                new Coverage(group, List.of(epochs), bases));
+                new Coverage(group, List.of(epochs), bases),
+                ClusterTime.MIN);
     }
 
     private static Epoch open(int number, int startAgo, int settledAgo) {
