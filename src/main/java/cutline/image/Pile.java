@@ -14,7 +14,7 @@ import java.util.Queue;
 
 /**
  * Documents that wait to be sorted into a run. They lie in pages that are used again and again: as arrays of their
- * own they would outlive the young generation, and a quarter of the copy's time would go to collecting them.
+ * own they would outlive the young generation, and be copied by every collection.
  */
 final class Pile {
     private static final int PAGE_BYTES = 256 << 10;
