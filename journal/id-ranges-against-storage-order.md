@@ -20,6 +20,11 @@ on the same disk. **The machine was busy with other work: a load of 60 to 75 on 
 The last row flatters `_id` ranges, as no read reached the disk. `mongodump` took 8.2 s for either set. The whole `cutline backup`
 command took 3.8 s with ascending ids and 5.1 to 6.4 s with random ones.
 
+On two one-member shards with new agents (`cutline lab bench --members 1 --steps backup`, one run each), 1.2 GB took 4.3 s against
+`mongodump`'s 8.4 s, at a load of 35 to 50, and 2 GB took 10.3 s against 12.3 s, at a load of about 64. So the goals of twice
+`mongodump` and 500 MB/s were not shown. Cutline compresses and syncs what it writes, and uses five to six times the dump's own CPU,
+so a machine short of cores holds it back more. That is a guess until it is measured on a quiet one.
+
 Storage order for everything was not built. Its runs overlap, which every reader pays for, and each takeover would need a comparison.
 
 ## Choice
