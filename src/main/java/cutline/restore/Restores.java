@@ -4,6 +4,7 @@ import cutline.archive.Archive;
 import cutline.archive.Span;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
+import cutline.base.Failure;
 import cutline.base.Records;
 import cutline.base.Refused;
 import cutline.control.Control;
@@ -27,6 +28,7 @@ import cutline.restore.target.Expiry;
 import cutline.restore.target.Fit;
 import cutline.restore.target.Hosts;
 import cutline.restore.target.MongoTarget;
+import cutline.restore.target.Rejected;
 import cutline.store.MissingObject;
 import cutline.store.StoreAddress;
 import java.time.Duration;
@@ -38,7 +40,8 @@ import org.jspecify.annotations.Nullable;
 /** What commands and agents do about restores without holding a lease. {@code archives} opens a store and keeps it open. */
 public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives, Clock clock) {
     private static final Duration LOG_LAG = Duration.ofSeconds(10);
-    private static final Duration LOG_POLL = Duration.ofMillis(100);
+    private static final Duration AGENT_PATIENCE = Duration.ofSeconds(30);
+    private static final Duration POLL = Duration.ofMillis(100);
 
     /** A second that has only just passed will be in the store in a moment, so it is waited for rather than refused. */
     public void awaitIfRecent(Archive source, ClusterTime time) {
@@ -49,7 +52,7 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
         Duration start = clock.uptime();
         while (endsBefore(source.view().window().spans(), time)
                 && clock.since(start).compareTo(LOG_LAG) < 0) {
-            clock.sleep(LOG_POLL);
+            clock.sleep(POLL);
         }
     }
 
@@ -85,8 +88,21 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
 
     /** Leaves the cluster as it was and frees the lock. It is refused once live data has begun to change. */
     public Result cancel(Operation restore, String cancelledBy) {
-        ending(Records.fromDocument(restore.request(), Request.class)).cancel(restore, "cancelled by " + cancelledBy);
-        return control().operations().result(restore.id()).orElseThrow();
+        Rejected.unless(
+                () -> ending(Records.fromDocument(restore.request(), Request.class))
+                        .cancel(restore, "cancelled by " + cancelledBy),
+                Rejected.UNAUTHORIZED);
+        // A user who may only give commands cannot lift the write block, and waits for an agent to do it.
+        Duration start = clock.uptime();
+        while (control().operations().result(restore.id()).isEmpty()
+                && clock.since(start).compareTo(AGENT_PATIENCE) < 0) {
+            clock.sleep(POLL);
+        }
+        return control()
+                .operations()
+                .result(restore.id())
+                .orElseThrow(() -> new Failure("restore " + restore.id()
+                        + " is cancelled, but no agent has lifted its write block yet; see `cutline status`"));
     }
 
     /** See {@link Ending#repair}. It costs a few small reads when there is nothing to do. */

@@ -2,10 +2,12 @@ package cutline.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.mongodb.client.model.Filters;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Sandbox;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.bson.BsonDocument;
@@ -25,6 +27,7 @@ abstract class EveryKind {
         Restoring cluster = new Restoring(sandbox);
         Menagerie menagerie = new Menagerie(sandbox.cluster());
         menagerie.create();
+        new Rarities(cluster.client()).create();
         sandbox.init();
         sandbox.cli().json("backup");
         menagerie.evolve();
@@ -50,6 +53,9 @@ abstract class EveryKind {
                         .getDocument("cursor")
                         .getArray("firstBatch"))
                 .isEmpty();
+        assertThat(Menagerie.collection(cluster.client(), Rarities.DB, "eras")
+                        .countDocuments(Filters.gt("t", Instant.parse("2040-01-01T00:00:00Z"))))
+                .isEqualTo(1);
         assertThat(remarks).contains("TTL expiry has resumed");
         Snapshot restored = cluster.remember();
 

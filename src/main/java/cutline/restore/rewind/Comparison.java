@@ -63,6 +63,9 @@ public final class Comparison {
         if (!shardKey(collection.then()).equals(shardKey(collection.now()))) {
             return Optional.of("its shard key changed");
         }
+        if (collection.then().indexes().stream().anyMatch(spec -> Expiry.isBuiltLast(collection.then(), spec))) {
+            return Optional.of("it is a time series with a TTL index, whose expiry cannot be held");
+        }
         // A late drop of the newer index would remove the rebuilt one, as the server knows both by one name.
         return collection.shards().stream()
                 .flatMap(shard -> collection.indexChanges(shard).redefined().stream())

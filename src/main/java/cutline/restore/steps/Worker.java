@@ -42,7 +42,7 @@ public final class Worker {
                 patience = new Patience(hold, clock);
                 continue;
             }
-            patience.pause("waiting for the leader");
+            patience.pause(""); // Status shows what the leader is doing instead.
         }
     }
 }

@@ -26,8 +26,12 @@ public final class Expiry {
     private final Hosts hosts;
     private final Rows<Paused> paused;
 
-    /** @param index null for the expiry of a clustered or time-series collection itself */
-    public record Rule(@Nullable String index, long seconds) {}
+    /**
+     * @param index null for the expiry of a clustered or time-series collection itself
+     * @param spec the index's definition if it {@link #isBuiltLast}
+     */
+    public record Rule(
+            @Nullable String index, long seconds, @Nullable BsonDocument spec) {}
 
     /** The rules of one collection whose expiry was kept paused. */
     public record Paused(UUID collection, List<Rule> rules) {}
@@ -40,15 +44,22 @@ public final class Expiry {
     public static List<Rule> rulesOf(CollectionAt collection) {
         List<Rule> rules = new ArrayList<>();
         if (collection.options().isNumber(SECONDS)) {
-            rules.add(new Rule(null, collection.options().getNumber(SECONDS).longValue()));
+            rules.add(new Rule(null, collection.options().getNumber(SECONDS).longValue(), null));
         }
         for (BsonDocument spec : collection.indexes()) {
             if (spec.isNumber(SECONDS)) {
                 rules.add(new Rule(
-                        CatalogEntry.indexName(spec), spec.getNumber(SECONDS).longValue()));
+                        CatalogEntry.indexName(spec),
+                        spec.getNumber(SECONDS).longValue(),
+                        isBuiltLast(collection, spec) ? Indexes.portable(spec, collection) : null));
             }
         }
         return rules;
+    }
+
+    /** The server cannot change the time of a time series' TTL index, so that is left out until documents may expire. */
+    public static boolean isBuiltLast(CollectionAt collection, BsonDocument indexSpec) {
+        return collection.isTimeSeries() && indexSpec.containsKey(SECONDS);
     }
 
     static BsonDocument held(BsonDocument indexSpec) {
@@ -97,6 +108,18 @@ public final class Expiry {
     }
 
     private void apply(Name name, UUID uuid, Rule rule, boolean pause) {
+        BsonDocument spec = rule.spec();
+        if (spec == null) {
+            setTime(name, uuid, rule, pause);
+        } else if (!pause) {
+            List<Endpoint> holders = hosts.dataGroups().stream()
+                    .filter(group -> Catalog.holds(group, name, uuid))
+                    .toList();
+            Parallel.forEach(Hosts.SIDE_BY_SIDE, holders, group -> new Indexes(group, name, uuid).build(List.of(spec)));
+        }
+    }
+
+    private void setTime(Name name, UUID uuid, Rule rule, boolean pause) {
         BsonDocument collMod = Fields.of("collMod", name.visible().collection());
         if (!name.holdsBuckets()) {
             collMod.putAll(Fields.of("collectionUUID", uuid));

@@ -37,8 +37,10 @@ public final class Fields {
         return document.getString(field).getValue();
     }
 
+    /** Index options may hold a number where a boolean is meant. */
     public static boolean flag(BsonDocument document, String field, boolean whenAbsent) {
-        return document.getBoolean(field, BsonBoolean.valueOf(whenAbsent)).getValue();
+        BsonValue value = document.get(field, BsonBoolean.valueOf(whenAbsent));
+        return value.isNumber() ? value.asNumber().doubleValue() != 0 : value.equals(BsonBoolean.TRUE);
     }
 
     private static BsonValue value(Object value) {

@@ -1,5 +1,6 @@
 package cutline.restore.target;
 
+import com.google.common.base.Utf8;
 import cutline.base.Refused;
 import cutline.mongo.Server;
 import cutline.mongo.Shard;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Refuses, by name, a restore that the target cannot take. It changes nothing. */
 public record Fit(Hosts hosts, Request request, ClusterAt past) {
+    /** The limit for a sharded collection. */
+    private static final int LONGEST_NEW_NAME_BYTES = 235;
+
     /** {@code dirty} is what an earlier restore has left unfinished. */
     public Blueprint check(@Nullable Dirty dirty) {
         requireVersion();
@@ -84,6 +88,9 @@ public record Fit(Hosts hosts, Request request, ClusterAt past) {
         Name name = collection.name();
         if (!name.ordinary()) {
             throw new Refused(name + " is a system collection that cannot be restored; choose the rest with --only");
+        }
+        if (request.scope().as() != null && Utf8.encodedLength(name.toString()) > LONGEST_NEW_NAME_BYTES) {
+            throw new Refused(name + " is longer than " + LONGEST_NEW_NAME_BYTES + " bytes; choose a shorter --as");
         }
         if (collection.source().options().containsKey("encryptedFields")) {
             throw new Refused(name + " uses Queryable Encryption, and the server cannot rename such a collection into"

@@ -21,8 +21,8 @@ public record Indexes(Endpoint group, Name name, UUID uuid) {
     /** What to build for {@code source}. Documents do not expire by these; see {@link Expiry}. */
     public static List<BsonDocument> specsOf(CollectionAt source) {
         return source.indexes().stream()
-                .filter(Indexes::isSecondary)
-                .map(spec -> Expiry.held(portable(spec, source.options().containsKey(COLLATION))))
+                .filter(spec -> isSecondary(spec) && !Expiry.isBuiltLast(source, spec))
+                .map(spec -> Expiry.held(portable(spec, source)))
                 .toList();
     }
 
@@ -102,6 +102,10 @@ public record Indexes(Endpoint group, Name name, UUID uuid) {
 
     private static boolean isSecondary(BsonDocument spec) {
         return !CatalogEntry.indexName(spec).equals(CatalogEntry.ID_INDEX) && !spec.containsKey("clustered");
+    }
+
+    static BsonDocument portable(BsonDocument stored, CollectionAt source) {
+        return portable(stored, source.options().containsKey(COLLATION));
     }
 
     /** A stored index with no collation compares bytes, but a new one would take its collection's. */

@@ -4,6 +4,7 @@ import cutline.base.Failure;
 
 /** The server turned a command down, and would do so again. */
 public final class Rejected extends Failure {
+    public static final int UNAUTHORIZED = 13;
     public static final int NAMESPACE_NOT_FOUND = 26;
     public static final int INDEX_NOT_FOUND = 27;
     public static final int NAMESPACE_EXISTS = 48;
