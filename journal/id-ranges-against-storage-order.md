@@ -40,11 +40,11 @@ process id and rollback id as at the start.
 
 `ResumeIT` copies 100 MB under writes at 20 MB/s, with two takeovers, each of which loses one upload:
 
-| Ids | Read again |
+| Ids | Read again, in two runs |
 |---|---|
-| Ascending | 12.4 MB |
-| Random | 10.9 MB |
-| Random, collated | 9.2 MB |
+| Ascending | 12.4 and 15.3 MB |
+| Random | 10.9 and 3.3 MB |
+| Random, collated | 9.2 and 10.8 MB |
 
 The comparison reads back the collection's committed runs and needs temporary space for its keys. It was not timed at scale.
 
