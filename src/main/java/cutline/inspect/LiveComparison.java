@@ -144,8 +144,7 @@ public final class LiveComparison {
     }
 
     private Tally read(MongoNamespace name, IdRange range, ClusterTime time) {
-        BsonDocument snapshot =
-                new BsonDocument("level", new BsonString("snapshot")).append("atClusterTime", time.bson());
+        BsonDocument snapshot = Server.snapshotAt(time);
         BsonDocument find =
                 new BsonDocument("find", new BsonString(name.getCollectionName())).append("readConcern", snapshot);
         Tally tally = new Tally();

@@ -38,6 +38,9 @@ class LayersTest {
             "cli",
             "lab");
 
+    /** They put the commands together, the lab's included. */
+    private static final String ENTRY_POINTS = "cutline\\.cli\\.(Main|Rehearsal)";
+
     private static final JavaClasses PRODUCT = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
             .importPackages("cutline");
@@ -56,7 +59,7 @@ class LayersTest {
                     .that()
                     .resideInAnyPackage(packages(LOWEST_FIRST.subList(i, i + 1)))
                     .and()
-                    .doNotHaveFullyQualifiedName("cutline.cli.Main")
+                    .haveNameNotMatching(ENTRY_POINTS)
                     .should()
                     .dependOnClassesThat()
                     .resideInAnyPackage(packages(LOWEST_FIRST.subList(i + 1, LOWEST_FIRST.size())))
