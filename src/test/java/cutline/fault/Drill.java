@@ -199,7 +199,7 @@ final class Drill implements AutoCloseable {
         resumeWrites();
     }
 
-    private void resumeWrites() {
+    void resumeWrites() {
         traffic = Traffic.start(client(), data, TrafficSpec.atRate(restores++, WRITES_PER_SECOND));
     }
 }

@@ -1,0 +1,7 @@
+package cutline.fault;
+
+class BatteredLoadIT extends BatteredRestore {
+    BatteredLoadIT() {
+        super(RestoreDrill.LOAD);
+    }
+}

@@ -1,0 +1,7 @@
+package cutline.fault;
+
+class BatteredRewindIT extends BatteredRestore {
+    BatteredRewindIT() {
+        super(RestoreDrill.REWIND);
+    }
+}

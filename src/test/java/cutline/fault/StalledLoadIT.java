@@ -1,0 +1,7 @@
+package cutline.fault;
+
+class StalledLoadIT extends StalledRestore {
+    StalledLoadIT() {
+        super(RestoreDrill.LOAD, "insert");
+    }
+}

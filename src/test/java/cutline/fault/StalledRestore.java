@@ -1,0 +1,112 @@
+package cutline.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import cutline.control.Holder;
+import cutline.fault.FailPoints.Trap;
+import cutline.kit.Lab;
+import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.Child;
+import cutline.lab.sandbox.Node;
+import java.time.Duration;
+import java.time.Instant;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A restore's holder is stopped for at least 40 s, and a command that it had sent reaches the server 40 s late. */
+abstract class StalledRestore {
+    @RegisterExtension
+    static final Lab LAB = new Lab();
+
+    private static final Duration STALL = Duration.ofSeconds(40);
+    private static final Duration TIME_TO_DO_HARM = Duration.ofSeconds(4);
+
+    private static RestoreDrill restores;
+    private static Drill drill;
+
+    private final String method;
+    private final String workersWrite;
+
+    private record Stalled(Child agent, Instant since) {
+        void wake() {
+            Drill.sleepUntil(since.plus(STALL));
+            agent.resume();
+        }
+    }
+
+    StalledRestore(String method, String workersWrite) {
+        this.method = method;
+        this.workersWrite = workersWrite;
+    }
+
+    @BeforeAll
+    static void start() throws Exception {
+        restores = new RestoreDrill(LAB);
+        drill = restores.drill;
+    }
+
+    @Test
+    void aWorkerThatWakesAfterTheEndUndoesNoNewWrite() {
+        wakeAfterTheEnd(Drill.SHARD, drill.cluster.group(Drill.SHARD).primary(), workersWrite);
+    }
+
+    @Test
+    void aLeadersLateRenameUndoesNoNewWrite() {
+        wakeAfterTheEnd(Drill.CONFIG, restores.router(), "renameCollection");
+    }
+
+    @Test
+    void aLeadersLateWriteBlockIsLifted() {
+        wakeAfterTheEnd(Drill.CONFIG, restores.router(), "setUserWriteBlockMode");
+    }
+
+    @Test
+    void aWorkerAndALeaderThatWakeBesideTheirSuccessorsDoNoHarm() {
+        restores.wreck();
+        Trap write = FailPoints.delayNext(drill.cluster.group(Drill.SHARD).primary(), workersWrite, STALL);
+        // The successors get this far, and are still here when the others wake.
+        FailPoints.delayNext(restores.router(), "renameCollection", STALL);
+        String restore = restores.start(method);
+        write.awaitHit();
+        Stalled leader = stall(restore, Drill.CONFIG);
+        Stalled worker = stall(restore, Drill.SHARD);
+        leader.wake();
+        worker.wake();
+
+        assertThat(drill.hasEnded(restore)).isFalse();
+        restores.requireExact(restore);
+    }
+
+    private void wakeAfterTheEnd(String group, Node server, String lateCommand) {
+        restores.wreck();
+        Trap late = FailPoints.delayNext(server, lateCommand, STALL);
+        String restore = restores.start(method);
+        late.awaitHit();
+        Stalled holder = stall(restore, group);
+        Snapshot later;
+        try {
+            restores.requireExact(restore);
+            later = restores.moveOn();
+            Drill.report(
+                    "moved on after ms",
+                    Duration.between(holder.since(), Instant.now()).toMillis());
+        } finally {
+            holder.wake();
+        }
+        FailPoints.clear(server);
+        Drill.sleepUntil(Instant.now().plus(TIME_TO_DO_HARM));
+
+        assertThat(drill.judge.compare(later)).isEmpty();
+        restores.awaitWritable();
+        restores.carryOn();
+    }
+
+    private static Stalled stall(String restore, String group) {
+        Holder holder = drill.holder(restore, group);
+        Stalled stalled = new Stalled(drill.agent(holder), Instant.now());
+        stalled.agent().pause();
+        drill.successor(restore, group, holder, stalled.since());
+        return stalled;
+    }
+}

@@ -1,0 +1,7 @@
+package cutline.fault;
+
+class StalledRewindIT extends StalledRestore {
+    StalledRewindIT() {
+        super(RestoreDrill.REWIND, "commitTransaction");
+    }
+}
