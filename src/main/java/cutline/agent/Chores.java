@@ -52,7 +52,9 @@ final class Chores implements AutoCloseable {
         if (site.group().leads()) {
             Ticks ticks = new Ticks(site.control(), site.member().host());
             every(OFTEN, () -> tick(ticks));
-            every(SOMETIMES, new Restores(site.cluster(), site.archives(), site.clock())::repair);
+            Restores restores = new Restores(site.cluster(), site.archives(), site.clock());
+            every(SOMETIMES, restores::repair);
+            every(RARELY, restores::unpinEnded);
             every(RARELY, site.control().operations()::forgetOldResults);
         }
     }

@@ -34,6 +34,7 @@ import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -58,15 +59,16 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
 
     /** Refuses what the leader would refuse, and changes nothing. The result is what the target would hold. */
     public Blueprint check(Request request) {
-        Dirty dirty = State.rows(control()).value(Rows.ONLY).map(State::dirty).orElse(null);
-        return check(request, hosts(request.routers()), dirty);
+        return check(request, hosts(request.routers()), dirty().orElse(null));
     }
 
     /** {@code blueprint} is what {@link #check} gave for {@code request}. */
     public Preview preview(Request request, Blueprint blueprint) {
         Archive source = source(request.from());
-        return new Preview(
-                source.view(), blueprint, hosts(request.routers()), () -> Rewindable.check(request, source, blueprint));
+        return new Preview(source.view(), blueprint, hosts(request.routers()), () -> {
+            dirty().ifPresent(left -> left.requireRewindableTo(request.time()));
+            return Rewindable.check(request, source, blueprint);
+        });
     }
 
     /** Once this holds the lock, the agents do the rest. */
@@ -112,6 +114,11 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
                 .ifPresent(state -> ending(state.request()).repair());
     }
 
+    /** See {@link History#unpinEnded}. */
+    public void unpinEnded() {
+        history().unpinEnded();
+    }
+
     /** Lets documents expire again after a restore that kept expiry paused. Returns the collections concerned. */
     public List<Name> resumeExpiry() {
         requireIdle();
@@ -149,6 +156,10 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
 
     private static boolean endsBefore(List<Span> spans, ClusterTime time) {
         return !spans.isEmpty() && spans.getLast().to().isBefore(time);
+    }
+
+    private Optional<Dirty> dirty() {
+        return State.rows(control()).value(Rows.ONLY).map(State::dirty);
     }
 
     private Ending ending(Request request) {

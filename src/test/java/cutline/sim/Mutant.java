@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import javax.tools.ToolProvider;
 
 /** The product with one safeguard taken out of its source. */
@@ -30,7 +31,14 @@ enum Mutant {
     NO_FRESH_TIME(
             "backup/BackupJob.java",
             "hold.save(new Part(null, fresh));",
-            "hold.save(new Part(null, ClusterTime.MIN));");
+            "hold.save(new Part(null, ClusterTime.MIN));"),
+    NO_PROOF("restore/steps/Leader.java", "swaps.requireNoWrites(frozen);", ""),
+    NO_DIRTY_SPAN("restore/steps/History.java", "own.ledger().beginDirty(dirty.operation(), after)", "{}"),
+    NO_LAST_MOMENT_TO_CANCEL("restore/steps/Ending.java", "if (state.phase().changesLiveData()) {", "if (false) {"),
+    NO_BLOCK_REPAIR("restore/steps/WriteBlock.java", "if (target.writesBlocked() != wanted()) {", "if (false) {"),
+    NO_TERM_CHECK("restore/steps/Leader.java", "return target.terms().equals(terms);", "return true;"),
+    NO_FIRST_RUN_CHECK("restore/steps/Command.java", "requireFirstRun(control, operation);", ""),
+    NO_FEAR_OF_LATE_DROPS("restore/steps/Dirty.java", "requireRewindableTo(request.time());", "");
 
     private final String file;
     private final String safeguard;
@@ -40,6 +48,10 @@ enum Mutant {
         this.file = file;
         this.safeguard = safeguard;
         this.replacement = replacement;
+    }
+
+    Class<? extends LongConsumer> seeds() {
+        return file.startsWith("restore/") ? RestoreSimulation.Seeds.class : Simulation.Seeds.class;
     }
 
     /** Compiles the changed file into {@code folder}, and loads the whole class path afresh behind it. */

@@ -43,6 +43,9 @@ final class SimAgent {
                 SimAgent agent = new SimAgent(world, group, new SimProcess(world, host + "#" + life, fragile));
                 world.scheduler.spawn(agent::serve);
                 world.scheduler.spawn(agent::watchBackups);
+                if (group.group.leads()) {
+                    world.scheduler.spawn(agent::repairRestores);
+                }
                 do {
                     world.scheduler.sleep(LOOK_EVERY);
                 } while (!agent.process.hasCrashed());
@@ -61,7 +64,9 @@ final class SimAgent {
         board = process.control.board(group.group);
         if (board.settings() != null && board.settings().value().keepLog()) {
             offer(Lease.LOG, new FakeLog(world, group, process, () -> board.operation()));
-            offer(Lease.COMPACTION, new Housekeeping(group.group, process));
+            if (world.compacting) {
+                offer(Lease.COMPACTION, new Housekeeping(group.group, process));
+            }
         }
         Operation operation = board.operation();
         if (operation != null) {
@@ -71,6 +76,9 @@ final class SimAgent {
     }
 
     private Job jobFor(Operation operation) {
+        if (operation.kind() == Operation.Kind.RESTORE) {
+            return new SimRestoreJob(world, group, process, operation);
+        }
         return new BackupJob(
                 operation, new FakeSource(world, group, process), process.control, process.archive, process);
     }
@@ -115,6 +123,18 @@ final class SimAgent {
             });
         } catch (Fenced lost) {
             return false;
+        }
+    }
+
+    private void repairRestores() {
+        while (true) {
+            process.sleep(LOOK_EVERY);
+            if (world.cluster.hasRestores()) {
+                process.insist(() -> {
+                    SimRestoreJob.ending(world, process).repair();
+                    return process;
+                });
+            }
         }
     }
 

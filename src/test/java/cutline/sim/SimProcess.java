@@ -81,11 +81,16 @@ final class SimProcess implements Clock {
 
     /** Sends a request. If it seems to fail, it may have had no effect, had its effect, or be about to. */
     <T> T call(Supplier<T> request, Supplier<RuntimeException> error) {
+        return riskyCall(1, request, error);
+    }
+
+    /** Like {@link #call}, with faults {@code risk} times as likely. */
+    <T> T riskyCall(int risk, Supplier<T> request, Supplier<RuntimeException> error) {
         if (!world.scheduler.isSimulated()) {
             return request.get();
         }
-        travel();
-        if (world.strikes(world.requestFaults)) {
+        travel(risk);
+        if (world.strikes(world.requestFaults * risk)) {
             switch (world.random.nextInt(3)) {
                 case 0 -> deliverUnheard(request);
                 case 1 -> deliverLate(request);
@@ -94,7 +99,7 @@ final class SimProcess implements Clock {
             throw error.get();
         }
         T reply = request.get();
-        travel();
+        travel(risk);
         return reply;
     }
 
@@ -112,8 +117,8 @@ final class SimProcess implements Clock {
         }
     }
 
-    private void travel() {
-        if (fragile && world.strikes(world.processFaults * (isTakingOver() ? TAKEOVER_RISK : 1))) {
+    private void travel(int risk) {
+        if (fragile && world.strikes(world.processFaults * (isTakingOver() ? TAKEOVER_RISK : risk))) {
             switch (world.random.nextInt(6)) {
                 case 0 -> crashed = true;
                 case 1 -> cutOffUntil = uptime().plus(faultLength());

@@ -26,13 +26,18 @@ class SimulationTest {
         assertThat(failures(new Simulation.Seeds(), FIRST, FIRST + SEEDS)).isEmpty();
     }
 
+    @Test
+    void everySeedOfRestoresKeepsThem() {
+        assertThat(failures(new RestoreSimulation.Seeds(), FIRST, FIRST + SEEDS))
+                .isEmpty();
+    }
+
     @ParameterizedTest
     @EnumSource
     void aMissingSafeguardBreaksOne(Mutant mutant, @TempDir Path folder) throws Exception {
         try (URLClassLoader loader = mutant.load(folder)) {
-            LongConsumer seeds = (LongConsumer) loader.loadClass(Simulation.Seeds.class.getName())
-                    .getConstructor()
-                    .newInstance();
+            LongConsumer seeds = (LongConsumer)
+                    loader.loadClass(mutant.seeds().getName()).getConstructor().newInstance();
             List<AssertionError> found = List.of();
             for (long first = 0; found.isEmpty() && first < SEEDS_TO_CATCH_A_MUTANT; first += CORES) {
                 found = failures(seeds, first, first + CORES);

@@ -10,6 +10,7 @@ import cutline.control.MemoryTable;
 import cutline.control.Operation;
 import cutline.control.Row;
 import cutline.control.Silence;
+import cutline.restore.steps.State;
 import cutline.store.MemoryStore;
 import java.time.Duration;
 import java.time.Instant;
@@ -41,6 +42,15 @@ final class World implements Clock {
     final List<FakeGroup> groups;
     final OnlyTheCurrentHolder onlyTheCurrentHolder = new OnlyTheCurrentHolder(this);
     final OneOperationAtATime oneOperationAtATime = new OneOperationAtATime(this);
+
+    final FakeCluster cluster = new FakeCluster(this);
+    final ExactOrFailed exactOrFailed = new ExactOrFailed(this);
+
+    /** Runs with restores leave compaction out, which keeps them cheap. */
+    boolean compacting = true;
+
+    /** The chance that a restore meets an error that no retry would mend. */
+    double lastingErrors;
 
     /** The chance that a request goes astray, and that it pauses, crashes or cuts off its process. */
     double requestFaults;
@@ -93,6 +103,8 @@ final class World implements Clock {
     void rowWritten(Row<BsonDocument> row) {
         if (row.id().startsWith("lease/")) {
             onlyTheCurrentHolder.leaseWritten(Records.fromDocument(row.value(), Lease.class));
+        } else if (row.id().equals(State.rows(control).prefix())) {
+            exactOrFailed.stateWritten(Records.fromDocument(row.value(), State.class));
         } else if (row.id().equals("lock")) {
             oneOperationAtATime.locked(Records.fromDocument(row.value(), Operation.class));
         }

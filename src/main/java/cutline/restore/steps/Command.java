@@ -28,6 +28,9 @@ final class Command {
             // Read after the row, so that a row which belongs to a later restore is never taken for an earlier one's.
             requireRunning(control, operation);
             Optional<State> last = current.map(Row::value);
+            if (last.filter(own -> own.operation().equals(operation)).isEmpty()) {
+                requireFirstRun(control, operation);
+            }
             State state = last.filter(own -> own.operation().equals(operation))
                     .orElseGet(() -> begin.apply(last.orElse(null)));
             if (state.token() > token) {
@@ -67,6 +70,14 @@ final class Command {
         return stillMine && !now.phase().isDecided()
                 ? new IllegalStateException("the restore's state has changed under its leader")
                 : new Fenced("the restore has ended or has a newer leader", now.token());
+    }
+
+    /** A command's request for the lock can arrive a second time, long after its restore has ended. */
+    private static void requireFirstRun(Control control, String operation) {
+        if (control.operations().result(operation).isPresent()) {
+            control.operations().release(operation);
+            throw new Fenced("restore " + operation + " has ended", 0);
+        }
     }
 
     static void requireRunning(Control control, String operation) {

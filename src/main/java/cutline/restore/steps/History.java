@@ -4,6 +4,7 @@ import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.Coverage;
 import cutline.archive.Epoch;
+import cutline.archive.Pin;
 import cutline.archive.Window;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
@@ -87,6 +88,14 @@ public record History(Control control, Optional<Archive> archive, Clock clock) {
 
     void markClean(ClusterTime cleanAt) {
         archive.ifPresent(own -> own.ledger().endDirty(cleanAt));
+    }
+
+    /** A leader that was paused can pin after its restore has ended, and that would stop retention for ever. */
+    public void unpinEnded() {
+        archive.ifPresent(own -> own.ledger().read().pins().stream()
+                .map(Pin::operation)
+                .filter(operation -> control.operations().result(operation).isPresent())
+                .forEach(own.ledger()::unpin));
     }
 
     void unpin(State state) {

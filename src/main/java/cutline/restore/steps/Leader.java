@@ -11,6 +11,7 @@ import cutline.restore.plan.Request;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a restore through its {@link Phase}s. It keeps nothing in memory that its successor could not read back. */
@@ -130,14 +131,22 @@ public final class Leader {
         if (dirty != null) {
             history.markDirty(dirty, blockedAt());
         }
-        route.change(crew, blockedAt());
-        command.advance(state -> state.in(Phase.SWITCHING));
+        Phase next = durably(() -> {
+            route.change(crew, blockedAt());
+            return Phase.SWITCHING;
+        });
+        command.advance(state -> state.in(next));
     }
 
     private void switchOver() {
         announce("switching");
         State.Frozen frozen = Objects.requireNonNull(state().frozen());
         Switch swaps = new Switch(target, state().request().scope(), new FrozenPlans(control).load(state(), frozen));
+        ClusterTime cleanAt = durably(() -> switchAndProve(swaps, frozen));
+        command.advance(state -> state.succeeded(cleanAt, Remarks.onSuccess(state, cleanAt, route.remarks())));
+    }
+
+    private ClusterTime switchAndProve(Switch swaps, State.Frozen frozen) {
         swaps.perform();
         route.finish(crew, blockedAt());
         ClusterTime cleanAt = target.now();
@@ -145,7 +154,33 @@ public final class Leader {
             swaps.requireNames();
             swaps.requireNoWrites(frozen);
         }
-        command.advance(state -> state.succeeded(cleanAt, Remarks.onSuccess(state, cleanAt, route.remarks())));
+        return cleanAt;
+    }
+
+    /**
+     * A step skips what it finds done, and that may be a change which no majority holds yet. So its result, good or bad,
+     * counts only once the primaries that it looked at have made everything durable.
+     */
+    private <T> T durably(Supplier<T> step) {
+        while (true) {
+            List<String> terms = target.terms();
+            try {
+                T result = step.get();
+                if (isDurable(terms)) {
+                    return result;
+                }
+            } catch (Failure failure) {
+                if (isDurable(terms)) {
+                    throw failure;
+                }
+            }
+            command.check();
+        }
+    }
+
+    private boolean isDurable(List<String> terms) {
+        target.awaitMajority();
+        return target.terms().equals(terms);
     }
 
     /** A mixed state is not worth going back to. */

@@ -13,12 +13,16 @@ import java.util.function.Supplier;
 /** The terms of tasks that need more than a name. Each is written once, so a leader and its successor cannot give different ones. */
 public final class Orders {
     private final Rows<Order> rows;
+    private final Rows<State> states;
+    private final String operation;
 
     /** @param collections by the UUIDs that they had at the time restored */
     public record Order(ClusterTime horizon, List<UUID> collections) {}
 
     public Orders(Control control, String operation) {
         this.rows = new Rows<>(control.table(), "restore/orders/" + operation + "/", Order.class);
+        this.states = State.rows(control);
+        this.operation = operation;
     }
 
     /** The task's order, which is {@code proposal} unless it has one already. */
@@ -32,8 +36,16 @@ public final class Orders {
         return rows.value(task);
     }
 
+    /** Orders are discarded at the end, and a stale leader could then write one anew, with a horizon that no fence stops. */
     public Order require(String task) {
-        return find(task).orElseThrow(() -> new Fenced("the restore has ended", 0));
+        return find(task).filter(_ -> isUndecided()).orElseThrow(() -> new Fenced("the restore has ended", 0));
+    }
+
+    private boolean isUndecided() {
+        return states.value(Rows.ONLY)
+                .filter(state ->
+                        state.operation().equals(operation) && !state.phase().isDecided())
+                .isPresent();
     }
 
     void discard() {

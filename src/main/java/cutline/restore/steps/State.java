@@ -85,7 +85,7 @@ public record State(
     State changing(Frozen plan) {
         Dirty mark = request.method() == Request.Method.DOCUMENTS
                 ? null
-                : new Dirty(operation, request.scope(), block.asked());
+                : new Dirty(operation, request.scope(), block.asked(), dirty == null ? List.of() : dirty.switchedTo());
         return new State(operation, request, token, Phase.CHANGING, placement, tasks, block, plan, mark, verdict);
     }
 
@@ -100,6 +100,7 @@ public record State(
                 ? "No live data was changed"
                 : "The cluster is in a mixed state: " + dirty.describe() + ". Run the restore again";
         Verdict failure = new Verdict(null, refused && !phase.changesLiveData(), cause + ". " + cluster);
-        return new State(operation, request, token, Phase.DECIDED, placement, tasks, block, frozen, dirty, failure);
+        Dirty left = dirty != null && phase == Phase.SWITCHING ? dirty.switchingTo(request.time()) : dirty;
+        return new State(operation, request, token, Phase.DECIDED, placement, tasks, block, frozen, left, failure);
     }
 }

@@ -2,6 +2,7 @@ package cutline.restore.steps;
 
 import cutline.base.ClusterTime;
 import cutline.restore.plan.Name;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -21,6 +22,12 @@ public interface Target {
 
     /** A time after every write that any group has acknowledged. */
     ClusterTime now();
+
+    /** One value for each group, which changes with every election there. */
+    List<String> terms();
+
+    /** Returns once a majority of each group holds all that its primary held at the call. */
+    void awaitMajority();
 
     /** The collections, staging ones included, of the user databases that pass {@code databases}. */
     Map<Name, UUID> collections(Predicate<String> databases);

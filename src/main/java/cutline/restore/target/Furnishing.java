@@ -42,6 +42,7 @@ public final class Furnishing {
         Views views = views(crew);
         views.define();
         Map<Name, UUID> live = job.target().collections(blueprint.scope()::touches);
+        crew.check(); // A listing from after the restore's end would name what clients have made since.
         restoreScripts(crew);
         dropUnusedSystemTables(live, views.wantedNames());
         if (job.request().users()) {

@@ -42,6 +42,23 @@ public record MongoTarget(Hosts hosts) implements Target {
     }
 
     @Override
+    public List<String> terms() {
+        return Parallel.map(
+                Hosts.SIDE_BY_SIDE,
+                hosts.allGroups(),
+                group -> group.run(Server.ADMIN, Server.command("hello"))
+                        .getObjectId("electionId")
+                        .getValue()
+                        .toHexString());
+    }
+
+    @Override
+    public void awaitMajority() {
+        BsonDocument note = Fields.of("appendOplogNote", 1, "data", Fields.of("msg", "cutline"));
+        Parallel.forEach(Hosts.SIDE_BY_SIDE, hosts.allGroups(), group -> group.configure(Server.ADMIN, note));
+    }
+
+    @Override
     public Map<Name, UUID> collections(Predicate<String> databases) {
         return Catalog.read(hosts.router(), databases).collections();
     }

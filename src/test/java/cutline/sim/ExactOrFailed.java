@@ -1,0 +1,126 @@
+package cutline.sim;
+
+import cutline.archive.Outcome;
+import cutline.archive.Span;
+import cutline.base.ClusterTime;
+import cutline.control.Result;
+import cutline.control.Rows;
+import cutline.restore.steps.State;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** Promise 5. A restore succeeds at exactly its time or fails, and a mixed state is never passed off as anything else. */
+final class ExactOrFailed {
+    private final World world;
+    private final List<String> begun = new ArrayList<>();
+    private final Map<String, State.Verdict> verdicts = new HashMap<>();
+    private final NavigableMap<ClusterTime, String> successes = new TreeMap<>();
+    private final NavigableMap<ClusterTime, String> liveChanges = new TreeMap<>();
+
+    ExactOrFailed(World world) {
+        this.world = world;
+    }
+
+    void stateWritten(State state) {
+        String restore = state.operation();
+        if (!begun.contains(restore)) {
+            begun.add(restore);
+        }
+        Violation.unless(
+                state.verdict() != null || !verdicts.containsKey(restore), this, "%s ran a second time", restore);
+        if (state.verdict() != null && verdicts.putIfAbsent(restore, state.verdict()) == null) {
+            if (state.verdict().cleanAt() != null) {
+                successes.put(state.verdict().cleanAt(), restore);
+            }
+        }
+    }
+
+    void liveDataChanged(String restore, ClusterTime time) {
+        liveChanges.put(time, restore);
+        Violation.unless(
+                world.archive.ledger().read().dirty().stream().anyMatch(span -> span.contains(time)),
+                this,
+                "%s changed live data at %s, outside any dirty span",
+                restore,
+                time);
+    }
+
+    boolean hasChangedLiveData(String restore) {
+        return liveChanges.containsValue(restore);
+    }
+
+    /** It holds at any moment, and a rollback cannot undo it. */
+    void check() {
+        successes.forEach(this::checkSuccess);
+        List<Span> restorable = world.archive.view().window().spans();
+        List<Outcome> backups = world.archive.ledger().read().backups();
+        liveChanges.forEach((time, restore) -> {
+            checkInTime(restore, time);
+            ClusterTime repaired = successes.ceilingKey(time) == null ? ClusterTime.MAX : successes.ceilingKey(time);
+            for (Span span : restorable) {
+                checkOutside("the span from " + span.from(), span, time, repaired);
+            }
+            backups.stream()
+                    .filter(Outcome::isDone)
+                    .forEach(done -> checkOutside(done.id(), new Span(done.time(), done.time()), time, repaired));
+        });
+    }
+
+    void checkEnded(String restore) {
+        Result result = world.control.operations().result(restore).orElse(null);
+        Violation.unless(result != null, this, "%s never ended", restore);
+        Violation.unless(
+                result.done() == successes.containsValue(restore), this, "%s's result is not its verdict", restore);
+        Violation.unless(
+                result.done() || result.reason().contains("mixed state") || !hasChangedLiveData(restore),
+                this,
+                "%s changed live data, and says: %s",
+                restore,
+                result.reason());
+    }
+
+    /** For when no restore has run, and no request has gone astray, for a while. */
+    void checkAtRest() {
+        boolean mixed =
+                State.rows(world.control).value(Rows.ONLY).map(State::dirty).isPresent();
+        Violation.unless(world.cluster.blocked == mixed, this, "mixed is %b, and the write block is not", mixed);
+        Violation.unless(
+                world.control.dirtyMark().value(Rows.ONLY).isPresent() == mixed,
+                this,
+                "mixed is %b, and the mark that backups read is not",
+                mixed);
+        Violation.unless(world.archive.ledger().read().pins().isEmpty(), this, "a pin outlasts its restore");
+    }
+
+    private void checkSuccess(ClusterTime cleanAt, String restore) {
+        String held = world.cluster.at(cleanAt).visible();
+        String wanted = world.cluster.wantedBy(restore).visible();
+        Violation.unless(held.equals(wanted), this, "%s succeeded over %s, not %s", restore, held, wanted);
+    }
+
+    /** A failed restore may still add to its mixture. Once that is repaired, or after a success, it changes nothing. */
+    private void checkInTime(String restore, ClusterTime time) {
+        Map.Entry<ClusterTime, String> lastSuccess = successes.lowerEntry(time);
+        Violation.unless(
+                lastSuccess == null || begun.indexOf(lastSuccess.getValue()) < begun.indexOf(restore),
+                this,
+                "%s changed live data at %s, after the success %s",
+                restore,
+                time,
+                lastSuccess);
+    }
+
+    private void checkOutside(String what, Span span, ClusterTime mixedFrom, ClusterTime repaired) {
+        Violation.unless(
+                span.to().isBefore(mixedFrom) || !span.from().isBefore(repaired),
+                this,
+                "%s is offered, though the data was mixed from %s to %s",
+                what,
+                mixedFrom,
+                repaired);
+    }
+}

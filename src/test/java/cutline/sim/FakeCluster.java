@@ -1,0 +1,169 @@
+package cutline.sim;
+
+import com.mongodb.MongoException;
+import cutline.base.ClusterTime;
+import cutline.restore.plan.Name;
+import cutline.sim.Contents.Stored;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.UnaryOperator;
+
+/** The data that restores change, with its whole history, a write block, and elections that roll changes back. */
+final class FakeCluster {
+    private static final int NAMES = 4;
+
+    private final World world;
+    private final NavigableMap<ClusterTime, Change> history = new TreeMap<>();
+    private final Map<String, Contents> wanted = new HashMap<>();
+    private final Map<Integer, Rank> fences = new HashMap<>();
+    private ClusterTime newest = ClusterTime.MIN;
+
+    /** While it is set, no later change is durable. */
+    private ClusterTime stuckAt;
+
+    private int term;
+    private int counter;
+    boolean blocked;
+
+    /** {@code restore} is null for a client's change, and {@code written} unless it wrote a collection's documents. */
+    record Change(Contents result, String restore, UUID written) {}
+
+    /** As a rewind ranks its workers. */
+    record Rank(ClusterTime horizon, long token) {
+        boolean outranks(Rank other) {
+            return horizon.equals(other.horizon) ? token > other.token : horizon.isAfter(other.horizon);
+        }
+    }
+
+    FakeCluster(World world) {
+        this.world = world;
+        history.put(ClusterTime.MIN, new Change(Contents.NOTHING, null, null));
+    }
+
+    /** Later than every time so far, in every group. */
+    ClusterTime tick() {
+        for (FakeGroup group : world.groups) {
+            newest = group.tick(newest);
+        }
+        return newest;
+    }
+
+    Contents now() {
+        return history.lastEntry().getValue().result();
+    }
+
+    Contents at(ClusterTime time) {
+        return history.floorEntry(time).getValue().result();
+    }
+
+    NavigableMap<ClusterTime, Change> history() {
+        return history;
+    }
+
+    /** Stands in for the fold, which has an invariant of its own. */
+    void want(String restore, ClusterTime time) {
+        wanted.put(restore, at(time));
+    }
+
+    Contents wantedBy(String restore) {
+        return wanted.get(restore);
+    }
+
+    boolean hasRestores() {
+        return !wanted.isEmpty();
+    }
+
+    UUID newUuid() {
+        return new UUID(0, ++counter);
+    }
+
+    void change(String restore, UUID written, UnaryOperator<Contents> change) {
+        Contents before = now();
+        Contents after = change.apply(before);
+        if (!after.equals(before)) {
+            ClusterTime time = tick();
+            history.put(time, new Change(after, restore, written));
+            if (restore != null && !after.visible().equals(before.visible())) {
+                world.exactOrFailed.liveDataChanged(restore, time);
+            }
+        }
+    }
+
+    /** A client writes, creates, drops or redefines something. An {@code intruder} only writes, but past the block. */
+    void serveClient(boolean intruder) {
+        Name name = new Name("db", "c" + world.random.nextInt(NAMES));
+        Stored stored = now().collections().get(name);
+        if (blocked && !(intruder && stored != null)) {
+            return;
+        }
+        if (stored == null) {
+            change(null, null, contents -> contents.with(name, Stored.empty(newUuid())));
+        } else if (intruder || world.strikes(0.7)) {
+            change(
+                    null,
+                    stored.uuid(),
+                    contents -> contents.with(name, stored.with(world.random.nextInt(2), ++counter)));
+        } else if (world.strikes(0.5)) {
+            change(null, null, contents -> contents.without(name));
+        } else if (world.control.operations().running().isEmpty()) {
+            // Nothing proves that a view was left alone while a stale leader had lifted the block.
+            change(null, null, contents -> contents.withView(++counter));
+        }
+    }
+
+    Optional<String> writeSince(ClusterTime time, Set<UUID> collections) {
+        return history.tailMap(time, false).entrySet().stream()
+                .filter(change -> change.getValue().written() != null
+                        && collections.contains(change.getValue().written()))
+                .map(change -> "a write at " + change.getKey())
+                .findFirst();
+    }
+
+    boolean seal(int shard, Rank rank) {
+        return fences.merge(shard, rank, (old, _) -> old.outranks(rank) ? old : rank)
+                .equals(rank);
+    }
+
+    boolean isSealedBy(int shard, Rank rank) {
+        return rank.equals(fences.get(shard));
+    }
+
+    int term() {
+        return term;
+    }
+
+    boolean isDurable(ClusterTime time) {
+        return stuckAt == null || !time.isAfter(stuckAt);
+    }
+
+    /** Throws, as the server does, if the primary of {@code sentIn} was replaced first. */
+    void awaitMajority(SimProcess process, int sentIn) {
+        while (stuckAt != null && term == sentIn) {
+            process.sleep(Duration.ofMillis(500));
+        }
+        if (term != sentIn) {
+            throw new MongoException(World.INJECTED);
+        }
+    }
+
+    /** The secondaries fall behind. Then they catch up, or one of them is elected and what it lacks is lost. */
+    void loseReplicationFor(Duration length) {
+        if (stuckAt == null) {
+            stuckAt = tick();
+            world.scheduler.spawn(() -> {
+                world.sleep(length);
+                if (world.strikes(0.7)) {
+                    history.tailMap(stuckAt, false).clear();
+                    term++;
+                }
+                stuckAt = null;
+            });
+        }
+    }
+}

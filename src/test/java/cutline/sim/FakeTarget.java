@@ -1,0 +1,119 @@
+package cutline.sim;
+
+import com.mongodb.MongoException;
+import cutline.base.ClusterTime;
+import cutline.base.Failure;
+import cutline.restore.plan.Name;
+import cutline.restore.steps.Target;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+
+/** The {@link FakeCluster} as one process reaches it for {@code restore}. Reads see what no majority holds yet. */
+record FakeTarget(World world, SimProcess process, String restore) implements Target {
+    /** Faults gather where a restore changes something, because that is where its races are. */
+    private static final int RISK_OF_A_CHANGE = 12;
+
+    @Override
+    public int parallelism() {
+        return 1;
+    }
+
+    @Override
+    public boolean writesBlocked() {
+        return call(() -> world.cluster.blocked);
+    }
+
+    @Override
+    public void blockWrites(boolean blocked) {
+        awaitMajority();
+        process.riskyCall(RISK_OF_A_CHANGE, () -> world.cluster.blocked = blocked, FakeTarget::lost);
+    }
+
+    @Override
+    public ClusterTime now() {
+        return call(world.cluster::tick);
+    }
+
+    @Override
+    public List<String> terms() {
+        return call(() -> List.of("term " + world.cluster.term()));
+    }
+
+    @Override
+    public void awaitMajority() {
+        world.cluster.awaitMajority(process, call(world.cluster::term));
+    }
+
+    @Override
+    public Map<Name, UUID> collections(Predicate<String> databases) {
+        Map<Name, UUID> uuids = new TreeMap<>();
+        read().collections().forEach((name, stored) -> uuids.put(name, stored.uuid()));
+        return uuids;
+    }
+
+    @Override
+    public void rename(Name from, UUID incoming, Name to, UUID outgoing) {
+        mayBeRefused();
+        write(
+                null,
+                now -> now.holds(from, incoming)
+                                && (outgoing == null ? now.get(to).isEmpty() : now.holds(to, outgoing))
+                        ? now.without(from).with(to, now.get(from).orElseThrow())
+                        : now);
+    }
+
+    @Override
+    public void drop(Name name, UUID uuid) {
+        mayBeRefused();
+        write(null, now -> now.holds(name, uuid) ? now.without(name) : now);
+    }
+
+    @Override
+    public Optional<String> writeSince(ClusterTime time, Set<UUID> collections) {
+        return call(() -> world.cluster.writeSince(time, collections));
+    }
+
+    @Override
+    public void clearStagingTraces(Predicate<Name> staging) {}
+
+    Contents read() {
+        return call(world.cluster::now);
+    }
+
+    /** Takes effect at once, and returns when a majority holds it. */
+    void write(UUID documentsOf, UnaryOperator<Contents> change) {
+        int term = process.riskyCall(
+                RISK_OF_A_CHANGE,
+                () -> {
+                    if (world.strikes(world.requestFaults * RISK_OF_A_CHANGE)) {
+                        world.cluster.loseReplicationFor(world.upToSeconds(20));
+                    }
+                    world.cluster.change(restore, documentsOf, change);
+                    return world.cluster.term();
+                },
+                FakeTarget::lost);
+        world.cluster.awaitMajority(process, term);
+    }
+
+    <T> T call(Supplier<T> request) {
+        return process.call(request, FakeTarget::lost);
+    }
+
+    /** As when an object is damaged, or a server refuses a command for good. */
+    void mayBeRefused() {
+        if (world.strikes(world.lastingErrors)) {
+            throw new Failure("a lasting error");
+        }
+    }
+
+    private static RuntimeException lost() {
+        return new MongoException(World.INJECTED);
+    }
+}
