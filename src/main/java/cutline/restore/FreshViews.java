@@ -59,6 +59,11 @@ final class FreshViews implements Route {
     }
 
     @Override
+    public void prove(Crew crew) {
+        run(current -> current.prove(crew));
+    }
+
+    @Override
     public List<String> remarks() {
         return call(Route::remarks);
     }

@@ -51,6 +51,8 @@ final class RestoreDrill {
 
     /** Notes the time to go back to, and then gives either route something to rewrite, load, rename and drop. */
     void wreck() {
+        database().getCollection(SURPLUS_VIEW).drop();
+        database().getCollection("surplus").drop();
         good = drill.judge.now();
         changeShipments();
         database().getCollection(Tollmere.SCANS).drop();
@@ -96,12 +98,6 @@ final class RestoreDrill {
         database().getCollection(Tollmere.DEPOTS).createIndex(Indexes.ascending("field" + changes));
         database().getCollection("surplus").insertOne(new Document());
         return drill.judge.now();
-    }
-
-    /** Undoes what {@link #moveOn} did to the drill. */
-    void carryOn() {
-        database().getCollection("surplus").drop();
-        drill.resumeWrites();
     }
 
     void awaitWritable() {

@@ -99,7 +99,7 @@ abstract class StalledRestore {
 
         assertThat(drill.judge.compare(later)).isEmpty();
         restores.awaitWritable();
-        restores.carryOn();
+        drill.resumeWrites();
     }
 
     private static Stalled stall(String restore, String group) {

@@ -84,7 +84,10 @@ record FakeRoute(World world, FakeTarget target, Orders orders, int shard, boole
     }
 
     @Override
-    public void finish(Crew crew, ClusterTime blockedAt) {
+    public void finish(Crew crew, ClusterTime blockedAt) {}
+
+    @Override
+    public void prove(Crew crew) {
         if (rewinds) {
             Switch.requireNoWrites(target, orders.require(SURVEY + round(crew)).horizon(), Set.copyOf(kept()));
         }

@@ -23,7 +23,7 @@ import java.util.function.Supplier;
 /** One seeded run in which restores, backups and cancels compete in a storm of faults. In the calm, a restore must succeed. */
 public final class RestoreSimulation {
     private static final int MEMBERS = 3;
-    private static final Duration STORM = Duration.ofSeconds(120);
+    private static final Duration STORM = Duration.ofMinutes(2);
     private static final Duration CHECK_EVERY = Duration.ofSeconds(10);
     private static final Duration LONGEST_RECOVERY = Duration.ofMinutes(4);
 

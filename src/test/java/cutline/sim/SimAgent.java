@@ -130,10 +130,11 @@ final class SimAgent {
         while (true) {
             process.sleep(LOOK_EVERY);
             if (world.cluster.hasRestores()) {
-                process.insist(() -> {
+                try {
                     SimRestoreJob.ending(world, process).repair();
-                    return process;
-                });
+                } catch (RuntimeException e) {
+                    // Like every chore, it is simply tried again.
+                }
             }
         }
     }

@@ -102,15 +102,19 @@ public final class RewindRoute implements Route {
     public void finish(Crew crew, ClusterTime blockedAt) {
         furnishing.furnish(crew);
         List<UUID> kept = kept();
-        if (blocksWrites()) {
-            Switch.requireNoWrites(job.target(), rounds(crew).provedAt(), Set.copyOf(kept));
-        }
         long documents = rounds(crew).damage(Task.FIRST_BLOCKED_ROUND).documents();
         int loaded = job.blueprint().collections().size() - kept.size();
         remarks.clear();
         remarks.add("Rewound " + Units.count(documents, "document") + " in place"
                 + (loaded == 0 ? "." : ", and loaded " + Units.count(loaded, "collection") + " anew."));
         remarks.addAll(furnishing.remarks());
+    }
+
+    @Override
+    public void prove(Crew crew) {
+        if (blocksWrites()) {
+            Switch.requireNoWrites(job.target(), rounds(crew).provedAt(), Set.copyOf(kept()));
+        }
     }
 
     @Override

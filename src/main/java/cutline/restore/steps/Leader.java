@@ -150,6 +150,7 @@ public final class Leader {
         swaps.perform();
         route.finish(crew, blockedAt());
         ClusterTime cleanAt = target.now();
+        route.prove(crew);
         if (route.blocksWrites()) {
             swaps.requireNames();
             swaps.requireNoWrites(frozen);

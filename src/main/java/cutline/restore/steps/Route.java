@@ -24,8 +24,11 @@ public interface Route {
     /** Live changes that come before the swaps. The cluster is marked dirty. */
     void change(Crew crew, ClusterTime blockedAt);
 
-    /** Live changes that come after the swaps, and any proof of the route's own. */
+    /** Live changes that come after the swaps. */
     void finish(Crew crew, ClusterTime blockedAt);
+
+    /** The route's own proof. It runs after the moment for which success is claimed, so that it covers that moment. */
+    default void prove(Crew crew) {}
 
     /** Sentences for the operator, once the restore has succeeded. */
     List<String> remarks();
