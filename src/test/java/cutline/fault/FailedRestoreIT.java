@@ -112,7 +112,6 @@ class FailedRestoreIT {
             flipABitInEach(objects);
         }
 
-        Drill.report("reason", result.reason());
         assertThat(result.done()).isFalse();
         assertThat(result.reason()).contains("/slots/", "No live data was changed");
         restores.awaitWritable();
@@ -147,7 +146,7 @@ class FailedRestoreIT {
     }
 
     private static boolean isLeftAloneByClients(String namespace) {
-        return namespace.contains("surplus") || namespace.endsWith(Tollmere.DEPOTS);
+        return namespace.contains("surplus") || namespace.endsWith(RestoreDrill.NOTES);
     }
 
     private static List<String> namesOn(Node member) {

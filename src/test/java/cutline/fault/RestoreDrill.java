@@ -29,6 +29,7 @@ import org.bson.Document;
 final class RestoreDrill {
     static final String LOAD = "load";
     static final String REWIND = "rewind";
+    static final String NOTES = "notes";
     static final String SURPLUS_VIEW = "surplusView";
 
     private static final Tollmere DATA = Tollmere.of(3, 12_000);
@@ -46,6 +47,7 @@ final class RestoreDrill {
         this.drill = Drill.start(lab, ClusterSpec.sharded(2).electionTimeout(ELECTION_TIMEOUT), DATA);
         this.tables = lab.closing(
                 Cluster.connect(new ConnectionString(drill.cluster.config().uri())));
+        database().getCollection(NOTES).insertOne(new Document());
         drill.cli().json("backup");
     }
 
@@ -56,6 +58,7 @@ final class RestoreDrill {
         good = drill.judge.now();
         changeShipments();
         database().getCollection(Tollmere.SCANS).drop();
+        database().getCollection(NOTES).insertOne(new Document("change", changes));
         database().getCollection("surplus").insertOne(new Document());
         database().createView(SURPLUS_VIEW, Tollmere.SHIPMENTS, List.of());
         drill.sandbox.awaitRestorable(ClusterTime.of(good.time()));

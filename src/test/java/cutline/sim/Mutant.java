@@ -36,9 +36,8 @@ enum Mutant {
     NO_DIRTY_SPAN("restore/steps/History.java", "own.ledger().beginDirty(dirty.operation(), after)", "{}"),
     NO_LAST_MOMENT_TO_CANCEL("restore/steps/Ending.java", "if (state.phase().changesLiveData()) {", "if (false) {"),
     NO_BLOCK_REPAIR("restore/steps/WriteBlock.java", "if (target.writesBlocked() != wanted()) {", "if (false) {"),
-    NO_TERM_CHECK("restore/steps/Leader.java", "return target.terms().equals(terms);", "return true;"),
-    NO_FIRST_RUN_CHECK("restore/steps/Command.java", "requireFirstRun(control, operation);", ""),
-    NO_FEAR_OF_LATE_DROPS("restore/steps/Dirty.java", "requireRewindableTo(request.time());", "");
+    NO_DURABLE_STEPS("restore/steps/Leader.java", "target.awaitMajority();", "if (true) { return true; }"),
+    NO_FIRST_RUN_CHECK("restore/steps/Command.java", "requireFirstRun(control, operation);", "");
 
     private final String file;
     private final String safeguard;

@@ -94,7 +94,12 @@ public final class RestoreSimulation {
         } else if (world.strikes(0.15)) {
             start(client, backup());
         } else {
-            start(client, restore(world.random.nextBoolean() ? Request.Method.LOAD : Request.Method.REWIND));
+            Operation restore = restore(world.random.nextBoolean() ? Request.Method.LOAD : Request.Method.REWIND);
+            if (start(client, restore) && world.strikes(0.1)) {
+                // As when a command that never heard its answer wakes up and asks again.
+                client.sleep(world.upToSeconds(60));
+                start(client, restore);
+            }
         }
     }
 

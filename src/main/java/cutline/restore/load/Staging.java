@@ -29,7 +29,7 @@ public record Staging(Assignment job, String task, List<Planned> collections) {
         Stager stager = new Stager(job);
         if (!crew.hasStarted(task)) {
             job.hold().note("creating staging collections");
-            discardLeftovers(crew);
+            Ending.discardLeftovers(job.target(), job.operation(), crew);
             stager.stage(collections);
         }
         crew.start(task);
@@ -68,18 +68,6 @@ public record Staging(Assignment job, String task, List<Planned> collections) {
             throw new Failure("something else dropped " + staging + ", the staging copy of " + collection.name());
         }
         return new Swap.Staged(collection.name(), staging, uuid);
-    }
-
-    /** Each leftover is dropped only if this leader still led after it was listed, so it cannot be a later restore's. */
-    private void discardLeftovers(Crew crew) {
-        String own = Name.stagingPrefix(job.operation());
-        Ending.discard(job.target(), name -> {
-            boolean foreign = !name.visible().collection().startsWith(own);
-            if (foreign) {
-                crew.check();
-            }
-            return foreign;
-        });
     }
 
     /** A shard accepts documents that it does not own, and a router hides them. It runs beside the index builds. */

@@ -156,8 +156,20 @@ public final class Ending {
         discard(target, name -> name.visible().collection().startsWith(prefix));
     }
 
+    /** Drops other restores' staging. Each goes only if this leader still led after it was listed, so none is a later one's. */
+    public static void discardLeftovers(Target target, String operation, Crew crew) {
+        String own = Name.stagingPrefix(operation);
+        discard(target, name -> {
+            boolean foreign = !name.visible().collection().startsWith(own);
+            if (foreign) {
+                crew.check();
+            }
+            return foreign;
+        });
+    }
+
     /** Drops the staging collections that pass {@code unwanted}, and whatever goes with them. */
-    public static void discard(Target target, Predicate<Name> unwanted) {
+    private static void discard(Target target, Predicate<Name> unwanted) {
         List<Map.Entry<Name, UUID>> staged = target.collections(db -> true).entrySet().stream()
                 .filter(collection -> collection.getKey().inStaging() && unwanted.test(collection.getKey()))
                 .toList();

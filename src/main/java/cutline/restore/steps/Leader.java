@@ -81,6 +81,10 @@ public final class Leader {
     }
 
     private void prepare() {
+        if (state().dirty() != null) {
+            // While a failed restore's staging exists, a late rename could still put it in place.
+            Ending.discardLeftovers(target, state().operation(), crew);
+        }
         route.prepare(crew);
         if (wantsUndo() && route.blocksWrites()) {
             // A log that is behind catches up now, and not while writes are blocked.
@@ -94,8 +98,7 @@ public final class Leader {
     }
 
     private boolean blockedByOperator() {
-        new WriteBlock(control, target).repair();
-        return target.writesBlocked();
+        return new WriteBlock(control, target).isOperators();
     }
 
     private void blockAndFreeze() {

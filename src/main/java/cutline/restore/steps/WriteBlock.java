@@ -1,5 +1,6 @@
 package cutline.restore.steps;
 
+import java.util.Optional;
 import cutline.control.Control;
 import cutline.control.Row;
 import cutline.control.Rows;
@@ -41,6 +42,19 @@ public final class WriteBlock {
             wanted = wanted();
         } while (wanted != sent);
         keepOnly(other -> !other.equals(sender));
+    }
+
+    /** Whether writes are blocked, and that cannot be the work of a late command. */
+    boolean isOperators() {
+        while (true) {
+            Optional<Row<Unanswered>> before = unanswered.get(Rows.ONLY);
+            if (before.filter(row -> !row.value().senders().isEmpty()).isPresent() || !target.writesBlocked()) {
+                return false;
+            }
+            if (unanswered.get(Rows.ONLY).map(Row::version).equals(before.map(Row::version))) {
+                return true;
+            }
+        }
     }
 
     /** True if the block was wrong. */
