@@ -52,6 +52,11 @@ need_mongodb() {
     install_tool "mongodb-$version" "MongoDB $version (mongod and mongos in $bin)" "${packages[@]}"
 }
 
+# One test sets the agents' clocks wrong with it.
+need_libfaketime() {
+  [[ -d $root/.tools/libfaketime/lib/faketime ]] || install_tool libfaketime libfaketime libfaketime
+}
+
 maven() {
   need_java
   need_program mvn maven

@@ -3,6 +3,7 @@ package cutline.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.mongodb.client.MongoDatabase;
 import cutline.base.ClusterTime;
 import cutline.control.Holder;
 import cutline.control.Result;
@@ -23,6 +24,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.bson.Document;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -115,6 +117,24 @@ class FailedRestoreIT {
         assertThat(result.done()).isFalse();
         assertThat(result.reason()).contains("/slots/", "No live data was changed");
         restores.awaitWritable();
+        restores.requireExact(restores.start(method));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {RestoreDrill.LOAD, RestoreDrill.REWIND})
+    void anIndexThatAClientBuildsPastTheBlockFailsIt(String method) {
+        Trap rename = FailPoints.delayNext(restores.router(), "renameCollection", LONGER_THAN_A_COMMAND);
+        String failed = restores.start(method);
+        rename.awaitHit();
+        MongoDatabase onShard = restores.home().primary().client().getDatabase(Tollmere.DATABASE);
+        Await.until(
+                "the notes to be restored",
+                () -> onShard.getCollection(RestoreDrill.NOTES).countDocuments() == 1);
+        onShard.runCommand(Document.parse(
+                "{createIndexes: '%s', indexes: [{key: {a: 1}, name: 'a'}], mayBypassWriteBlocking: true}"
+                        .formatted(RestoreDrill.NOTES)));
+
+        assertThat(restores.awaitEnd(failed).reason()).contains("past the write block", "mixed state");
         restores.requireExact(restores.start(method));
     }
 

@@ -33,6 +33,9 @@ record FakeRoute(World world, FakeTarget target, Orders orders, int shard, boole
     private static final String REWRITE = "rewrite ";
     private static final int LAST_ROUND = 4;
 
+    /** A successor that finds this change made does not repeat it, so it is the one to roll back. */
+    private static final int RISK_OF_A_SKIPPABLE_CHANGE = 100;
+
     @Override
     public boolean blocksWrites() {
         return true;
@@ -78,6 +81,7 @@ record FakeRoute(World world, FakeTarget target, Orders orders, int shard, boole
         }
         if (target.read().view() != wanted().view()) {
             crew.check();
+            target.mayLoseReplication(RISK_OF_A_SKIPPABLE_CHANGE);
             // The server has no fence for a view. The docs say so, and the simulation drops an edit that is too late.
             target.write(null, now -> isUndecided() ? now.withView(wanted().view()) : now);
         }

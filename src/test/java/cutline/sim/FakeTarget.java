@@ -92,14 +92,18 @@ record FakeTarget(World world, SimProcess process, String restore) implements Ta
         int term = process.riskyCall(
                 RISK_OF_A_CHANGE,
                 () -> {
-                    if (world.strikes(world.requestFaults * RISK_OF_A_CHANGE)) {
-                        world.cluster.loseReplicationFor(world.upToSeconds(20));
-                    }
+                    mayLoseReplication(RISK_OF_A_CHANGE);
                     world.cluster.change(restore, documentsOf, change);
                     return world.cluster.term();
                 },
                 FakeTarget::lost);
         world.cluster.awaitMajority(process, term);
+    }
+
+    void mayLoseReplication(int risk) {
+        if (world.strikes(world.requestFaults * risk)) {
+            world.cluster.loseReplicationFor(world.upToSeconds(20));
+        }
     }
 
     <T> T call(Supplier<T> request) {

@@ -38,7 +38,7 @@ public interface Target {
     /** Does nothing unless {@code name} is {@code uuid}. */
     void drop(Name name, UUID uuid);
 
-    /** Describes a write to a document of one of {@code collections} after {@code time}, if there was one. */
+    /** Describes a write to a document or an index of one of {@code collections} after {@code time}, if there was one. */
     Optional<String> writeSince(ClusterTime time, Set<UUID> collections);
 
     /** Removes what is left of staging once its collections are gone, for the names that pass {@code staging}. */

@@ -1,11 +1,11 @@
 package cutline.restore.steps;
 
-import java.util.Optional;
 import cutline.control.Control;
 import cutline.control.Row;
 import cutline.control.Rows;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Stream;

@@ -13,19 +13,24 @@ import org.bson.BsonRegularExpression;
 final class OplogWrites {
     private static final String LOCAL = "local";
     private static final String OPLOG = "oplog.rs";
+    private static final List<String> INDEX_COMMANDS = List.of("createIndexes", "startIndexBuild", "dropIndexes");
 
     private OplogWrites() {}
 
-    /** Describes the first write after {@code time} to one of {@code collections}. A migration only moves documents. */
+    /** Describes the first write after {@code time} to the documents or indexes of {@code collections}, migrations aside. */
     static Optional<String> first(Endpoint group, ClusterTime time, Set<UUID> collections) {
         BsonDocument write = Fields.of(
                 "op", new BsonRegularExpression("^[iud]$"),
                 "ui", Fields.of("$in", collections),
                 "fromMigrate", Fields.of("$ne", true));
+        List<BsonDocument> ofIndexes = INDEX_COMMANDS.stream()
+                .map(command -> Fields.of("o." + command, Fields.of("$exists", true)))
+                .toList();
+        BsonDocument indexChange = Fields.of("ui", Fields.of("$in", collections), "op", "c", "$or", ofIndexes);
         BsonDocument filter = Fields.of(
                 "ts", Fields.of("$gt", time.bson()),
                 "fromMigrate", Fields.of("$ne", true),
-                "$or", List.of(write, Fields.of("o.applyOps", Fields.of("$elemMatch", write))));
+                "$or", List.of(write, indexChange, Fields.of("o.applyOps", Fields.of("$elemMatch", write))));
         BsonDocument names = Fields.of("ts", 1, "ns", 1, "o.applyOps.ns", 1);
         Optional<BsonDocument> found = oldest(group, filter, names);
         if (found.isEmpty()
