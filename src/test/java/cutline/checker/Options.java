@@ -1,0 +1,74 @@
+package cutline.checker;
+
+import cutline.lab.sandbox.ClusterSpec;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Option;
+
+/** The options of {@code scripts/check}. */
+@Command(
+        name = "scripts/check",
+        description = "Checks docs/promises.md from outside, under random faults.",
+        showDefaultValues = true)
+final class Options {
+    @Option(names = "--seed", description = "Chooses the writes, steps and faults. Timing still differs between runs.")
+    long seed = 1;
+
+    @Option(names = "--runs", description = "How many runs, with seeds counting up.")
+    int runs = 1;
+
+    @Option(
+            names = "--for",
+            converter = Span.class,
+            description = "How long each run works under faults, such as 90s or 20m.")
+    Duration length = Duration.ofMinutes(2);
+
+    @Option(names = "--retain", converter = Span.class, description = "The history that Cutline is told to keep.")
+    Duration retain = Duration.ofMinutes(2);
+
+    @Option(names = "--steps", split = ",", description = "Take only these steps: ${COMPLETION-CANDIDATES}.")
+    List<Operator.Step> steps = List.of();
+
+    @Option(names = "--mongodb", description = "The sandbox's version.")
+    String mongodb = ClusterSpec.DEFAULT_VERSION;
+
+    @Option(names = "--keep", description = "Keep the history and logs of a run with no violation too.")
+    boolean keep;
+
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            description = "Show this.")
+    boolean help;
+
+    @ArgGroup(exclusive = false, heading = "Instead of a sandbox, with no faults of the checker's own:%n")
+    @Nullable
+    Existing existing;
+
+    /** A cluster and store that someone else runs, and breaks. */
+    static final class Existing {
+        @Option(names = "--cluster", required = true, description = "A mongos of an empty cluster whose agents run.")
+        String cluster;
+
+        @Option(names = "--store", required = true, description = "An unused s3://BUCKET/PREFIX.")
+        String store;
+
+        @Option(names = "--endpoint", description = "The store's address, as agents reach it too.")
+        @Nullable
+        String endpoint;
+
+        @Option(names = "--majority-may-fail", description = "A failed backup is then no violation.")
+        boolean majorityMayFail;
+    }
+
+    static final class Span implements ITypeConverter<Duration> {
+        @Override
+        public Duration convert(String text) {
+            return Duration.parse("PT" + text);
+        }
+    }
+}

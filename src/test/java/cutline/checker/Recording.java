@@ -1,0 +1,112 @@
+package cutline.checker;
+
+import com.mongodb.ConnectionString;
+import com.mongodb.MongoClientSettings;
+import com.mongodb.WriteConcern;
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoClients;
+import cutline.checker.act.Auditor;
+import cutline.checker.act.Backups;
+import cutline.checker.act.Camera;
+import cutline.checker.act.Clients;
+import cutline.checker.act.Database;
+import cutline.checker.act.Restores;
+import cutline.checker.act.Terminal;
+import cutline.checker.fault.Nemesis;
+import cutline.checker.fault.Rig;
+import cutline.checker.record.Era;
+import cutline.checker.record.History;
+import cutline.checker.record.Picture;
+import cutline.lab.sandbox.Checkout;
+import cutline.lab.sandbox.Cli;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One run: set up, work under faults, then heal, back up once more and read the store alone. */
+final class Recording {
+    private static final int SILENCE_LIMIT_MINUTES = 3;
+
+    private final Options options;
+    private final Dice dice;
+    private final Path folder;
+    private final History history;
+
+    Recording(Options options, long seed, Path folder, History history) {
+        this.options = options;
+        this.dice = new Dice(new SplittableRandom(seed));
+        this.folder = folder;
+        this.history = history;
+    }
+
+    void make() throws IOException {
+        Options.Existing existing = options.existing;
+        if (existing != null) {
+            List<String> store = new ArrayList<>(List.of(existing.store));
+            if (existing.endpoint != null) {
+                store.addAll(List.of("--endpoint", existing.endpoint));
+            }
+            Cli cli = Cli.of(
+                    Checkout.launcher(), Map.of("CUTLINE_CLUSTER", existing.cluster), folder.resolve("commands"));
+            drive(existing.cluster, new Terminal(cli, history, store), null);
+            return;
+        }
+        try (Rig rig = new Rig(folder, options.mongodb)) {
+            List<String> store = List.of(rig.sandbox().store().url(), "--endpoint", rig.endpoint());
+            try {
+                drive(rig.sandbox().cluster().uri(), new Terminal(rig.sandbox().cli(), history, store), rig);
+            } finally {
+                rig.sandbox().destroyCluster();
+                rig.recordStoreInto(history);
+            }
+        }
+    }
+
+    private void drive(String uri, Terminal terminal, @Nullable Rig rig) {
+        try (MongoClient client = connect(uri)) {
+            Database database = new Database(client);
+            database.seed(dice.split());
+            Camera camera = new Camera(database, history);
+            history.add(new Era(camera.now().mark()));
+            String retain = options.retain.toSeconds() + "s";
+            terminal.insist(terminal.withStore("--store", "init", "--schedule", "off", "--retain", retain));
+            Auditor auditor = new Auditor(terminal, camera, history, folder);
+            Backups backups = new Backups(terminal, camera, auditor, history);
+            try (Clients clients = new Clients(database, camera, history, dice.split())) {
+                clients.start();
+                backups.hourlyForSure();
+                try (auditor;
+                        Nemesis nemesis = rig == null ? null : new Nemesis(rig, history, dice.split())) {
+                    auditor.start(dice.split());
+                    if (nemesis != null) {
+                        nemesis.start();
+                    }
+                    Restores restores = new Restores(terminal, database, clients, camera, history, options.retain);
+                    new Operator(backups, restores, nemesis, history)
+                            .work(Instant.now().plus(options.length), options.steps, dice.split());
+                }
+            }
+            Picture last = backups.hourlyForSure();
+            terminal.run("prune");
+            terminal.run("verify");
+            if (rig != null) {
+                rig.loseCluster();
+            }
+            auditor.readStoreAlone(last, dice.split());
+        }
+    }
+
+    private static MongoClient connect(String uri) {
+        return MongoClients.create(MongoClientSettings.builder()
+                .applyConnectionString(new ConnectionString(uri))
+                .writeConcern(WriteConcern.MAJORITY)
+                .applyToSocketSettings(socket -> socket.readTimeout(SILENCE_LIMIT_MINUTES, TimeUnit.MINUTES))
+                .build());
+    }
+}

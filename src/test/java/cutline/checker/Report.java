@@ -1,0 +1,77 @@
+package cutline.checker;
+
+import cutline.checker.record.Command;
+import cutline.checker.record.History;
+import cutline.checker.record.Operation;
+import cutline.checker.record.Outage;
+import cutline.checker.record.Reading;
+import cutline.checker.record.StoreWrite;
+import cutline.checker.record.Write;
+import cutline.checker.rules.Verdict;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** One run's figures and violations. {@code breakdown} is why the run ended early, if it did. */
+record Report(
+        long seed,
+        int faults,
+        int operations,
+        String figures,
+        Verdict verdict,
+        @Nullable RuntimeException breakdown) {
+    static Report of(long seed, History history, Verdict verdict, @Nullable RuntimeException breakdown) {
+        List<Write> writes = history.all(Write.class);
+        List<Command> commands = history.all(Command.class);
+        List<StoreWrite> stored = history.all(StoreWrite.class);
+        List<Outage> faults = history.all(Outage.class);
+        String figures = String.join(
+                "\n  ",
+                "faults " + count(faults, Outage::kind),
+                "client writes " + count(writes, write -> write.isAcknowledged() ? "acknowledged" : "unknown"),
+                "backups and restores " + count(history.all(Operation.class), Report::kind),
+                "commands by exit status " + count(commands, command -> command.verb() + " " + command.status()),
+                "documents compared in get and export "
+                        + history.all(Reading.class).stream()
+                                .mapToInt(read -> read.state().documents().size())
+                                .sum(),
+                "store writes " + count(stored, write -> write.method() + " " + write.status()),
+                "checks "
+                        + verdict.checks().entrySet().stream()
+                                .map(entry -> entry.getKey().name() + "=" + entry.getValue())
+                                .toList());
+        return new Report(
+                seed, faults.size(), writes.size() + commands.size() + stored.size(), figures, verdict, breakdown);
+    }
+
+    boolean passed() {
+        return verdict.violations().isEmpty() && breakdown == null;
+    }
+
+    @Override
+    public String toString() {
+        String violations = verdict.violations().stream()
+                .map(violation ->
+                        "\nVIOLATION with seed " + seed + " of " + violation.promise() + "\n  " + violation.evidence())
+                .collect(Collectors.joining());
+        return "Seed " + seed + "\n  " + figures + violations
+                + (breakdown == null ? "" : "\nThe run ended early: " + breakdown);
+    }
+
+    private static String kind(Operation operation) {
+        List<String> arguments = operation.request().arguments();
+        String method = arguments.contains("--method") ? " " + arguments.get(arguments.indexOf("--method") + 1) : "";
+        return operation.request().verb()
+                + method
+                + (arguments.contains("--full") ? " full" : "")
+                + (arguments.contains("--only") ? " part " : " ")
+                + operation.outcome().text("state");
+    }
+
+    private static <T> Map<String, Long> count(List<T> events, Function<T, String> kind) {
+        return events.stream().collect(Collectors.groupingBy(kind, TreeMap::new, Collectors.counting()));
+    }
+}

@@ -1,0 +1,107 @@
+package cutline.checker.act;
+
+import cutline.checker.Dice;
+import cutline.checker.Loops;
+import cutline.checker.record.Biography;
+import cutline.checker.record.Command;
+import cutline.checker.record.History;
+import cutline.checker.record.Key;
+import cutline.checker.record.Mark;
+import cutline.checker.record.Names;
+import cutline.checker.record.Picture;
+import cutline.checker.record.Reading;
+import cutline.checker.record.Times;
+import cutline.lab.sandbox.Folders;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A second person, who only reads: status, list, get, export, history and verify, whatever else is going on. */
+public final class Auditor implements AutoCloseable {
+    private final Terminal terminal;
+    private final Camera camera;
+    private final History history;
+    private final Path folder;
+    private final Loops loops = new Loops();
+
+    public Auditor(Terminal terminal, Camera camera, History history, Path folder) {
+        this.terminal = terminal;
+        this.camera = camera;
+        this.history = history;
+        this.folder = folder;
+    }
+
+    public void start(Dice dice) {
+        Dice glances = dice.split();
+        loops.repeat(() -> glances.seconds(2, 5), () -> terminal.run("status"));
+        loops.repeat(() -> dice.seconds(0, 1), () -> audit(dice));
+    }
+
+    /** With no fault left and no cluster, each of these must get its answer from the store. */
+    public void readStoreAlone(Picture last, Dice dice) {
+        terminal.insist(terminal.withStore("--from", "list"));
+        terminal.insist(terminal.withStore("--from", "verify"));
+        terminal.until("an export from the store alone", () -> export(last.mark(), true), Reading::isAnswer);
+        terminal.until("a get from the store alone", () -> get(last.mark(), anyKey(dice), true), Reading::isAnswer);
+    }
+
+    Reading export(Mark mark, boolean fromStore) {
+        Path dump = Folders.createTemporary(folder, "export");
+        Command command = run(fromStore, "export", "--time", Times.spell(mark.time()), "--out", dump.toString());
+        Census census = new Census();
+        if (command.succeeded()) {
+            census.addDump(dump);
+        }
+        Folders.delete(dump);
+        return history.add(
+                new Reading(command, mark, mark.covers(), census.state().only(mark.covers())));
+    }
+
+    @Override
+    public void close() {
+        loops.close();
+    }
+
+    private void audit(Dice dice) {
+        boolean fromStore = dice.oneIn(3);
+        Command list = run(fromStore, "list");
+        List<Picture> album = camera.album();
+        // Now and then a time that may be too new or too old, which must be refused or right.
+        List<Picture> listed = Stream.concat(
+                        Stream.of(album.getLast(), album.getFirst()),
+                        album.stream()
+                                .filter(picture ->
+                                        list.listsRestorable(picture.mark().time())))
+                .toList();
+        Key key = anyKey(dice);
+        switch (dice.below(6)) {
+            case 0 -> run(fromStore, "verify");
+            case 1 -> {
+                Command versions = run(fromStore, "history", key.namespace(), "--id", "" + key.id());
+                history.add(new Biography(key, list, versions, run(fromStore, "list")));
+            }
+            default -> {
+                get(dice.pick(listed).mark(), key, fromStore);
+                export(dice.pick(listed).mark(), fromStore);
+            }
+        }
+    }
+
+    private Reading get(Mark mark, Key key, boolean fromStore) {
+        Command command =
+                run(fromStore, "get", key.namespace(), "--id", "" + key.id(), "--time", Times.spell(mark.time()));
+        Census census = new Census();
+        if (command.succeeded()) {
+            census.add(key.namespace(), command.json());
+        }
+        return history.add(new Reading(command, mark, key::equals, census.state()));
+    }
+
+    private Command run(boolean fromStore, String... arguments) {
+        return terminal.run(fromStore ? terminal.withStore("--from", arguments) : arguments);
+    }
+
+    private static Key anyKey(Dice dice) {
+        return new Key(dice.pick(Names.BUSY), dice.below(Writer.HOT_KEYS));
+    }
+}

@@ -1,0 +1,125 @@
+package cutline.checker.act;
+
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+
+import cutline.checker.Dice;
+import cutline.checker.fault.Nemesis;
+import cutline.checker.record.Command;
+import cutline.checker.record.Contest;
+import cutline.checker.record.History;
+import cutline.checker.record.MajorityLoss;
+import cutline.checker.record.Operation;
+import cutline.checker.record.Picture;
+import cutline.checker.record.Times;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** What an operator does with backups. */
+public record Backups(Terminal terminal, Camera camera, Auditor auditor, History history) {
+    /** About ten seconds, so that faults meet it. */
+    private static final String[] SLOW = {"backup", "--full", "--max-rate", "150KB", "--no-wait"};
+    /** Hours. */
+    private static final String[] ENDLESS = {"backup", "--full", "--max-rate", "200", "--no-wait"};
+
+    private static final int RACERS = 3;
+
+    public Optional<Picture> hourly() {
+        terminal.awaitIdle();
+        return finish(terminal.run("backup"), false);
+    }
+
+    /** Until one is done and its time has been read. */
+    public Picture hourlyForSure() {
+        return terminal.until("a good backup", this::hourly, Optional::isPresent)
+                .orElseThrow();
+    }
+
+    public void full() {
+        terminal.awaitIdle();
+        finish(terminal.run(SLOW), false);
+    }
+
+    /** The cancel races the backup's end. */
+    public void cancelled(Dice dice) {
+        terminal.awaitIdle();
+        Command request = terminal.run(SLOW);
+        sleepUninterruptibly(dice.seconds(0, 14));
+        terminal.run("cancel");
+        finish(request, true);
+    }
+
+    public void throughBlackout(Nemesis nemesis, Dice dice) {
+        terminal.awaitIdle();
+        List<Command> request = new ArrayList<>();
+        nemesis.blackOutAfter(() -> {
+            request.add(terminal.run(SLOW));
+            sleepUninterruptibly(dice.seconds(0, 10));
+        });
+        finish(request.getFirst(), false);
+    }
+
+    /** Backups race for the lock. Then one more backup and a restore ask for it. */
+    public void contest() {
+        terminal.awaitIdle();
+        List<Command> rivals = new ArrayList<>();
+        Stream.generate(() -> CompletableFuture.supplyAsync(() -> terminal.run(ENDLESS), Thread::startVirtualThread))
+                .limit(RACERS)
+                .toList()
+                .forEach(racer -> rivals.add(racer.join()));
+        if (rivals.stream().anyMatch(Command::succeeded)) {
+            rivals.add(terminal.run(ENDLESS));
+            String time = Times.spell(
+                    camera.album().get(camera.album().size() / 2).mark().time());
+            rivals.add(terminal.run("restore", "--time", time, "--yes", "--no-wait"));
+        }
+        history.add(new Contest(rivals));
+        cancelAll();
+        rivals.stream().filter(Command::succeeded).forEach(rival -> terminal.follow(rival, true));
+    }
+
+    public void withoutMajority(Nemesis nemesis, Dice dice) {
+        terminal.awaitIdle();
+        Command request = terminal.run(ENDLESS);
+        if (request.succeeded()) {
+            nemesis.withoutMajority(dice, group -> {
+                Instant lost = Instant.now();
+                String[] wait = terminal.withStore("--from", "wait", request.text("id"));
+                history.add(new MajorityLoss(group, lost, terminal.run(wait)));
+            });
+        }
+        cancelAll();
+        terminal.follow(request, true);
+    }
+
+    /** Deleting an hourly backup must leave its time restorable. */
+    public void tidy() {
+        Optional<Picture> older = hourly();
+        hourly();
+        terminal.awaitIdle();
+        older.map(Picture::backup).ifPresent(id -> terminal.run("delete", id));
+        terminal.run("prune");
+        older.ifPresent(picture -> auditor.export(picture.mark(), false));
+    }
+
+    private void cancelAll() {
+        terminal.until(
+                "nothing to be left to cancel",
+                () -> terminal.run("cancel"),
+                answer -> answer.status() == Command.REFUSED);
+    }
+
+    private Optional<Picture> finish(Command request, boolean cancelSent) {
+        Operation backup = terminal.follow(request, cancelSent);
+        if (!backup.isDone()) {
+            return Optional.empty();
+        }
+        Optional<Picture> picture =
+                camera.tryBackup(backup.id(), Times.parse(backup.outcome().text("time")));
+        picture.ifPresent(taken -> auditor.export(taken.mark(), false));
+        return picture;
+    }
+}

@@ -1,0 +1,87 @@
+package cutline.checker.fault;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.concurrent.CountDownLatch;
+
+/** One agent's way to MongoDB, as a SOCKS5 relay to loopback. While it is cut, bytes wait; then they arrive late. */
+final class Cable implements AutoCloseable {
+    private static final byte[] NO_LOGIN = {5, 0};
+    private static final byte[] CONNECTED = {5, 0, 0, 1, 0, 0, 0, 0, 0, 0};
+    private static final int IPV4 = 1;
+    private static final int BUFFER_BYTES = 16_384;
+
+    private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+    private volatile CountDownLatch mended = new CountDownLatch(0);
+
+    Cable() throws IOException {
+        Thread.startVirtualThread(this::accept);
+    }
+
+    String uriOptions() {
+        return "/?proxyHost=127.0.0.1&proxyPort=" + listener.getLocalPort();
+    }
+
+    void cut() {
+        mended = new CountDownLatch(1);
+    }
+
+    void mend() {
+        mended.countDown();
+    }
+
+    @Override
+    public void close() throws IOException {
+        listener.close();
+        mend();
+    }
+
+    private void accept() {
+        try {
+            while (true) {
+                Socket agent = listener.accept();
+                Thread.startVirtualThread(() -> serve(agent));
+            }
+        } catch (IOException e) {
+            // The cable was closed.
+        }
+    }
+
+    private void serve(Socket agent) {
+        try (agent;
+                Socket server = new Socket(InetAddress.getLoopbackAddress(), requestedPort(agent))) {
+            agent.getOutputStream().write(CONNECTED);
+            Thread.startVirtualThread(() -> copy(server, agent));
+            copy(agent, server);
+        } catch (IOException e) {
+            // The server is down, which the agent learns from its closed socket.
+        }
+    }
+
+    private static int requestedPort(Socket agent) throws IOException {
+        DataInputStream in = new DataInputStream(agent.getInputStream());
+        in.skipNBytes(1);
+        in.skipNBytes(in.readUnsignedByte());
+        agent.getOutputStream().write(NO_LOGIN);
+        in.skipNBytes(3);
+        in.skipNBytes(in.readUnsignedByte() == IPV4 ? Integer.BYTES : in.readUnsignedByte());
+        return in.readUnsignedShort();
+    }
+
+    private void copy(Socket from, Socket to) {
+        byte[] buffer = new byte[BUFFER_BYTES];
+        try (to) {
+            to.setTcpNoDelay(true);
+            for (int count; (count = from.getInputStream().read(buffer)) >= 0; ) {
+                Uninterruptibles.awaitUninterruptibly(mended);
+                to.getOutputStream().write(buffer, 0, count);
+            }
+        } catch (IOException e) {
+            // One side has gone, and closing tells the other.
+        }
+    }
+}

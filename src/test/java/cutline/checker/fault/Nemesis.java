@@ -1,0 +1,128 @@
+package cutline.checker.fault;
+
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+
+import cutline.checker.Dice;
+import cutline.checker.Loops;
+import cutline.checker.record.Command;
+import cutline.checker.record.History;
+import cutline.checker.record.Outage;
+import cutline.lab.sandbox.Child;
+import cutline.lab.sandbox.Node;
+import cutline.lab.sandbox.ReplicaSet;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
+
+/** Keeps breaking the store and one node of each group, all at once. A majority goes only when the operator asks. */
+public final class Nemesis implements AutoCloseable {
+    private static final int LONGEST_FAULT_S = 16;
+    private static final int LONGEST_GROUP_REST_S = 24;
+    private static final int LONGEST_STORE_REST_S = 50;
+
+    private final Rig rig;
+    private final History history;
+    private final Dice dice;
+    private final Map<ReplicaSet, NodeFaults> groups = new LinkedHashMap<>();
+    private final ReadWriteLock turn = new ReentrantReadWriteLock(true);
+    private final Loops loops = new Loops();
+
+    public Nemesis(Rig rig, History history, Dice dice) {
+        this.rig = rig;
+        this.history = history;
+        this.dice = dice;
+        rig.sandbox().cluster().groups().forEach(group -> groups.put(group, new NodeFaults(rig, group, history)));
+    }
+
+    public void start() {
+        groups.forEach((group, faults) -> lane(LONGEST_GROUP_REST_S, own -> breakNode(group, faults, own)));
+        lane(LONGEST_STORE_REST_S, this::breakStore);
+    }
+
+    /** Kills two members of one group for as long as {@code meanwhile} runs. It is told the group's name. */
+    public void withoutMajority(Dice own, Consumer<String> meanwhile) {
+        holding(turn.writeLock(), () -> {
+            ReplicaSet group = own.pick(List.copyOf(groups.keySet()));
+            Instant from = Instant.now();
+            own.shuffled(group.members()).stream().skip(1).forEach(Node::kill);
+            meanwhile.accept(group.name());
+            groups.values().forEach(NodeFaults::heal);
+            history.add(new Outage("KILL_MAJORITY", group.name(), from, Instant.now(), true));
+        });
+    }
+
+    /** Runs {@code first}, then kills every agent, every member and the store, and starts them again. */
+    public void blackOutAfter(Runnable first) {
+        holding(turn.writeLock(), () -> {
+            first.run();
+            Instant from = Instant.now();
+            rig.sandbox().store().process().kill();
+            rig.sandbox().agents().forEach(Child::kill);
+            List<Node> members = rig.sandbox().cluster().members();
+            members.forEach(Node::kill);
+            members.forEach(member -> member.process().start());
+            rig.sandbox().store().start();
+            groups.values().forEach(NodeFaults::heal);
+            history.add(new Outage("KILL_EVERYTHING", "all", from, Instant.now(), true));
+        });
+    }
+
+    /** Returns once everything is well. */
+    @Override
+    public void close() {
+        loops.close();
+    }
+
+    private void lane(int longestRestSeconds, Consumer<Dice> fault) {
+        Dice own = dice.split();
+        loops.repeat(() -> own.seconds(1, longestRestSeconds), () -> holding(turn.readLock(), () -> fault.accept(own)));
+    }
+
+    private void breakNode(ReplicaSet group, NodeFaults faults, Dice own) {
+        NodeFaults.Kind kind = own.pick(List.of(NodeFaults.Kind.values()));
+        Node anyone = own.pick(group.members());
+        Node chosen = switch (own.below(4)) {
+            case 0 -> anyone;
+            case 1 -> group.primary();
+            default -> holder(group).orElse(anyone);
+        };
+        Instant from = Instant.now();
+        Node hit = faults.inject(kind, chosen, own.seconds(1, LONGEST_FAULT_S));
+        history.add(new Outage(kind.name(), hit.name(), from, Instant.now(), false));
+    }
+
+    private void breakStore(Dice own) {
+        StoreFaults.Kind kind = own.pick(List.of(StoreFaults.Kind.values()));
+        Instant from = Instant.now();
+        new StoreFaults(rig).inject(kind, own.seconds(1, LONGEST_FAULT_S), new Random(own.below(Integer.MAX_VALUE)));
+        history.add(new Outage(kind.name(), "store", from, Instant.now(), false));
+        sleepUninterruptibly(Duration.ofSeconds(1));
+    }
+
+    private Optional<Node> holder(ReplicaSet group) {
+        return history.answers("status").reversed().stream()
+                .limit(1)
+                .flatMap(status -> status.part("operation").stream())
+                .flatMap(operation -> Command.rows(operation, "groups").stream())
+                .flatMap(row -> group.members().stream()
+                        .filter(member -> member.address().equals(Command.text(row, "holder"))))
+                .findFirst();
+    }
+
+    private static void holding(Lock lock, Runnable action) {
+        lock.lock();
+        try {
+            action.run();
+        } finally {
+            lock.unlock();
+        }
+    }
+}

@@ -1,0 +1,178 @@
+package cutline.checker.fault;
+
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+
+import com.mongodb.MongoException;
+import cutline.checker.record.History;
+import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.Child;
+import cutline.lab.sandbox.Folders;
+import cutline.lab.sandbox.Node;
+import cutline.lab.sandbox.ReplicaSet;
+import cutline.lab.server.Fault;
+import cutline.lab.server.FaultyStoreProxy.Rule;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.bson.Document;
+import org.jspecify.annotations.Nullable;
+
+/** The ways to break one member of a group, or its agent. Each returns once the group is whole again. */
+final class NodeFaults {
+    private static final Duration UNREPLICATED = Duration.ofSeconds(2);
+
+    enum Kind {
+        KILL_AGENT,
+        STOP_AGENT,
+        PAUSE_AGENT,
+        CUT_AGENT_FROM_STORE,
+        CUT_AGENT_FROM_DATABASE,
+        CUT_AGENT_FROM_BOTH,
+        KILL_MEMBER,
+        PAUSE_MEMBER,
+        ROLL_BACK_PRIMARY,
+        EMPTY_DISK,
+        OLD_DISK
+    }
+
+    private final Rig rig;
+    private final ReplicaSet group;
+    private final History history;
+    private @Nullable Node copied;
+
+    NodeFaults(Rig rig, ReplicaSet group, History history) {
+        this.rig = rig;
+        this.group = group;
+        this.history = history;
+    }
+
+    /** Returns the member that was hit, as some faults choose their own. */
+    Node inject(Kind kind, Node chosen, Duration span) {
+        Node member = switch (kind) {
+            case ROLL_BACK_PRIMARY -> group.primary();
+            case OLD_DISK -> copied == null ? chosen : copied;
+            default -> chosen;
+        };
+        history.note("injecting " + kind + " on " + member + " for " + span);
+        Child agent = rig.sandbox().agent(member);
+        switch (kind) {
+            case KILL_AGENT -> during(span, agent::kill, agent::start);
+            case STOP_AGENT -> during(span, agent::stop, agent::start);
+            case PAUSE_AGENT -> during(span, agent::pause, agent::resume);
+            case CUT_AGENT_FROM_STORE -> withoutStore(agent, () -> sleepUninterruptibly(span));
+            case CUT_AGENT_FROM_DATABASE -> withoutDatabase(member, span);
+            case CUT_AGENT_FROM_BOTH -> withoutStore(agent, () -> withoutDatabase(member, span));
+            case KILL_MEMBER -> during(span, member::kill, member::start);
+            case PAUSE_MEMBER -> during(span, member::pause, member::resume);
+            case ROLL_BACK_PRIMARY -> rollBack(member, span);
+            case EMPTY_DISK -> emptyDisk(member, agent);
+            case OLD_DISK -> oldDisk(member);
+        }
+        heal();
+        return member;
+    }
+
+    /** Starts whatever is down, and waits for every member to serve. */
+    void heal() {
+        group.members().forEach(member -> member.process().start());
+        Await.until(
+                "all of " + group.name() + " to be well",
+                () -> group.members().stream().allMatch(this::isWell));
+        group.primary();
+    }
+
+    private boolean isWell(Node member) {
+        if (!member.process().isAlive()) {
+            history.note(member + " ended by itself, so it gets a new disk");
+            awaitSuccessor();
+            member.wipe();
+            member.start();
+        }
+        rig.sandbox().agent(member).start();
+        return member.isPrimary() || member.isSecondary();
+    }
+
+    private static void during(Duration span, Runnable begin, Runnable end) {
+        begin.run();
+        sleepUninterruptibly(span);
+        end.run();
+    }
+
+    private void withoutStore(Child agent, Runnable meanwhile) {
+        long pid = agent.handle().pid();
+        try (Rule _ = rig.proxy().inject(call -> call.pid() == pid, Fault.HOLD)) {
+            meanwhile.run();
+        }
+    }
+
+    private void withoutDatabase(Node member, Duration span) {
+        during(span, rig.cable(member)::cut, rig.cable(member)::mend);
+    }
+
+    /** The primary takes writes that reach nobody, and dies. */
+    private void rollBack(Node primary, Duration span) {
+        List<Node> others = group.members().stream()
+                .filter(member -> !member.equals(primary))
+                .toList();
+        during(UNREPLICATED, () -> others.forEach(other -> stopReplication(other, "alwaysOn")), primary::kill);
+        others.forEach(other -> stopReplication(other, "off"));
+        sleepUninterruptibly(span);
+        awaitSuccessor();
+    }
+
+    private static void stopReplication(Node member, String mode) {
+        Document command = new Document("configureFailPoint", "stopReplProducer").append("mode", mode);
+        Await.until(
+                member + " to take a fail point", () -> member.admin(command).containsKey("ok"));
+    }
+
+    private void emptyDisk(Node member, Child agent) {
+        agent.kill();
+        member.wipe();
+        Folders.delete(rig.sandbox().stateFolder(member));
+        Folders.create(rig.sandbox().stateFolder(member));
+        awaitSuccessor();
+    }
+
+    /** The first time it copies a member's disk, and the next time it puts that copy back. */
+    private void oldDisk(Node member) {
+        Path copy = rig.oldDisk(group.name());
+        member.kill();
+        if (copied == null) {
+            copy(member.dataFolder(), copy);
+            copied = member;
+        } else {
+            Folders.delete(member.dataFolder());
+            copy(copy, member.dataFolder());
+            Folders.delete(copy);
+            copied = null;
+            awaitSuccessor();
+        }
+    }
+
+    /** A member that forgot what it acknowledged must not vote until both others hold it, or MongoDB itself loses it. */
+    private void awaitSuccessor() {
+        Document note = Document.parse("{appendOplogNote: 1, data: {}, writeConcern: {w: 'majority', wtimeout: 5000}}");
+        Await.until("a majority write in " + group.name(), () -> {
+            try {
+                return !group.primary().admin(note).containsKey("writeConcernError");
+            } catch (MongoException e) {
+                return false;
+            }
+        });
+    }
+
+    private static void copy(Path from, Path to) {
+        try (Stream<Path> files = Files.walk(from)) {
+            for (Path file : files.toList()) {
+                Files.copy(file, to.resolve(from.relativize(file)));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,94 @@
+package cutline.checker.fault;
+
+import com.github.luben.zstd.Zstd;
+import cutline.checker.record.History;
+import cutline.checker.record.StoreWrite;
+import cutline.checker.record.StoredObject;
+import cutline.lab.server.Fault;
+import cutline.lab.server.FaultyStoreProxy;
+import cutline.lab.server.StoreCall;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.bson.BsonDocument;
+import org.bson.RawBsonDocument;
+import org.jspecify.annotations.Nullable;
+
+/** Records the store's answers, and looks at each object before it is deleted. It reads links by docs/format.md. */
+final class StoreTap {
+    private static final int LENGTH_OFFSET = 8;
+    private static final int HEADER_BYTES = 12;
+
+    private final FaultyStoreProxy proxy;
+    private final Path buckets;
+    private final Map<String, StoredObject> objects = new ConcurrentHashMap<>();
+
+    StoreTap(FaultyStoreProxy proxy, Path buckets) {
+        this.proxy = proxy;
+        this.buckets = buckets;
+        proxy.inject(this::watch, Fault.NONE);
+    }
+
+    void recordInto(History history) {
+        for (FaultyStoreProxy.Exchange exchange : proxy.exchanges()) {
+            StoreCall call = exchange.call();
+            if (call.isPut() || isDelete(call)) {
+                history.add(new StoreWrite(
+                        call.method(),
+                        call.target(),
+                        call.pid(),
+                        call.bodyBytes(),
+                        exchange.status(),
+                        exchange.answered()));
+            }
+        }
+        objectsOnDisk();
+        objects.values().forEach(history::add);
+    }
+
+    /** Also finds what the store saved just before it was killed, and never answered for. */
+    private void objectsOnDisk() {
+        proxy.exchanges().stream()
+                .map(FaultyStoreProxy.Exchange::call)
+                .filter(StoreCall::isPut)
+                .forEach(call -> look(call.target(), null));
+    }
+
+    /** Matches no call, so that the rules after it apply. */
+    private boolean watch(StoreCall call) {
+        if (isDelete(call)) {
+            look(call.target(), call.arrived());
+        }
+        return false;
+    }
+
+    private void look(String key, @Nullable Instant deleteAsked) {
+        objects.computeIfAbsent(key, _ -> {
+            try {
+                byte[] bytes = Files.readAllBytes(buckets.resolve(key.substring(1)));
+                return new StoredObject(key, bytes.length, key.contains("/links/") ? decode(bytes) : null, deleteAsked);
+            } catch (NoSuchFileException e) {
+                return null;
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+
+    private static BsonDocument decode(byte[] frame) {
+        byte[] compressed = Arrays.copyOfRange(frame, HEADER_BYTES, frame.length - Integer.BYTES);
+        return new RawBsonDocument(
+                Zstd.decompress(compressed, ByteBuffer.wrap(frame).getInt(LENGTH_OFFSET)));
+    }
+
+    private static boolean isDelete(StoreCall call) {
+        return call.method().equals("DELETE");
+    }
+}

@@ -1,0 +1,26 @@
+package cutline.checker.record;
+
+import java.util.List;
+
+/** The checker's databases and collections. */
+public final class Names {
+    /** Its collections keep their names, so a past snapshot of them can always be read. */
+    public static final String STEADY = "steady";
+    /** Its collections come, go and are renamed. */
+    public static final String CHURN = "churn";
+
+    public static final String PARCELS = STEADY + ".parcels";
+    public static final String SCANS = STEADY + ".scans";
+    public static final String DEPOTS = STEADY + ".depots";
+    public static final String ACCOUNTS = STEADY + ".accounts";
+    /** Written only while a restore runs. */
+    public static final String LATE = STEADY + ".late";
+
+    public static final List<String> BUSY = List.of(PARCELS, SCANS, DEPOTS, ACCOUNTS);
+
+    private Names() {}
+
+    public static boolean isSteady(String namespace) {
+        return namespace.startsWith(STEADY + ".");
+    }
+}

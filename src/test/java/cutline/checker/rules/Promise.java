@@ -1,0 +1,29 @@
+package cutline.checker.rules;
+
+/** The rows of docs/promises.md that the checker holds a history against. */
+public enum Promise {
+    EXACT_TIME("Every majority-acknowledged write at or before T is present, and none after T"),
+    FENCE("Only the current holder's writes are kept, and a stale holder's are rejected"),
+    ONE_OPERATION("At most one backup or restore runs, and a conflicting command is refused with the reason"),
+    COMPLETES("With a majority of every group up, work is delayed but completes"),
+    MAJORITY_LOSS("With a majority of a group lost, a backup is marked failed within 75 s"),
+    ONE_OUTCOME("The first outcome stands for ever"),
+    RESTORE("A restore reports success at exactly T or reports failure"),
+    LIVE_DATA("Outside a restore, the cluster holds what its clients wrote"),
+    KEPT("What was confirmed as saved stays restorable until it expires"),
+    EXPIRES("History older than --retain goes"),
+    HISTORY("history lists each version of a document with its time"),
+    VERIFY("verify finds nothing in an undamaged store"),
+    INTERFACE("Exit statuses and JSON are as documented");
+
+    private final String words;
+
+    Promise(String words) {
+        this.words = words;
+    }
+
+    @Override
+    public String toString() {
+        return name() + " (" + words + ")";
+    }
+}
