@@ -29,19 +29,32 @@ public final class Parallel {
                 results.add(finished.submit(() -> work.apply(item)));
             }
             for (int i = 0; i < results.size(); i++) {
-                finished.take().get();
+                await(finished.take());
             }
             return results.stream().map(Future::resultNow).toList();
+        } catch (InterruptedException e) {
+            throw cancelled();
+        } finally {
+            pool.shutdownNow();
+        }
+    }
+
+    /** Waits for work that was started elsewhere, and throws what it threw. */
+    public static <T> T await(Future<T> work) {
+        try {
+            return work.get();
         } catch (ExecutionException e) {
             Throwable cause = e.getCause() == null ? e : e.getCause();
             Throwables.throwIfUnchecked(cause);
             throw new IllegalStateException(cause);
         } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new CancellationException("interrupted");
-        } finally {
-            pool.shutdownNow();
+            throw cancelled();
         }
+    }
+
+    static CancellationException cancelled() {
+        Thread.currentThread().interrupt();
+        return new CancellationException("interrupted");
     }
 
     public static <T> void forEach(int threads, Collection<T> items, Consumer<T> work) {

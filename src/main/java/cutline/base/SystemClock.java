@@ -2,7 +2,6 @@ package cutline.base;
 
 import java.time.Duration;
 import java.time.Instant;
-import java.util.concurrent.CancellationException;
 
 /** The real clock. */
 public final class SystemClock implements Clock {
@@ -21,8 +20,7 @@ public final class SystemClock implements Clock {
         try {
             Thread.sleep(duration);
         } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new CancellationException("interrupted");
+            throw Parallel.cancelled();
         }
     }
 }

@@ -3,6 +3,7 @@ package cutline.cli;
 import com.google.common.base.Ascii;
 import cutline.archive.Outcome;
 import cutline.archive.Span;
+import cutline.backup.Ending;
 import cutline.control.Holder;
 import cutline.control.Operation;
 import cutline.control.Settings;
@@ -44,7 +45,7 @@ final class StatusJson {
     }
 
     static BsonDocument backup(Outcome outcome) {
-        return Outcomes.json(Waiter.resultOf(outcome))
+        return Outcomes.json(Ending.resultOf(outcome))
                 .append("full", BsonBoolean.valueOf(outcome.full()))
                 .append("ended", new BsonString(outcome.endedAt().toString()));
     }

@@ -2,7 +2,7 @@ package cutline.cli;
 
 import com.mongodb.MongoException;
 import cutline.archive.Archive;
-import cutline.archive.Outcome;
+import cutline.backup.Ending;
 import cutline.base.Clock;
 import cutline.base.Failure;
 import cutline.control.Control;
@@ -116,19 +116,8 @@ final class Waiter {
     private Optional<Result> askStore() {
         return store.flatMap(address -> {
             try (ObjectStore opened = stores.apply(address)) {
-                return new Archive(opened).outcome(id).map(Waiter::resultOf);
+                return new Archive(opened).outcome(id).map(Ending::resultOf);
             }
         });
-    }
-
-    static Result resultOf(Outcome outcome) {
-        return new Result(
-                outcome.id(),
-                Operation.Kind.BACKUP,
-                outcome.isDone(),
-                outcome.time(),
-                outcome.reason(),
-                outcome.bytesRead(),
-                outcome.bytesStored());
     }
 }

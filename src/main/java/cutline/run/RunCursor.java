@@ -1,6 +1,7 @@
 package cutline.run;
 
 import com.google.common.collect.AbstractIterator;
+import cutline.base.Parallel;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
@@ -58,12 +59,12 @@ final class RunCursor extends AbstractIterator<Version> implements Cursor<Versio
             } else if (!blocks.isEmpty()) {
                 block = blocks.remove().get();
             } else if (opening != null) {
-                Fetched first = RunFetcher.await(opening);
+                Fetched first = Parallel.await(opening);
                 opening = null;
                 first.extents().stream().skip(1).forEach(unrequested::add);
                 use(first);
             } else if (!requested.isEmpty()) {
-                Fetched next = RunFetcher.await(requested.remove());
+                Fetched next = Parallel.await(requested.remove());
                 requestedBytes -= next.bytes().length;
                 use(next);
             } else if (!unrequested.isEmpty()) {

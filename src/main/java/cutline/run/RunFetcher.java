@@ -1,13 +1,10 @@
 package cutline.run;
 
-import com.google.common.base.Throwables;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import cutline.base.Damaged;
 import cutline.store.ObjectStore;
 import java.util.Arrays;
-import java.util.concurrent.CancellationException;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
@@ -67,20 +64,6 @@ final class RunFetcher {
 
     <T> Future<T> ahead(Supplier<T> reading) {
         return store.ahead(reading);
-    }
-
-    /** Waits for a read that was started ahead, and throws what it threw. */
-    static <T> T await(Future<T> reading) {
-        try {
-            return reading.get();
-        } catch (ExecutionException e) {
-            Throwable cause = e.getCause() == null ? e : e.getCause();
-            Throwables.throwIfUnchecked(cause);
-            throw new IllegalStateException(cause);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new CancellationException("interrupted");
-        }
     }
 
     private static boolean isSmall(RunRef run) {

@@ -1,6 +1,7 @@
 package cutline.run;
 
 import com.google.common.collect.Lists;
+import cutline.base.Parallel;
 import cutline.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -89,7 +90,7 @@ final class Sizing {
             List<Future<T>> measuring = batch.stream()
                     .map(run -> fetcher.ahead(() -> measure.apply(fetcher.index(run))))
                     .toList();
-            measuring.forEach(result -> results.add(RunFetcher.await(result)));
+            measuring.forEach(result -> results.add(Parallel.await(result)));
         }
         return results;
     }

@@ -65,4 +65,25 @@ class LogGapIT {
         drill.requireExact(drill.judge.now());
         drill.requireExact(before);
     }
+
+    @Test
+    void thereIsNoGapWhileAnyMemberHasTheEntries() throws Exception {
+        Drill drill = Drill.start(LAB, ClusterSpec.sharded(1).oplogMb(2).mongodArguments("--syncdelay=1"), Drill.DATA);
+        drill.cli().json("backup");
+        ReplicaSet shard = drill.cluster.group(SHARD);
+        Node primary = shard.primary();
+        Node forgetful = shard.secondaries().getFirst();
+        primary.admin(new Document("replSetResizeOplog", 1).append("size", 1000.0));
+
+        shard.members().forEach(member -> drill.sandbox.agent(member).stop());
+        Snapshot unattended = drill.judge.now();
+        Await.until("its oplog to wrap", () -> {
+            primary.admin(FILLER);
+            return LostNodeIT.oplogEnd(forgetful, 1).compareTo(unattended.time()) > 0;
+        });
+        drill.sandbox.agent(forgetful).start();
+
+        drill.requireExact(unattended);
+        assertThat(drill.sandbox.agent(forgetful).log()).contains("reading the oplog from " + primary.address());
+    }
 }
