@@ -1,5 +1,6 @@
 package cutline.lab;
 
+import cutline.lab.fleet.FleetCommand;
 import picocli.CommandLine.Command;
 
 /** {@code cutline lab}. */
@@ -12,6 +13,7 @@ import picocli.CommandLine.Command;
             CaptureCommand.class,
             CompareCommand.class,
             DemoCommand.class,
+            FleetCommand.class,
             BenchCommand.class
         })
 public final class LabCommand {}

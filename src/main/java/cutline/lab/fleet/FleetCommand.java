@@ -1,0 +1,16 @@
+package cutline.lab.fleet;
+
+import picocli.CommandLine.Command;
+
+/** {@code cutline lab fleet}. */
+@Command(
+        name = "fleet",
+        description = "Wire, load and measure a cluster on many hosts.",
+        subcommands = {
+            WireCommand.class,
+            AdminCommand.class,
+            FloodCommand.class,
+            WatchCommand.class,
+            TimelineCommand.class
+        })
+public final class FleetCommand {}
