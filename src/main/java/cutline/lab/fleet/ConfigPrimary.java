@@ -1,5 +1,7 @@
 package cutline.lab.fleet;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.mongodb.client.model.Filters;
 import cutline.mongo.Cluster;
 import cutline.mongo.Server;
@@ -20,15 +22,19 @@ record ConfigPrimary(Server server) {
         return new ConfigPrimary(cluster.connector().primary(seeds));
     }
 
-    /** Commands received since it started, MongoDB's own included. */
-    long commands() {
-        BsonDocument byName = server.run(Server.ADMIN, Server.command("serverStatus"))
+    /** The commands received since it started, MongoDB's own included. */
+    Multiset<String> commands() {
+        Multiset<String> commands = HashMultiset.create();
+        server.run(Server.ADMIN, Server.command("serverStatus"))
                 .getDocument("metrics")
-                .getDocument("commands");
-        return byName.values().stream()
-                .filter(counts -> counts.isDocument() && counts.asDocument().containsKey("total"))
-                .mapToLong(counts -> counts.asDocument().getNumber("total").longValue())
-                .sum();
+                .getDocument("commands")
+                .forEach((name, counts) -> {
+                    if (counts.isDocument() && counts.asDocument().isNumber("total")) {
+                        commands.add(
+                                name, counts.asDocument().getNumber("total").intValue());
+                    }
+                });
+        return commands;
     }
 
     /** The oplog's inserts into the control tables, which carry the time in milliseconds. */

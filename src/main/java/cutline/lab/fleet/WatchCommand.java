@@ -1,5 +1,7 @@
 package cutline.lab.fleet;
 
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
 import com.google.common.math.Quantiles;
 import com.google.common.util.concurrent.RateLimiter;
 import cutline.archive.Archive;
@@ -47,7 +49,7 @@ final class WatchCommand implements Runnable {
             Archive archive = new Archive(store);
             // The first reading also loads classes and opens connections.
             lagSeconds(archive);
-            long commands = primary.commands();
+            Multiset<String> before = primary.commands();
             Duration began = clock.uptime();
             RateLimiter pace = RateLimiter.create(SAMPLES_PER_SECOND);
             List<Double> lags = new ArrayList<>();
@@ -55,10 +57,10 @@ final class WatchCommand implements Runnable {
                 pace.acquire();
                 lags.add(lagSeconds(archive));
             }
-            print(
-                    lags,
-                    (primary.commands() - commands) * 1e3 / clock.since(began).toMillis(),
-                    agents);
+            Multiset<String> commands = Multisets.difference(primary.commands(), before);
+            double seconds = clock.since(began).toMillis() / 1e3;
+            output.note("Commands in %.1f s: %s".formatted(seconds, Multisets.copyHighestCountFirst(commands)));
+            print(lags, commands.size() / seconds, agents);
         }
     }
 
