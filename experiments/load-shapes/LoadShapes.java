@@ -15,7 +15,7 @@ import org.bson.BsonDocument;
 import org.bson.Document;
 import org.bson.RawBsonDocument;
 
-/** Loads the same documents into one replica set of three in several ways. Arguments: a folder, a count, the rounds, and any fourth for the runs on contention. */
+/** Loads the same documents into one replica set of three in several ways. Arguments: a folder, a count, the rounds, and perhaps `large` or `ranges`. */
 public final class LoadShapes {
     private static final String TRACKING = "{key: {tracking: 1}, name: 'a'}";
     private static final String CUSTOMER = "{key: {customer: 1, bookedAt: 1}, name: 'b'}";
@@ -45,7 +45,9 @@ public final class LoadShapes {
         try (LocalCluster cluster = LocalCluster.start(spec, Path.of(args[0]))) {
             LoadShapes shapes = new LoadShapes(cluster, Integer.parseInt(args[1]));
             for (int round = 0; round < Integer.parseInt(args[2]); round++) {
-                if (args.length > 3) {
+                if (args.length > 3 && args[3].equals("ranges")) {
+                    shapes.ranges();
+                } else if (args.length > 3) {
                     shapes.contention();
                 } else {
                     shapes.round();
@@ -85,6 +87,24 @@ public final class LoadShapes {
         fresh("insert 8 x 6 MB, majority", () -> insert(8, 6000, MAJORITY));
         fresh("insert 1 x 8 MB, w:1, then a barrier", () -> insert(1, 8000, "writeConcern: {w: 1}"));
         fresh("insert 2 x 2 MB, w:1, then a barrier", () -> insert(2, 2000, "writeConcern: {w: 1}"));
+    }
+
+    /** Writers that all append to one page of the _id index wait for each other. Dealing from 16 ranges spreads them. */
+    private void ranges() {
+        List<RawBsonDocument> sorted = List.copyOf(documents);
+        fresh("insert 6 x 1 MB, w:1, in order", () -> insert(6, 1000, "writeConcern: {w: 1}"));
+        List<List<RawBsonDocument>> ranges = Lists.partition(sorted, Math.ceilDiv(sorted.size(), 16));
+        documents.clear();
+        for (int i = 0; i < ranges.getFirst().size(); i++) {
+            for (List<RawBsonDocument> range : ranges) {
+                if (i < range.size()) {
+                    documents.add(range.get(i));
+                }
+            }
+        }
+        fresh("insert 6 x 1 MB, w:1, from 16 ranges", () -> insert(6, 1000, "writeConcern: {w: 1}"));
+        documents.clear();
+        documents.addAll(sorted);
     }
 
     private void insert(int threads, int batch, String concern) {
