@@ -88,10 +88,12 @@ public final class Preview {
                     .ifPresent(why -> draft.load(collection, why));
         }
         for (Kept collection : comparison.kept()) {
-            if (collection.now().isCapped()
+            if (!collection.takesDocumentsBack()
                     && changes.values().stream()
                             .anyMatch(count -> count.documents().contains(collection.uuid()))) {
-                draft.load(collection.wanted(), "it is capped");
+                draft.load(
+                        collection.wanted(),
+                        collection.now().isCapped() ? "it is capped" : "one of its indexes is becoming unique");
             } else {
                 draft.rewind(collection, changes);
             }

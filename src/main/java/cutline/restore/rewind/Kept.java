@@ -43,6 +43,14 @@ public record Kept(Planned wanted, CollectionAt now, ClusterAt present) {
                         .anyMatch(spec -> spec.containsKey("unique") || spec.containsKey("prepareUnique"));
     }
 
+    /**
+     * A capped collection's order counts, and a transaction cannot write to it. An index that is only becoming unique
+     * refuses the duplicates that it already held.
+     */
+    public boolean takesDocumentsBack() {
+        return !now.isCapped() && then().indexes().stream().noneMatch(spec -> spec.containsKey("prepareUnique"));
+    }
+
     boolean hasCollation() {
         return now.options().containsKey("collation");
     }

@@ -131,8 +131,8 @@ final class Survey implements AutoCloseable {
         try (Cursor<Version> versions = present.changes(runs, KeyRange.spanning(collections), after)) {
             changes.addOwn(versions.filter(version -> {
                 UUID uuid = version.key().collection();
-                if (inPlace.contains(uuid) && collection(uuid).now().isCapped()) {
-                    inPlace.remove(uuid); // Its order counts, and a transaction cannot write to it.
+                if (inPlace.contains(uuid) && !collection(uuid).takesDocumentsBack()) {
+                    inPlace.remove(uuid);
                 }
                 return inPlace.contains(uuid);
             }));
