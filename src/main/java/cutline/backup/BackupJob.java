@@ -56,6 +56,7 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
         Epoch epoch = awaitLog(hold);
         LedgerState ledger = archive.contents();
         GroupView stored = new GroupView(archive, source.group(), ledger.backups());
+        source.requireRestorable(hold);
         ClusterTime fresh = source.freshTime();
         if (request.full() || stored.coverage().basesIn(epoch).isEmpty()) {
             // Retention keeps the log from the last good backup on, so a base that starts there cannot lose its own.
@@ -64,6 +65,7 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
             hold.note("copying");
             Base base = source.copy(
                     new ImageRequest(operation.id(), epoch.number(), notBefore, request.bytesPerSecond()), hold);
+            source.requireRestorable(hold); // A copy can take hours.
             hold.note("copied");
             hold.save(new Part(base, fresh.max(base.time())));
         } else {

@@ -9,8 +9,13 @@ import cutline.image.ImageRequest;
 import cutline.job.Hold;
 import cutline.job.Site;
 import cutline.mongo.NoOp;
+import cutline.mongo.RawCursor;
+import cutline.mongo.Server;
 import cutline.mongo.Shard;
+import cutline.oplog.Unsupported;
 import java.util.List;
+import org.bson.BsonDocument;
+import org.bson.RawBsonDocument;
 
 /** The real database. */
 public record MongoSource(Site site, Archive archive) implements Source {
@@ -22,6 +27,17 @@ public record MongoSource(Site site, Archive archive) implements Source {
     @Override
     public ClusterTime freshTime() {
         return NoOp.write(site.place().primary());
+    }
+
+    @Override
+    public void requireRestorable(Hold hold) {
+        BsonDocument list = BsonDocument.parse("{aggregate: 1, pipeline: [{$listCatalog: {}}], cursor: {}}");
+        try (RawCursor catalog = site.place().primary().open(Server.ADMIN, list)) {
+            catalog.forEach(listed -> {
+                Unsupported.refuse(new RawBsonDocument(listed));
+                hold.progressed();
+            });
+        }
     }
 
     @Override

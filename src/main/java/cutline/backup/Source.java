@@ -14,6 +14,9 @@ public interface Source {
     /** A time after every write that this group has acknowledged. */
     ClusterTime freshTime();
 
+    /** Throws {@link cutline.base.Failure} if the group holds something that no restore could bring back. */
+    void requireRestorable(Hold hold);
+
     /** Takes over the group's image chain and finishes the copy. */
     Base copy(ImageRequest request, Hold hold);
 

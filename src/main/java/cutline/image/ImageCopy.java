@@ -13,6 +13,7 @@ import cutline.fold.CatalogEntry;
 import cutline.job.Hold;
 import cutline.job.Site;
 import cutline.mongo.Member;
+import cutline.oplog.Unsupported;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
@@ -88,7 +89,7 @@ public final class ImageCopy {
         snapshots.stepBackFromPrepared();
         try (Sorter sorter = new Sorter(CATALOG_RUN_BYTES)) {
             ClusterTime from = snapshots.listCatalog((entry, time) -> {
-                Source.requireRestorable(entry);
+                Unsupported.refuse(entry);
                 sorter.add(new Version(entry.key(), time, 0, Version.Kind.IMAGE, entry.toBytes()));
                 hold.progressed();
             });

@@ -45,6 +45,9 @@ record FakeSource(World world, FakeGroup source, SimProcess process) implements 
     }
 
     @Override
+    public void requireRestorable(Hold hold) {}
+
+    @Override
     public Base copy(ImageRequest request, Hold hold) {
         Chain<ImageState, Chunk> chain = ImageCopy.chain(process.archive, request.backup(), group().id());
         ChainWriter<ImageState, Chunk> writer = hold.takeOver(chain);

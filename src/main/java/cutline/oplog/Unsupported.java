@@ -1,0 +1,103 @@
+package cutline.oplog;
+
+import cutline.base.Failure;
+import cutline.fold.CatalogEntry;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.bson.BsonDocument;
+
+/** What no restore could bring back. A backup fails and names it, so that nobody finds out when it is needed. */
+public final class Unsupported {
+    /** Beside the server's and Cutline's own, those of mongorestore and of Percona's backup tool. */
+    private static final Pattern ADMIN_BOOKKEEPING =
+            Pattern.compile("system\\.(?!js$).*|cutline\\..*|temp(users|roles)|pbm[A-Z].*");
+
+    private static final Pattern CONFIG_FAMILIES = Pattern.compile("(system|cache|shard|csrs)\\..*"
+            + "|(local|migration|tenantMigration|movePrimary|rangeDeletions|sampledQueries|maxKey|query|shard[A-Z]).*"
+            + "|.*_(coordinators?|critical_sections)");
+
+    /** With the families above, what the tested releases make in {@code config}, or older ones left there. */
+    private static final Set<String> CONFIG_TABLES = Set.of(
+            "actionlog",
+            "agg_temp_collections",
+            "analyzeShardKeySplitPoints",
+            "changelog",
+            "chunks",
+            "clusterParameters",
+            "collections",
+            "databases",
+            "dropPendingDBs",
+            "external_validation_keys",
+            "image_collection",
+            "lockpings",
+            "locks",
+            "mongos",
+            "placementHistory",
+            "reshardingOperations",
+            "settings",
+            "shards",
+            "tags",
+            "transactions",
+            "vectorClock",
+            "version");
+
+    private Unsupported() {}
+
+    /** Throws {@link Failure} unless this result of {@code $listCatalog} is restorable, or is nobody's data. */
+    public static void refuse(BsonDocument listed) {
+        String db = listed.getString("db").getValue();
+        String name = listed.getString("name").getValue();
+        if (isMisplaced(db, name)) {
+            throw refusal(
+                    db + "." + name,
+                    "a restore cannot replace what is in the " + db + " database",
+                    "Move it to another database");
+        }
+        if (CatalogEntry.isCollection(listed) && Namespaces.isBackedUp(db, name)) {
+            refuse(CatalogEntry.fromListCatalog(listed));
+        }
+    }
+
+    public static void refuse(CatalogEntry entry) {
+        reason(entry).ifPresent(reason -> {
+            throw refusal(
+                    entry.namespace(), reason, hasReservedName(entry) ? "Rename it" : "Move it to another cluster");
+        });
+    }
+
+    /** Why the collection cannot be restored, if it cannot. */
+    public static Optional<String> reason(CatalogEntry entry) {
+        if (entry.options().containsKey("encryptedFields")) {
+            return Optional.of("it uses Queryable Encryption");
+        }
+        if (!entry.options().containsKey("clusteredIndex")
+                && entry.indexes().stream().map(CatalogEntry::indexName).noneMatch(CatalogEntry.ID_INDEX::equals)) {
+            return Optional.of("it has no _id index");
+        }
+        return hasReservedName(entry) ? Optional.of("the server reserves its name") : Optional.empty();
+    }
+
+    private static boolean isMisplaced(String db, String name) {
+        return switch (db) {
+            case "admin" -> !ADMIN_BOOKKEEPING.matcher(name).matches();
+            case "config" ->
+                !CONFIG_TABLES.contains(name) && !CONFIG_FAMILIES.matcher(name).matches();
+            default -> false;
+        };
+    }
+
+    private static boolean hasReservedName(CatalogEntry entry) {
+        boolean series = entry.name().startsWith(Namespaces.BUCKETS_PREFIX)
+                && entry.options().containsKey("timeseries");
+        return Namespaces.isUserCollection(entry.db(), entry.name())
+                && entry.name().startsWith("system.")
+                && !entry.name().equals("system.js")
+                && !series;
+    }
+
+    private static Failure refusal(String namespace, String reason, String advice) {
+        return new Failure(
+                "cannot back up " + namespace + ": " + reason + ". " + advice + " or drop it, then back up again");
+    }
+}
