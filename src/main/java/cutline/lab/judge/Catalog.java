@@ -2,6 +2,7 @@ package cutline.lab.judge;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.TreeMultimap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +29,7 @@ final class Catalog {
     private final Map<String, String> primaryShards = new HashMap<>();
     private final Map<String, BsonDocument> tracked = new HashMap<>();
     private final SetMultimap<BsonValue, String> ownersByUuid = HashMultimap.create();
+    private final SetMultimap<String, String> zoneRanges = TreeMultimap.create();
 
     /** A collection or view. Its facts are named pieces of JSON: options, each index, the shard key. */
     record Entry(String database, String name, boolean view, boolean capped, SortedMap<String, String> facts) {
@@ -62,6 +64,11 @@ final class Catalog {
                 .forEach(collection -> tracked.put(text(collection, "_id"), collection));
         reader.all("config", "{find: 'chunks', projection: {uuid: 1, shard: 1}}")
                 .forEach(chunk -> ownersByUuid.put(chunk.getBinary("uuid"), text(chunk, "shard")));
+        reader.all("config", "{find: 'tags'}")
+                .forEach(range -> zoneRanges.put(
+                        text(range, "ns"),
+                        text(range, "tag") + " from " + range.getDocument("min").toJson(EXACT) + " to "
+                                + range.getDocument("max").toJson(EXACT)));
     }
 
     private static boolean belongsToUsers(BsonDocument copy) {
@@ -91,13 +98,9 @@ final class Catalog {
         BsonDocument first = copies.getFirst();
         BsonDocument placed = tracked.get(namespace(first));
         if (placed != null && !flag(placed, "unsplittable")) {
-            facts.put(
-                    Snapshot.SHARD_KEY,
-                    placed.getDocument("key").toJson(EXACT) + (flag(placed, "unique") ? " unique" : ""));
-        }
-        if (placed != null
-                && !placed.getBoolean("permitMigrations", BsonBoolean.TRUE).getValue()) {
-            facts.put("migrations", "forbidden");
+            facts.putAll(sharding(placed));
+        } else if (placed != null && !permitsMigrations(placed)) {
+            facts.put(Snapshot.MIGRATIONS, "forbidden");
         }
         return new Entry(
                 text(first, "db"),
@@ -105,6 +108,27 @@ final class Catalog {
                 !first.containsKey("md"),
                 flag(options(first), "capped"),
                 facts);
+    }
+
+    private Map<String, String> sharding(BsonDocument placed) {
+        Map<String, String> facts = new HashMap<>();
+        facts.put(
+                Snapshot.SHARD_KEY,
+                placed.getDocument("key").toJson(EXACT) + (flag(placed, "unique") ? " unique" : ""));
+        if (!permitsMigrations(placed)) {
+            facts.put(Snapshot.MIGRATIONS, "forbidden");
+        }
+        if (flag(placed, "noBalance")) {
+            facts.put(Snapshot.BALANCING, "off");
+        }
+        if (zoneRanges.containsKey(text(placed, "_id"))) {
+            facts.put(Snapshot.ZONES, zoneRanges.get(text(placed, "_id")).toString());
+        }
+        return facts;
+    }
+
+    private static boolean permitsMigrations(BsonDocument placed) {
+        return placed.getBoolean("permitMigrations", BsonBoolean.TRUE).getValue();
     }
 
     private static SortedMap<String, String> agreed(List<Map<String, String>> byShard) {

@@ -5,8 +5,10 @@ import com.mongodb.MongoCommandException;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import org.bson.BsonDocument;
@@ -61,6 +63,17 @@ public final class Judge {
                 throw e;
             }
         });
+    }
+
+    /** The cluster's users and roles now. They stand apart because a restore brings them back only on request. */
+    public Snapshot accounts() {
+        BsonTimestamp time = time();
+        Map<String, Contents> tables = new HashMap<>();
+        for (String table : List.of("system.users", "system.roles")) {
+            Catalog.Entry entry = new Catalog.Entry("admin", table, false, false, new TreeMap<>());
+            tables.put(entry.namespace(), digest(Reader.at(client, time), entry));
+        }
+        return new Snapshot(time, tables);
     }
 
     /** How the cluster now differs from {@code expected}. Empty means equal. */

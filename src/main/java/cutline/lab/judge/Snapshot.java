@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.bson.BsonTimestamp;
 import org.bson.RawBsonDocument;
@@ -16,6 +17,11 @@ import org.bson.codecs.Codec;
 /** What a client would have read at one cluster time, by namespace. */
 public record Snapshot(BsonTimestamp time, Map<String, Contents> namespaces) {
     static final String SHARD_KEY = "shard key";
+    static final String ZONES = "zones";
+    static final String MIGRATIONS = "migrations";
+    static final String BALANCING = "balancing";
+
+    private static final Set<String> SHARDING = Set.of(SHARD_KEY, ZONES, MIGRATIONS, BALANCING);
 
     /** One sentence for each way in which {@code actual} differs from this. Empty means equal. */
     public List<String> differencesTo(Snapshot actual) {
@@ -40,7 +46,7 @@ public record Snapshot(BsonTimestamp time, Map<String, Contents> namespaces) {
                 Map.copyOf(Maps.transformValues(
                         namespaces,
                         contents -> new Contents(
-                                Maps.filterKeys(contents.facts(), name -> !name.equals(SHARD_KEY)),
+                                Maps.filterKeys(contents.facts(), name -> !SHARDING.contains(name)),
                                 contents.count(),
                                 contents.bytes(),
                                 contents.digest(),
