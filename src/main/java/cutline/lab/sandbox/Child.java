@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -56,6 +57,13 @@ public final class Child {
         if (!isAlive()) {
             process = launch(builder);
         }
+    }
+
+    /** The next start runs {@code program}, with the same arguments. */
+    synchronized void use(Path program) {
+        List<String> command = new ArrayList<>(builder.command());
+        command.set(0, program.toString());
+        builder.command(command);
     }
 
     public boolean isAlive() {

@@ -2,6 +2,7 @@ package cutline.lab.sandbox;
 
 import com.mongodb.MongoException;
 import com.mongodb.client.MongoClient;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Function;
 import org.bson.Document;
@@ -89,6 +90,13 @@ public final class Node {
     /** A crash, then a start. */
     public void restart() {
         kill();
+        start();
+    }
+
+    /** A clean shutdown, then a start of another MongoDB version on the same files. */
+    public void upgrade(String version) {
+        stop();
+        process.use(Checkout.mongoProgram(version, Files.exists(data) ? "mongod" : "mongos"));
         start();
     }
 
