@@ -86,7 +86,7 @@ final class MixedDdl {
             PLAIN | {insert: 'system.js', documents: [{_id: '@new', value: @n}]}
             PLAIN | {createRole: '@new', privileges: [], roles: ['read']} | {createUser: '@new', pwd: 'secret', roles: ['@new']}
             PLAIN SHARDED | @huge
-            PLAIN | @createInTransaction
+            PLAIN | @transactionThatCreates
             PLAIN | {create: '@new', timeseries: {timeField: 't', metaField: 'm', bucketMaxSpanSeconds: 60, bucketRoundingSeconds: 60}} \
                   | {shardCollection: '@db.@new', key: {'m.site': 1, t: 1}}
             SERIES | {createIndexes: '@c', indexes: [{key: {t: 1}, name: 'expiry', expireAfterSeconds: 60000, \
@@ -157,7 +157,7 @@ final class MixedDdl {
                                 .insertMany(writes.documents(FILL));
                     case "@huge" ->
                         commitHugeTransaction(Menagerie.collection(cluster.client(), place.db(), place.name()));
-                    case "@createInTransaction" ->
+                    case "@transactionThatCreates" ->
                         createInTransaction(Menagerie.collection(cluster.client(), place.db(), fresh));
                     default -> run(place.db(), command);
                 }
