@@ -3,10 +3,11 @@
 ## Problem
 
 The goals were twice mongorestore's speed on the reference job, and an almost empty restore in 4 s. The second was met. **The first was
-missed:** on the reference shape a load is about as fast as mongorestore, because both make three members do the same work.
+missed:** on the reference shape a load is only about 1.2 times as fast as mongorestore, because both make three members do the same work.
 
-Every number here is from a **busy shared machine**: 32 cores at a load average of 35 to 160, MongoDB 8.0.23. Wall times of identical
-runs differ by up to 2x. CPU seconds repeat to about 15%, so they carry the decisions. No run was at the reference job's full 2 GB.
+Every number here but one is from a **busy shared machine**: 32 cores at a load average of 35 to 160, MongoDB 8.0.23. Wall times of identical
+runs differ by up to 2x. CPU seconds repeat to about 15%, so they carry the decisions. The exception is one run of the full 2 GB reference job on a
+quiet 32-core machine, at `8945a15`: 22.2 s against mongorestore's 27.3 s (1.23x), 25.3 s with the log, and 3.2 to 3.5 s almost empty.
 
 ## What the servers spend
 

@@ -2,10 +2,12 @@ package cutline.restore.target;
 
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
+import cutline.oplog.Namespaces;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import org.bson.BsonDocument;
 import org.bson.BsonRegularExpression;
 
@@ -26,7 +28,8 @@ final class OplogWrites {
         List<BsonDocument> ofIndexes = INDEX_COMMANDS.stream()
                 .map(command -> Fields.of("o." + command, Fields.of("$exists", true)))
                 .toList();
-        BsonDocument indexChange = Fields.of("ui", Fields.of("$in", collections), "op", "c", "$or", ofIndexes);
+        BsonDocument indexChange =
+                Fields.of("ui", Fields.of("$in", collections), "op", "c", "$or", ofIndexes, "$nor", builtLast());
         BsonDocument filter = Fields.of(
                 "ts", Fields.of("$gt", time.bson()),
                 "fromMigrate", Fields.of("$ne", true),
@@ -39,6 +42,16 @@ final class OplogWrites {
             throw new Failure("an oplog wrapped during the switch, so it cannot show that no client wrote");
         }
         return found.map(entry -> "a write to " + namespace(entry) + " at " + timeOf(entry));
+    }
+
+    /** The one kind of index that the restore itself builds during the switch; see {@link Expiry#isBuiltLast}. */
+    private static List<BsonDocument> builtLast() {
+        BsonRegularExpression buckets = new BsonRegularExpression("^" + Pattern.quote(Namespaces.BUCKETS_PREFIX));
+        BsonDocument present = Fields.of("$exists", true);
+        return List.of(
+                Fields.of("o.createIndexes", buckets, "o." + Expiry.SECONDS, present),
+                Fields.of("o.createIndexes", buckets, "o.spec." + Expiry.SECONDS, present),
+                Fields.of("o.startIndexBuild", buckets, "o.indexes." + Expiry.SECONDS, present));
     }
 
     private static Optional<BsonDocument> oldest(Endpoint group, BsonDocument filter, BsonDocument projection) {
