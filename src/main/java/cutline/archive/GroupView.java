@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 /** One group's bases and log, as they stood when the view was taken. */
 public final class GroupView {
     private final Archive archive;
+    private final Manifests manifests;
     private final Group group;
     private final Layers layers;
     private final LogState log;
@@ -24,6 +25,7 @@ public final class GroupView {
 
     public GroupView(Archive archive, Group group, List<Outcome> backups) {
         this.archive = archive;
+        this.manifests = new Manifests(archive.store());
         this.group = group;
         // Layers first, so that the log's tail is never behind them.
         this.layersTail = archive.layers(group.id()).tail();
@@ -85,7 +87,8 @@ public final class GroupView {
                 .baseFor(time)
                 .orElseThrow(
                         () -> new Refused("group " + group.name() + " has no image and log for " + time.describe()));
-        return new Sources(runsOf(base.manifest()), base.from(), logRuns(base.from(), time), time);
+        List<String> image = List.of(base.manifest());
+        return new Sources(RunSet.listedIn(manifests, image, image), base.from(), logRuns(base.from(), time), time);
     }
 
     /** Whether every change after {@code after} and up to {@code through} is stored. */
@@ -97,20 +100,23 @@ public final class GroupView {
     }
 
     /** The runs that may hold a change with an effective time after {@code after} and up to {@code through}. */
-    public List<RunRef> logRuns(ClusterTime after, ClusterTime through) {
-        List<String> manifests = layers.layers().stream()
+    public RunSet logRuns(ClusterTime after, ClusterTime through) {
+        List<Layer> merged = layers.layers().stream()
                 .filter(layer ->
                         layer.newest().isAfter(after) && !layer.oldest().isAfter(through))
-                .map(Layer::manifest)
                 .toList();
-        Stream<RunRef> merged =
-                archive.store().each(manifests, this::runsOf).stream().flatMap(List::stream);
-        return Stream.concat(merged, unmergedSlices.get().stream())
-                .filter(run -> run.newest().isAfter(after) && !run.oldest().isAfter(through))
-                .toList();
+        return RunSet.listedIn(
+                        manifests,
+                        merged.stream().map(Layer::manifest).toList(),
+                        merged.stream()
+                                .filter(Layer::changesCatalog)
+                                .map(Layer::manifest)
+                                .toList())
+                .plus(RunSet.of(unmergedSlices.get()))
+                .filter(run -> run.newest().isAfter(after) && !run.oldest().isAfter(through));
     }
 
     public List<RunRef> runsOf(String manifest) {
-        return Manifest.FORM.require(archive.store(), manifest).runs();
+        return new Manifest(archive.store(), manifest).runs();
     }
 }

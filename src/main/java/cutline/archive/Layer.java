@@ -10,8 +10,9 @@ public record Layer(
         String manifest,
         long rawBytes,
         long storedBytes,
-        long deletes) {
+        long deletes,
+        boolean changesCatalog) {
     public Layer inTier(int higher) {
-        return new Layer(higher, oldest, newest, manifest, rawBytes, storedBytes, deletes);
+        return new Layer(higher, oldest, newest, manifest, rawBytes, storedBytes, deletes, changesCatalog);
     }
 }

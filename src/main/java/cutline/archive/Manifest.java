@@ -1,10 +1,100 @@
 package cutline.archive;
 
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
+import cutline.base.Damaged;
 import cutline.chain.StoredForm;
+import cutline.run.Key;
 import cutline.run.RunRef;
+import cutline.store.ObjectStore;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 
-/** The runs of a base or a layer. It is an object of its own because it grows with the data. */
-public record Manifest(List<RunRef> runs) {
-    public static final StoredForm<Manifest> FORM = StoredForm.of(Manifest.class);
+/**
+ * The object that lists the runs of a base or a layer. That list grows with the data, so it comes in pages, after a table
+ * of their key ranges. An open manifest holds only the table, and whichever pages came with it in the first request.
+ */
+public final class Manifest {
+    static final int PAGE_RUNS = 128;
+    /** Enough for the table of a 750 GB base, or for the whole manifest of an hour's layer. */
+    private static final int HEAD_BYTES = 48 << 10;
+
+    private static final StoredForm<Table> TABLE = StoredForm.of(Table.class);
+    private static final StoredForm<Runs> RUNS = StoredForm.of(Runs.class);
+
+    private final ObjectStore store;
+    private final String key;
+    private final byte[] head;
+    private final int firstPageOffset;
+    private final List<Page> pages;
+
+    /** {@code offset} counts from the end of the table. */
+    public record Page(Key firstKey, Key lastKey, long offset, int length) {}
+
+    public record Table(List<Page> pages) {}
+
+    public record Runs(List<RunRef> runs) {}
+
+    public Manifest(ObjectStore store, String key) {
+        this.store = store;
+        this.key = key;
+        this.head = store.getRange(key, 0, HEAD_BYTES);
+        int tableBytes = Ints.fromByteArray(bytesAt(0, Integer.BYTES));
+        this.pages = TABLE.decode(key, bytesAt(Integer.BYTES, tableBytes)).pages();
+        this.firstPageOffset = Integer.BYTES + tableBytes;
+    }
+
+    public static byte[] encode(List<RunRef> runs) {
+        List<RunRef> sorted =
+                runs.stream().sorted(Comparator.comparing(RunRef::firstKey)).toList();
+        List<Page> pages = new ArrayList<>();
+        List<byte[]> parts = new ArrayList<>();
+        long offset = 0;
+        for (List<RunRef> some : Lists.partition(sorted, PAGE_RUNS)) {
+            Key first = some.getFirst().firstKey();
+            Key last = some.stream().map(RunRef::lastKey).reduce(first, Comparators::max);
+            parts.add(RUNS.encode(new Runs(some)));
+            pages.add(new Page(first, last, offset, parts.getLast().length));
+            offset += parts.getLast().length;
+        }
+        byte[] table = TABLE.encode(new Table(pages));
+        parts.addAll(0, List.of(Ints.toByteArray(table.length), table));
+        return Bytes.concat(parts.toArray(byte[][]::new));
+    }
+
+    public List<Page> pages() {
+        return pages;
+    }
+
+    public List<RunRef> runsOn(Page page) {
+        return RUNS.decode(key, bytesAt(firstPageOffset + page.offset(), page.length()))
+                .runs();
+    }
+
+    /** In order of their first keys. */
+    public List<RunRef> runs() {
+        return store.each(pages, this::runsOn).stream().flatMap(List::stream).toList();
+    }
+
+    int headBytes() {
+        return head.length;
+    }
+
+    private byte[] bytesAt(long offset, int length) {
+        if (offset < 0 || length < 0 || length > StoredForm.MAX_BSON_BYTES) {
+            throw new Damaged(key, "it gives impossible sizes");
+        }
+        if (offset + length <= head.length) {
+            return Arrays.copyOfRange(head, (int) offset, (int) offset + length);
+        }
+        byte[] bytes = store.getRange(key, offset, length);
+        if (bytes.length != length) {
+            throw new Damaged(key, "it is cut short");
+        }
+        return bytes;
+    }
 }

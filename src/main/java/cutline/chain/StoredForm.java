@@ -21,7 +21,7 @@ public final class StoredForm<T> {
     private static final int FORMAT_VERSION = 1;
     private static final int HEADER_BYTES = 3 * Integer.BYTES;
     private static final int CHECKSUM_BYTES = Integer.BYTES;
-    private static final int MAX_BSON_BYTES = 64 << 20;
+    public static final int MAX_BSON_BYTES = 64 << 20;
     private static final int ZSTD_LEVEL = 1;
 
     private final Codec<T> codec;
@@ -41,8 +41,7 @@ public final class StoredForm<T> {
     public byte[] encode(T value) {
         byte[] bson = Records.toBytes(value, codec);
         if (bson.length > MAX_BSON_BYTES) {
-            throw new Failure("cannot store a document of " + bson.length
-                    + " bytes, as no reader would take it; the group holds more data than this release can list");
+            throw new Failure("cannot store a document of " + bson.length + " bytes, as no reader would take it");
         }
         byte[] compressed = Zstd.compress(bson, ZSTD_LEVEL);
         ByteBuffer object = ByteBuffer.allocate(HEADER_BYTES + compressed.length + CHECKSUM_BYTES)

@@ -1,6 +1,7 @@
 package cutline.compaction;
 
 import com.google.common.collect.Streams;
+import cutline.archive.RunSet;
 import cutline.archive.Sources;
 import cutline.past.GroupAt;
 import cutline.run.Cursor;
@@ -11,7 +12,6 @@ import cutline.run.RunWriter;
 import cutline.run.Version;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** A group's state at one time, as the versions of a base. */
 final class Images {
@@ -28,9 +28,8 @@ final class Images {
         this.state = new GroupAt(reader, sources);
     }
 
-    List<RunRef> inputs() {
-        return Stream.concat(sources.baseRuns().stream(), sources.logRuns().stream())
-                .toList();
+    RunSet inputs() {
+        return sources.runs();
     }
 
     Cursor<Version> in(KeyRange range) {
@@ -41,7 +40,7 @@ final class Images {
 
     /** What a base of them would take in the store, from evenly spread pieces. A small group is measured whole. */
     long estimateStoredBytes() {
-        long pieceBytes = Math.max(MIN_PIECE_BYTES, RunRef.rawBytes(inputs()) / MAX_PIECES);
+        long pieceBytes = Math.max(MIN_PIECE_BYTES, RunRef.rawBytes(inputs().all()) / MAX_PIECES);
         List<KeyRange> pieces = KeyRange.ALL.cutAt(state.splitPoints(KeyRange.ALL, pieceBytes));
         int samples = Math.min(SAMPLED_PIECES, pieces.size());
         long sampled = IntStream.range(0, samples)

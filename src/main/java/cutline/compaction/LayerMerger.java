@@ -4,6 +4,7 @@ import cutline.archive.Archive;
 import cutline.archive.Layer;
 import cutline.archive.LogState;
 import cutline.archive.Manifest;
+import cutline.archive.RunSet;
 import cutline.base.ClusterTime;
 import cutline.base.Damaged;
 import cutline.chain.Chain;
@@ -11,6 +12,7 @@ import cutline.chain.Link;
 import cutline.compaction.LayersWriter.Written;
 import cutline.compaction.Tiers.Batch;
 import cutline.run.Cursor;
+import cutline.run.Key;
 import cutline.run.KeyRange;
 import cutline.run.RunReader;
 import cutline.run.RunRef;
@@ -135,12 +137,11 @@ public final class LayerMerger {
         ClusterTime newest = inputs.stream().map(Layer::newest).reduce(ClusterTime.MIN, ClusterTime::max);
         if (rewrite == null
                 || !rewrite.canGoOn(manifests, newest, writer.state().layerDraft())) {
-            List<RunRef> runs = store
-                    .each(manifests, key -> Manifest.FORM.require(store, key).runs())
-                    .stream()
+            List<RunRef> runs = store.each(manifests, key -> new Manifest(store, key).runs()).stream()
                     .flatMap(List::stream)
                     .toList();
-            Rewrite.Source source = new Rewrite.Source(manifests, newest, runs, range -> reader.scan(runs, range));
+            Rewrite.Source source =
+                    new Rewrite.Source(manifests, newest, RunSet.of(runs), range -> reader.scan(runs, range));
             rewrite = new Rewrite(store, reader, source, writer.state().layerDraft(), pieceBytes);
         }
         return rewrite;
@@ -155,6 +156,7 @@ public final class LayerMerger {
                 written.manifest(),
                 RunRef.rawBytes(runs),
                 RunRef.storedBytes(runs),
-                deletes);
+                deletes,
+                runs.stream().anyMatch(run -> run.firstKey().collection().equals(Key.CATALOG)));
     }
 }

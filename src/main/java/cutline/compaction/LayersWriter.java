@@ -47,7 +47,7 @@ public final class LayersWriter {
             commit(UnaryOperator.identity(), objects);
             throw unreadable;
         }
-        objects.add(chain.put(Manifest.FORM.encode(new Manifest(runs))));
+        objects.add(chain.put(Manifest.encode(runs)));
         return new Written(objects.getLast(), runs, objects);
     }
 

@@ -2,6 +2,7 @@ package cutline.compaction;
 
 import cutline.archive.Draft;
 import cutline.archive.Manifest;
+import cutline.archive.RunSet;
 import cutline.base.ClusterTime;
 import cutline.compaction.LayersWriter.Written;
 import cutline.run.Cursor;
@@ -27,8 +28,7 @@ final class Rewrite {
     private @Nullable String manifest;
 
     /** {@code inputs} and {@code time} identify what {@code versions} makes of {@code runs}. */
-    record Source(
-            List<String> inputs, ClusterTime time, List<RunRef> runs, Function<KeyRange, Cursor<Version>> versions) {}
+    record Source(List<String> inputs, ClusterTime time, RunSet runs, Function<KeyRange, Cursor<Version>> versions) {}
 
     /** Continues {@code saved} if that is a draft of the same source. */
     Rewrite(ObjectStore store, RunReader reader, Source source, @Nullable Draft saved, long pieceBytes) {
@@ -37,10 +37,11 @@ final class Rewrite {
         runs = List.of();
         if (saved != null && isOf(saved.inputs(), saved.time())) {
             rest = new KeyRange(saved.next(), null);
-            runs = Manifest.FORM.require(store, saved.manifest()).runs();
+            runs = new Manifest(store, saved.manifest()).runs();
         }
-        long bytes = Math.max(pieceBytes, pieceBytes / PIECE_SHARES * RunRef.overlap(source.runs()));
-        pieces = new ArrayDeque<>(rest.cutAt(reader.splitPoints(source.runs(), rest, bytes)));
+        List<RunRef> inputs = source.runs().in(rest);
+        long bytes = Math.max(pieceBytes, pieceBytes / PIECE_SHARES * RunRef.overlap(inputs));
+        pieces = new ArrayDeque<>(rest.cutAt(reader.splitPoints(inputs, rest, bytes)));
     }
 
     /** False once the chain has let go of what this has written, as that is garbage from then on. */

@@ -136,7 +136,7 @@ public final class ImageCopy {
 
     private Base finish(String group, Committed committed, ClusterTime time) {
         List<RunRef> runs = committed.runs();
-        String manifest = writer.put(Manifest.FORM.encode(new Manifest(runs)));
+        String manifest = writer.put(Manifest.encode(runs));
         ImageState state = writer.state();
         long storedBytes = runs.stream().mapToLong(RunRef::storedBytes).sum();
         Base base = new Base(group, state.epoch(), state.from(), time, manifest, committed.rawBytes(), storedBytes);

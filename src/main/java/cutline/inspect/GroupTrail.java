@@ -1,6 +1,7 @@
 package cutline.inspect;
 
 import cutline.archive.GroupView;
+import cutline.archive.RunSet;
 import cutline.archive.Sources;
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
@@ -11,7 +12,6 @@ import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
 import cutline.run.RunReader;
-import cutline.run.RunRef;
 import cutline.run.Version;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,7 +21,6 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.UUID;
-import java.util.stream.Stream;
 import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
 
@@ -33,8 +32,8 @@ final class GroupTrail {
     private final String shard;
     private final Span span;
     private final Fold fold;
-    private final List<RunRef> log;
-    private final List<RunRef> runs;
+    private final RunSet log;
+    private final RunSet runs;
     private final Map<Key, Life> lives = new HashMap<>();
 
     /** Something that may change what users saw. With no {@code key} it is a change to the collection as a whole. */
@@ -52,8 +51,9 @@ final class GroupTrail {
         this.span = span;
         this.fold = new Fold(first.from(), end);
         this.log = group.logRuns(first.from(), end);
-        this.runs = Stream.concat(first.baseRuns().stream(), log.stream()).toList();
-        try (Cursor<Fold.State> states = fold.states(reader.scan(runs, KeyRange.of(Key.CATALOG)))) {
+        this.runs = first.base().plus(log);
+        KeyRange catalog = KeyRange.of(Key.CATALOG);
+        try (Cursor<Fold.State> states = fold.states(reader.scan(runs.in(catalog), catalog))) {
             states.forEachRemaining(this::noteCatalogChange);
         }
     }
@@ -83,7 +83,8 @@ final class GroupTrail {
     SortedSet<ClusterTime> routingChanges() {
         SortedSet<ClusterTime> times = new TreeSet<>();
         for (UUID table : named(ROUTING)) {
-            try (Cursor<Version> versions = reader.scan(log, KeyRange.of(table))) {
+            KeyRange range = KeyRange.of(table);
+            try (Cursor<Version> versions = reader.scan(log.in(range), range)) {
                 versions.forEachRemaining(version -> times.add(version.time()));
             }
         }
@@ -92,7 +93,7 @@ final class GroupTrail {
 
     private Cursor<Event> statesOf(Key key) {
         Part part = new Part(shard, key.collection());
-        return fold.states(reader.lookup(runs, List.of(key)))
+        return fold.states(reader.lookup(runs.around(List.of(key)), List.of(key)))
                 .map(state -> new Event(state.cause().time(), part, key, state.document(), false));
     }
 

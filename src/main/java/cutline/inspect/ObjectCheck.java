@@ -1,5 +1,6 @@
 package cutline.inspect;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -22,8 +23,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -32,7 +31,7 @@ import java.util.function.Supplier;
 public final class ObjectCheck {
     private static final int RUNS_AT_ONCE = 4;
 
-    private final Set<String> sound = ConcurrentHashMap.newKeySet();
+    private final SlotSet sound = new SlotSet();
     private final AtomicLong soundBytes = new AtomicLong();
     private final BiConsumer<Long, Long> onProgress;
 
@@ -48,21 +47,24 @@ public final class ObjectCheck {
     /** A second call, with a newer view, reads only what has not been found sound. */
     public List<Damage> check(ArchiveView view, List<Span> times) {
         List<Damage> damage = Collections.synchronizedList(new ArrayList<>());
-        List<Needed> needed = new ArrayList<>();
-        view.groups().forEach(group -> needed.addAll(new Plan(group, uses(group, times), damage).runs()));
-        needed.removeIf(each -> sound.contains(each.run().object()));
+        // The runs of a large cluster do not fit in memory together, so each group's are listed twice.
         long total = soundBytes.get()
-                + RunRef.storedBytes(needed.stream().map(Needed::run).toList());
+                + view.groups().stream()
+                        .mapToLong(group -> RunRef.storedBytes(
+                                Lists.transform(unchecked(group, times, new ArrayList<>()), Needed::run)))
+                        .sum();
         RunReader reader = new RunReader(view.store());
-        Parallel.forEach(
-                RUNS_AT_ONCE,
-                needed,
-                each -> read(each.group(), each.times(), damage, () -> {
-                    reader.check(each.run());
-                    sound.add(each.run().object());
-                    onProgress.accept(soundBytes.addAndGet(each.run().storedBytes()), total);
-                    return List.of();
-                }));
+        for (GroupView group : view.groups()) {
+            Parallel.forEach(
+                    RUNS_AT_ONCE,
+                    unchecked(group, times, damage),
+                    each -> read(each.group(), each.times(), damage, () -> {
+                        reader.check(each.run());
+                        sound.add(each.run().object());
+                        onProgress.accept(soundBytes.addAndGet(each.run().storedBytes()), total);
+                        return List.of();
+                    }));
+        }
         return damage.stream().sorted(Comparator.comparing(Damage::object)).toList();
     }
 
@@ -72,6 +74,13 @@ public final class ObjectCheck {
 
     public long soundBytes() {
         return soundBytes.get();
+    }
+
+    private List<Needed> unchecked(GroupView group, List<Span> times, List<Damage> damage) {
+        return new Plan(group, uses(group, times), damage)
+                .runs().stream()
+                        .filter(each -> !sound.contains(each.run().object()))
+                        .toList();
     }
 
     /** For each base, those of {@code times} that would be folded from it. */

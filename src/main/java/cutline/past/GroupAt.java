@@ -1,6 +1,7 @@
 package cutline.past;
 
 import com.google.common.base.Suppliers;
+import cutline.archive.RunSet;
 import cutline.archive.Sources;
 import cutline.base.ClusterTime;
 import cutline.fold.CatalogEntry;
@@ -10,7 +11,6 @@ import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
 import cutline.run.RunReader;
-import cutline.run.RunRef;
 import cutline.run.Version;
 import cutline.store.ObjectStore;
 import java.util.HashMap;
@@ -21,7 +21,6 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * What one group held at one time, from the store alone. Orphans are included: who owned a document is a question for
@@ -29,7 +28,7 @@ import java.util.stream.Stream;
  */
 public final class GroupAt {
     private final RunReader reader;
-    private final List<RunRef> runs;
+    private final RunSet runs;
     private final Fold fold;
     private final Supplier<Catalog> catalog = Suppliers.memoize(this::readCatalog);
 
@@ -42,8 +41,7 @@ public final class GroupAt {
 
     public GroupAt(RunReader reader, Sources sources) {
         this.reader = reader;
-        this.runs = Stream.concat(sources.baseRuns().stream(), sources.logRuns().stream())
-                .toList();
+        this.runs = sources.runs();
         this.fold = new Fold(sources.from(), sources.time());
     }
 
@@ -62,27 +60,27 @@ public final class GroupAt {
 
     /** In key order. A range that covers {@link Key#CATALOG} yields the catalog's entries as documents too. */
     public Cursor<Folded> documents(KeyRange range) {
-        return fold.documents(existing(() -> reader.scan(runs, range)));
+        return fold.documents(existing(() -> reader.scan(runs.in(range), range)));
     }
 
     /** Those of {@code sortedKeys} that existed. */
     public Cursor<Folded> lookup(List<Key> sortedKeys) {
-        return fold.documents(existing(() -> reader.lookup(runs, sortedKeys)));
+        return fold.documents(existing(() -> reader.lookup(runs.around(sortedKeys), sortedKeys)));
     }
 
     /** The states that the documents went through since the base, in collections that still existed. */
     public Cursor<Fold.State> states(List<Key> sortedKeys) {
-        return fold.states(existing(() -> reader.lookup(runs, sortedKeys)));
+        return fold.states(existing(() -> reader.lookup(runs.around(sortedKeys), sortedKeys)));
     }
 
     /** About how many bytes of base and log the range holds. The documents come to no more, give or take a few blocks. */
     public long estimateBytes(KeyRange range) {
-        return reader.estimateBytes(runs, range);
+        return reader.estimateBytes(runs.in(range), range);
     }
 
     /** Keys that cut {@code range} into pieces of about {@code pieceBytes}. The same sources give the same keys. */
     public List<Key> splitPoints(KeyRange range, long pieceBytes) {
-        return reader.splitPoints(runs, range, pieceBytes);
+        return reader.splitPoints(runs.in(range), range, pieceBytes);
     }
 
     /** Leaves out the versions of collections that were dropped, which may well have no base. */
@@ -101,7 +99,8 @@ public final class GroupAt {
 
     private Catalog readCatalog() {
         Catalog read = new Catalog(new LinkedHashMap<>(), new HashMap<>());
-        Cursor<Version> versions = reader.scan(runs, KeyRange.of(Key.CATALOG)).map(version -> {
+        KeyRange range = KeyRange.of(Key.CATALOG);
+        Cursor<Version> versions = reader.scan(runs.in(range), range).map(version -> {
             if (version.kind() == Version.Kind.DELETE && !version.time().isAfter(time())) {
                 read.lastDrops().put(version.key(), version.time());
             }

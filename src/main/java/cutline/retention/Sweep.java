@@ -7,9 +7,9 @@ import cutline.archive.Group;
 import cutline.archive.GroupView;
 import cutline.archive.Layers;
 import cutline.archive.LedgerState;
+import cutline.archive.Manifest;
 import cutline.archive.Outcome;
 import cutline.chain.Chain;
-import cutline.run.RunRef;
 import cutline.store.ObjectStore;
 import cutline.store.ObjectStore.Listed;
 import java.util.ArrayList;
@@ -30,7 +30,8 @@ import java.util.function.Supplier;
  * tails are never garbage.
  */
 public final class Sweep {
-    private static final int MANIFESTS_AT_ONCE = 8;
+    private static final int MANIFESTS_AT_ONCE = 32;
+    private static final int PAGES_AT_ONCE = 32;
 
     private final Archive archive;
     private final ObjectStore store;
@@ -122,10 +123,13 @@ public final class Sweep {
                 .forEach(manifests::add);
         manifests.forEach(objects::remove);
         for (List<String> some : Lists.partition(manifests, MANIFESTS_AT_ONCE)) {
-            store.each(some, view::runsOf).stream()
-                    .flatMap(List::stream)
-                    .map(RunRef::object)
-                    .forEach(objects::remove);
+            store.each(some, key -> new Manifest(store, key)).forEach(manifest -> dropRuns(objects, manifest));
+        }
+    }
+
+    private void dropRuns(NavigableMap<String, Listed> objects, Manifest manifest) {
+        for (List<Manifest.Page> some : Lists.partition(manifest.pages(), PAGES_AT_ONCE)) {
+            store.each(some, manifest::runsOn).forEach(runs -> runs.forEach(run -> objects.remove(run.object())));
         }
     }
 

@@ -23,21 +23,21 @@ import net.jqwik.api.Property;
 /** Links, manifests, outcomes and the ledger share one parser. */
 class DamagedDocumentTest {
     private static final long MEMORY_CAP = 72 << 20;
-    private static final Manifest MANIFEST = new Manifest(List.of(
+    private static final StoredForm<Manifest.Runs> FORM = StoredForm.of(Manifest.Runs.class);
+    private static final Manifest.Runs PAGE = new Manifest.Runs(List.of(
             Runs.put(new MemoryStore(), "run", List.of(Runs.version(Runs.key(0, 1), 1, Kind.DELETE, new byte[0])))));
 
     @Property(tries = 2000, seed = "1")
     void anyDamageIsNoticed(@ForAll long seed) {
-        assertThat(parse(Runs.damage(Manifest.FORM.encode(MANIFEST), new Random(seed))))
-                .isInstanceOf(Damaged.class);
+        assertThat(parse(Runs.damage(FORM.encode(PAGE), new Random(seed)))).isInstanceOf(Damaged.class);
     }
 
     @Property(tries = 5000, seed = "2")
     void badContentUnderAGoodChecksumIsParsedWithinTheCap(@ForAll long seed) {
-        byte[] bson = Runs.damage(Records.toBytes(MANIFEST), new Random(seed));
+        byte[] bson = Runs.damage(Records.toBytes(PAGE), new Random(seed));
         byte[] frame = Zstd.compress(bson);
         ByteBuffer object = ByteBuffer.allocate(frame.length + 4 * Integer.BYTES)
-                .put(Arrays.copyOf(Manifest.FORM.encode(MANIFEST), 2 * Integer.BYTES))
+                .put(Arrays.copyOf(FORM.encode(PAGE), 2 * Integer.BYTES))
                 .putInt(bson.length)
                 .put(frame);
         CRC32C checksum = new CRC32C();
@@ -51,7 +51,7 @@ class DamagedDocumentTest {
     private static Throwable parse(byte[] object) {
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long before = threads.getCurrentThreadAllocatedBytes();
-        Throwable thrown = catchThrowable(() -> Manifest.FORM.decode("manifest", object));
+        Throwable thrown = catchThrowable(() -> FORM.decode("manifest", object));
         assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(MEMORY_CAP);
         return thrown;
     }

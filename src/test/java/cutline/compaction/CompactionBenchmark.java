@@ -7,6 +7,7 @@ import cutline.archive.Epoch;
 import cutline.archive.GroupView;
 import cutline.archive.LedgerState;
 import cutline.archive.LogState;
+import cutline.archive.RunSet;
 import cutline.archive.Sources;
 import cutline.base.ClusterTime;
 import cutline.bson.RawDocument;
@@ -92,10 +93,11 @@ public final class CompactionBenchmark {
 
     private void fold(String from, List<RunRef> base) {
         GroupView view = archive.group(ModelGroup.PLAIN, LedgerState.EMPTY);
-        List<RunRef> log = view.logRuns(START, ClusterTime.MAX);
+        List<RunRef> log = view.logRuns(START, ClusterTime.MAX).all();
         Stopwatch watch = Stopwatch.createStarted();
         int documents = Iterators.size(
-                new GroupAt(archive.store(), new Sources(base, START, log, ClusterTime.MAX)).documents(KeyRange.ALL));
+                new GroupAt(archive.store(), new Sources(RunSet.of(base), START, RunSet.of(log), ClusterTime.MAX))
+                        .documents(KeyRange.ALL));
         System.out.printf(
                 "folded %,d documents from %d runs of %s (%,d MB) in %s: %,d log operations/s%n",
                 documents,

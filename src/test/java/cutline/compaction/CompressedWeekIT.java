@@ -224,7 +224,8 @@ class CompressedWeekIT {
                     .orElse(0);
             LongStream.range(window.from().seconds(), window.to().seconds()).forEach(second -> {
                 Sources sources = group.sourcesAt(endOf(second));
-                assertThat(RunRef.storedBytes(sources.baseRuns()) + RunRef.storedBytes(sources.logRuns()))
+                assertThat(RunRef.storedBytes(sources.base().all())
+                                + RunRef.storedBytes(sources.log().all()))
                         .as("%s at %s", group.group().name(), second)
                         .isLessThanOrEqualTo(2 * liveBytes(sources) + largestLayer);
             });

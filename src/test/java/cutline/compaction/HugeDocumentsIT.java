@@ -97,7 +97,7 @@ class HugeDocumentsIT {
             }
             List<RunRef> runs = writer.state().layers().stream()
                     .map(Layer::manifest)
-                    .flatMap(key -> Manifest.FORM.require(archive.store(), key).runs().stream())
+                    .flatMap(key -> new Manifest(archive.store(), key).runs().stream())
                     .toList();
             assertThat(Iterators.size(new RunReader(archive.store()).scan(runs, KeyRange.ALL)))
                     .isEqualTo(2 * SLICES);

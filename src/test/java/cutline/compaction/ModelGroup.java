@@ -113,7 +113,7 @@ public final class ModelGroup {
                     List.of(runs.getLast()),
                     List.of(runs.getLast().object()));
         }
-        String manifest = writer.put(Manifest.FORM.encode(new Manifest(runs)));
+        String manifest = writer.put(Manifest.encode(runs));
         writer.commit(LogState.EMPTY, List.of(), List.of(manifest));
         chain.close();
         return new Base(group.id(), 1, now, now, manifest, RunRef.rawBytes(runs), RunRef.storedBytes(runs));

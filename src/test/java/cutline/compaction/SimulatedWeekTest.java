@@ -85,9 +85,10 @@ class SimulatedWeekTest {
         for (int i = 0; i < 50; i++) {
             Sources sources = group.sourcesAt(i == 0 ? window.to() : randomTime(window));
             group.assertExact(sources);
-            assertThat(RunRef.storedBytes(sources.baseRuns()) + RunRef.storedBytes(sources.logRuns()))
+            assertThat(RunRef.storedBytes(sources.base().all())
+                            + RunRef.storedBytes(sources.log().all()))
                     .isLessThan(2 * image.storedBytes() + log / 168);
-            assertThat(RunRef.overlap(sources.baseRuns())).isOne();
+            assertThat(RunRef.overlap(sources.base().all())).isOne();
         }
     }
 

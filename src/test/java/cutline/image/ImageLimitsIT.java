@@ -99,7 +99,7 @@ class ImageLimitsIT {
                     .state()
                     .base();
             Truth.assertExact(node, store, base);
-            return Manifest.FORM.require(store, base.manifest()).runs().size();
+            return new Manifest(store, base.manifest()).runs().size();
         }
     }
 

@@ -155,8 +155,7 @@ class ResumeIT {
     }
 
     private List<String> runs(Base base) {
-        return Manifest.FORM.require(store, base.manifest()).runs().stream()
-                .map(RunRef::object)
-                .toList();
+        return new Manifest(store, base.manifest())
+                .runs().stream().map(RunRef::object).toList();
     }
 }

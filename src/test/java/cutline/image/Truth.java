@@ -104,7 +104,7 @@ final class Truth {
     }
 
     private void fold(Cursor<Version> logged, ClusterTime time, Consumer<Folded> visitor, List<CatalogEntry> catalog) {
-        List<RunRef> runs = Manifest.FORM.require(store, base.manifest()).runs();
+        List<RunRef> runs = new Manifest(store, base.manifest()).runs();
         assertThat(runs)
                 .allMatch(run ->
                         !run.oldest().isBefore(base.from()) && !run.newest().isAfter(base.time()));

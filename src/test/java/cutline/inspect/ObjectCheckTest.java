@@ -32,7 +32,7 @@ class ObjectCheckTest {
         assertThat(check()).isEmpty();
         for (ClusterTime time : times) {
             Sources sources = view.groups().getFirst().sourcesAt(time);
-            Stream.concat(sources.baseRuns().stream(), sources.logRuns().stream())
+            Stream.concat(sources.base().all().stream(), sources.log().all().stream())
                     .map(RunRef::object)
                     .forEach(object -> readers.computeIfAbsent(object, _ -> new ArrayList<>())
                             .add(time));

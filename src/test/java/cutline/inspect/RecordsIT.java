@@ -255,7 +255,7 @@ class RecordsIT {
         String object;
         try (ObjectStore opened = open()) {
             GroupView shard = new Archive(opened).view().groupsAt(packed).getLast();
-            object = shard.sourcesAt(packed).baseRuns().getLast().object();
+            object = shard.sourcesAt(packed).base().all().getLast().object();
             byte[] bytes = opened.require(object);
             bytes[bytes.length / 3] ^= 1;
             opened.delete(object);

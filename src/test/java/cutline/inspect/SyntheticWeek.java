@@ -116,7 +116,7 @@ record SyntheticWeek(Archive archive, int documents, String shardKey) {
             runs.add(image.put(run));
             image.commit(LogState.EMPTY, List.of(), List.of(runs.getLast().object()));
         });
-        String manifest = image.put(Manifest.FORM.encode(new Manifest(runs)));
+        String manifest = image.put(Manifest.encode(runs));
         image.commit(LogState.EMPTY, List.of(), List.of(manifest));
         return new Base(group.id(), 1, FIRST, FIRST, manifest, RunRef.rawBytes(runs), RunRef.storedBytes(runs));
     }

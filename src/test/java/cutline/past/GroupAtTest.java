@@ -6,6 +6,7 @@ import static cutline.run.Runs.put;
 import static cutline.run.Runs.version;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import cutline.archive.RunSet;
 import cutline.archive.Sources;
 import cutline.base.ClusterTime;
 import cutline.fold.CatalogEntry;
@@ -57,6 +58,9 @@ class GroupAtTest {
     }
 
     private GroupAt at(long time) {
-        return new GroupAt(store, new Sources(List.of(base), new ClusterTime(1), List.of(log), new ClusterTime(time)));
+        return new GroupAt(
+                store,
+                new Sources(
+                        RunSet.of(List.of(base)), new ClusterTime(1), RunSet.of(List.of(log)), new ClusterTime(time)));
     }
 }

@@ -3,6 +3,7 @@ package cutline.past;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.model.Filters;
+import cutline.archive.RunSet;
 import cutline.archive.Sources;
 import cutline.base.ClusterTime;
 import cutline.bson.RawDocument;
@@ -130,7 +131,7 @@ final class Recording {
     }
 
     GroupAt at(ClusterTime time) {
-        return new GroupAt(reader, new Sources(base, from, log, time));
+        return new GroupAt(reader, new Sources(RunSet.of(base), from, RunSet.of(log), time));
     }
 
     private List<RunRef> store(List<Version> sorted) {

@@ -99,7 +99,7 @@ class RetentionTest {
         compactor.settle();
         Sources sources = group.sourcesAt(group.now());
         group.assertExact(sources);
-        assertThat(RunRef.storedBytes(sources.baseRuns())).isLessThan(large.storedBytes() / 10);
+        assertThat(RunRef.storedBytes(sources.base().all())).isLessThan(large.storedBytes() / 10);
     }
 
     @Test
@@ -114,7 +114,7 @@ class RetentionTest {
         new Compactor(archive, PLAIN, 2).settle();
         Sources sources = group.sourcesAt(group.now());
         group.assertExact(sources);
-        assertThat(sources.baseRuns())
+        assertThat(sources.base().all())
                 .startsWith(drafted.toArray(RunRef[]::new))
                 .hasSizeGreaterThan(drafted.size());
         assertThat(slotBytes(Archive.imageFolder("b", "g"))).isZero();

@@ -75,7 +75,7 @@ record FakeSource(World world, FakeGroup source, SimProcess process) implements 
         }
         List<RunRef> runs =
                 chunks.stream().flatMap(chunk -> chunk.runs().stream()).toList();
-        String manifest = writer.put(Manifest.FORM.encode(new Manifest(runs)));
+        String manifest = writer.put(Manifest.encode(runs));
         Base base = new Base(
                 group().id(),
                 state.epoch(),

@@ -2,12 +2,12 @@ package cutline.restore.preview;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import cutline.archive.RunSet;
 import cutline.base.ClusterTime;
 import cutline.restore.rewind.Present;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
-import cutline.run.RunRef;
 import cutline.run.Version;
 import java.util.List;
 import java.util.Set;
@@ -26,12 +26,12 @@ record ChangeCount(Multiset<UUID> documents, long logBytes, ClusterTime newest) 
     static ChangeCount of(Present present, String shard, Set<UUID> collections, ClusterTime since) {
         Multiset<UUID> documents = HashMultiset.create();
         ClusterTime newest = since;
-        List<RunRef> runs = present.logRuns(shard, since);
+        RunSet runs = present.logRuns(shard, since);
         KeyRange all = KeyRange.spanning(collections);
-        long logBytes = present.reader().estimateBytes(runs, all);
+        long logBytes = present.reader().estimateBytes(runs.in(all), all);
         List<KeyRange> pieces = logBytes <= SAMPLE_BYTES
                 ? List.of(all)
-                : all.cutAt(present.reader().splitPoints(runs, all, SAMPLE_BYTES / SAMPLED_PIECES));
+                : all.cutAt(present.reader().splitPoints(runs.in(all), all, SAMPLE_BYTES / SAMPLED_PIECES));
         int step = Math.ceilDiv(pieces.size(), SAMPLED_PIECES);
         for (int piece = step / 2; piece < pieces.size(); piece += step) {
             try (Cursor<Version> versions = present.changes(runs, pieces.get(piece), since)

@@ -1,6 +1,9 @@
 package cutline.restore.preview;
 
+import static java.util.Objects.requireNonNull;
+
 import cutline.archive.ArchiveView;
+import cutline.archive.RunSet;
 import cutline.base.Parallel;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt.Part;
@@ -17,19 +20,27 @@ final class Sizes {
     private static final long USUAL_DOCUMENT_BYTES = 1000;
 
     private final Map<Part, Long> bytes = new ConcurrentHashMap<>();
-    private final Map<String, List<RunRef>> baseRuns = new ConcurrentHashMap<>();
+    private final Map<Part, Long> documentBytes = new ConcurrentHashMap<>();
 
     Sizes(ArchiveView view, Blueprint blueprint) {
         ClusterAt past = blueprint.past();
+        Map<String, RunSet> bases = new ConcurrentHashMap<>();
         Parallel.forEach(
                 READS_AT_ONCE,
                 view.groupsAt(past.time()),
-                group -> baseRuns.put(
-                        group.group().shard(), group.sourcesAt(past.time()).baseRuns()));
+                group -> bases.put(
+                        group.group().shard(), group.sourcesAt(past.time()).base()));
         List<Part> parts = blueprint.collections().stream()
                 .flatMap(collection -> collection.source().parts().stream())
                 .toList();
-        Parallel.forEach(READS_AT_ONCE, parts, part -> bytes.put(part, past.estimateBytes(part)));
+        Parallel.forEach(READS_AT_ONCE, parts, part -> {
+            bytes.put(part, past.estimateBytes(part));
+            List<RunRef> runs = requireNonNull(bases.get(part.shard())).in(KeyRange.of(part.uuid()));
+            long versions = runs.stream().mapToLong(RunRef::versions).sum();
+            if (versions > 0) {
+                documentBytes.put(part, Math.max(1, RunRef.rawBytes(runs) / versions));
+            }
+        });
     }
 
     Amount of(Part part) {
@@ -42,11 +53,6 @@ final class Sizes {
     }
 
     private long documentBytes(Part part) {
-        KeyRange range = KeyRange.of(part.uuid());
-        List<RunRef> runs = baseRuns.getOrDefault(part.shard(), List.of()).stream()
-                .filter(run -> range.overlaps(run.firstKey(), run.lastKey()))
-                .toList();
-        long versions = runs.stream().mapToLong(RunRef::versions).sum();
-        return versions == 0 ? USUAL_DOCUMENT_BYTES : Math.max(1, RunRef.rawBytes(runs) / versions);
+        return documentBytes.getOrDefault(part, USUAL_DOCUMENT_BYTES);
     }
 }

@@ -4,12 +4,12 @@ import cutline.archive.ArchiveView;
 import cutline.archive.Group;
 import cutline.archive.GroupView;
 import cutline.archive.Membership;
+import cutline.archive.RunSet;
 import cutline.base.ClusterTime;
 import cutline.past.ClusterAt;
 import cutline.run.Cursor;
 import cutline.run.KeyRange;
 import cutline.run.RunReader;
-import cutline.run.RunRef;
 import cutline.run.Version;
 import java.util.List;
 import java.util.stream.Stream;
@@ -46,13 +46,13 @@ public record Present(ArchiveView view, RunReader reader, ClusterAt cluster) {
                 .anyMatch(change -> isBetween(time, change));
     }
 
-    public List<RunRef> logRuns(String shard, ClusterTime after) {
+    public RunSet logRuns(String shard, ClusterTime after) {
         return viewOf(shard).logRuns(after, horizon());
     }
 
     /** What {@code runs} hold of {@code range} from {@code after} through the horizon. */
-    public Cursor<Version> changes(List<RunRef> runs, KeyRange range, ClusterTime after) {
-        return reader.scan(runs, range).filter(version -> isBetween(after, version.time()));
+    public Cursor<Version> changes(RunSet runs, KeyRange range, ClusterTime after) {
+        return reader.scan(runs.in(range), range).filter(version -> isBetween(after, version.time()));
     }
 
     private boolean isBetween(ClusterTime after, ClusterTime time) {

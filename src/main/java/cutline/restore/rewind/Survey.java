@@ -6,13 +6,13 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.PeekingIterator;
 import com.google.common.collect.Sets;
 import cutline.archive.Group;
+import cutline.archive.RunSet;
 import cutline.base.ClusterTime;
 import cutline.past.ClusterAt;
 import cutline.restore.load.InFlight;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
-import cutline.run.RunRef;
 import cutline.run.Version;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -125,7 +125,7 @@ final class Survey implements AutoCloseable {
         if (collections.isEmpty()) {
             return;
         }
-        List<RunRef> runs = present.logRuns(shard, after);
+        RunSet runs = present.logRuns(shard, after);
         Set<UUID> inPlace = new HashSet<>(collections);
         inPlace.removeAll(droppedHere(runs, collections, after));
         try (Cursor<Version> versions = present.changes(runs, KeyRange.spanning(collections), after)) {
@@ -141,7 +141,7 @@ final class Survey implements AutoCloseable {
     }
 
     /** A collection can leave a shard and come back under the same UUID, and no delete is logged for its documents. */
-    private Set<UUID> droppedHere(List<RunRef> runs, Set<UUID> collections, ClusterTime after) {
+    private Set<UUID> droppedHere(RunSet runs, Set<UUID> collections, ClusterTime after) {
         Set<Key> drops = Set.copyOf(present.changes(runs, KeyRange.of(Key.CATALOG), after)
                 .filter(version -> version.kind() == Version.Kind.DELETE)
                 .map(Version::key)
@@ -153,7 +153,7 @@ final class Survey implements AutoCloseable {
     private void readOtherLogs(UUID collection, Changes changes) {
         for (Group group : present.cluster().groups()) {
             if (!group.shard().equals(shard)) {
-                List<RunRef> runs = present.logRuns(group.shard(), past.time());
+                RunSet runs = present.logRuns(group.shard(), past.time());
                 try (Cursor<Version> versions = present.changes(runs, KeyRange.of(collection), past.time())) {
                     changes.addForeign(versions);
                 }
