@@ -57,7 +57,7 @@ final class Draft {
                     .documents()
                     .count(part.uuid());
             Amount amount = sizes.ofDocuments(part, documents);
-            workload.rewrite(part.shard(), amount);
+            workload.rewrite(part.shard(), amount, sizes.of(part));
             total = total.plus(amount);
             details.addAll(indexWork(collection.indexChanges(part.shard()), part));
         }
@@ -75,7 +75,7 @@ final class Draft {
     }
 
     void readLog(String shard, long bytes) {
-        workload.readLog(shard, bytes);
+        workload.decode(shard, bytes);
     }
 
     Forecast finish(Request.Method method) {

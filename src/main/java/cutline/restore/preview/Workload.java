@@ -6,16 +6,18 @@ import java.util.Map;
 
 /** Adds up each shard's work. Shards work side by side, so the busiest one sets the time. */
 final class Workload {
-    // Measured on one shard with three indexes; see journal/rewind.md. The choice of route depends only on the ratios.
+    // For one shard, fitted to the runs in docs/rewind.md. The choice of route depends only on the ratios.
     private static final double LOADED_BYTES_PER_SECOND = 100e6;
     private static final double REWRITTEN_BYTES_PER_SECOND = 35e6;
     private static final double INDEXED_BYTES_PER_SECOND = 300e6;
-    private static final double LOG_BYTES_PER_SECOND = 200e6;
+    private static final double DECODED_BYTES_PER_SECOND = 300e6;
+    /** Looking a document up decodes its whole block. */
+    private static final long BLOCK_BYTES = 32 << 10;
     /** A document costs as much as this many more bytes of it would. */
     private static final long DOCUMENT_OVERHEAD_BYTES = 1000;
 
     private static final double SECONDS_PER_SWAP = 0.15;
-    private static final double SECONDS_TO_START = 1;
+    private static final double SECONDS_TO_START = 2;
     private static final double SECONDS_TO_BLOCK_AND_PROVE = 1;
     private static final int MILLIS_IN_SECOND = 1000;
 
@@ -29,11 +31,12 @@ final class Workload {
         stagedBytes.merge(shard, amount.bytes(), Long::sum);
     }
 
-    void readLog(String shard, long bytes) {
-        secondsBeside.merge(shard, bytes / LOG_BYTES_PER_SECOND, Double::sum);
+    void decode(String shard, long bytes) {
+        secondsBeside.merge(shard, bytes / DECODED_BYTES_PER_SECOND, Double::sum);
     }
 
-    void rewrite(String shard, Amount amount) {
+    void rewrite(String shard, Amount amount, Amount among) {
+        decode(shard, Math.min(amount.documents() * BLOCK_BYTES, among.bytes()));
         secondsLive.merge(shard, weight(amount) / REWRITTEN_BYTES_PER_SECOND, Double::sum);
     }
 
