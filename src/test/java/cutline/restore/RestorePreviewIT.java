@@ -34,7 +34,8 @@ final class RestorePreviewIT {
         sandbox = LAB.sandbox(ClusterSpec.sharded(2).members(1));
         shop = Rewinding.in(sandbox, "shop");
         shop.admin("{shardCollection: 'shop.orders', key: {_id: 1}}");
-shop.admin("{moveRange: 'shop.orders', min: {_id: %d}, max: {_id: {$maxKey: 1}}, toShard: '%s'}".formatted(ORDERS / 2, shop.shard(1)));
+        shop.admin("{moveRange: 'shop.orders', min: {_id: %d}, max: {_id: {$maxKey: 1}}, toShard: '%s'}"
+                .formatted(ORDERS / 2, shop.shard(1)));
         shop.insert("orders", ORDERS, i -> "{_id: %d, pad: '%s'}".formatted(i, "x".repeat(900)));
         List.of("quiet", "gone").forEach(name -> shop.insert(name, 3, _ -> "{}"));
         Rewinding.backedUp(sandbox);

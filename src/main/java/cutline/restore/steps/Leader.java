@@ -93,7 +93,7 @@ public final class Leader {
         Dirty inherited = state().dirty();
         boolean leftBlocked = inherited != null && inherited.blocked();
         boolean asked = route.blocksWrites() || leftBlocked;
-        State.Block block = new State.Block(asked && !leftBlocked && blockedByOperator(), asked, null);
+        State.Block block = new State.Block(asked && !leftBlocked && blockedByOperator(), asked, target.now(), null);
         command.advance(state -> state.with(block).in(Phase.BLOCKING));
     }
 
@@ -108,7 +108,7 @@ public final class Leader {
             new WriteBlock(control, target).apply();
         }
         if (block.at() == null) {
-            State.Block timed = new State.Block(block.byOperator(), block.asked(), target.now());
+            State.Block timed = new State.Block(block.byOperator(), block.asked(), block.since(), target.now());
             command.advance(state -> state.with(timed));
         }
 
@@ -121,7 +121,7 @@ public final class Leader {
 
     private void blockLate() {
         if (!state().block().asked()) {
-            State.Block block = new State.Block(blockedByOperator(), true, blockedAt());
+            State.Block block = new State.Block(blockedByOperator(), true, target.now(), blockedAt());
             command.advance(state -> state.with(block).changing(Objects.requireNonNull(state.frozen())));
         }
         announce("blocking user writes");

@@ -15,7 +15,8 @@ final class Remarks {
         if (state.block().byOperator()) {
             remarks.add("User writes were blocked before the restore, and still are.");
         } else if (state.block().asked()) {
-            remarks.add("User writes were blocked for under " + (cleanAt.seconds() - blockedAt.seconds() + 2) + " s.");
+            remarks.add("User writes were blocked for under "
+                    + (cleanAt.seconds() - state.block().since().seconds() + 2) + " s.");
         }
         remarks.add(
                 Objects.requireNonNull(state.frozen()).undoable()

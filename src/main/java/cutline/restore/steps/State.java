@@ -31,11 +31,15 @@ public record State(
     /**
      * @param byOperator writes were blocked already, and not by a restore
      * @param asked this restore has asked for a block
+     * @param since when it asked; the server then waits for open transactions, while new writes already fail
      * @param at the last moment before anything live changes
      */
     public record Block(
-            boolean byOperator, boolean asked, @Nullable ClusterTime at) {
-        public static final Block NONE = new Block(false, false, null);
+            boolean byOperator,
+            boolean asked,
+            ClusterTime since,
+            @Nullable ClusterTime at) {
+        public static final Block NONE = new Block(false, false, ClusterTime.MIN, null);
     }
 
     /**
