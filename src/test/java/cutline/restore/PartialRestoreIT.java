@@ -10,7 +10,10 @@ import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Sandbox;
+import java.util.ArrayList;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -163,14 +166,13 @@ class PartialRestoreIT {
         assertThat(accounts()).isEqualTo(accounts);
     }
 
+    /** As stored. {@code rolesInfo} would add the inherited roles, in an order that changes from run to run. */
     private static String accounts() {
-        return run("staff", "{usersInfo: 1, showCredentials: true}")
-                        .getArray("users")
-                        .toString()
-                + run("staff", "{rolesInfo: 1, showPrivileges: true}").getArray("roles").stream()
-                        .map(Object::toString)
-                        .sorted()
-                        .toList();
+        return Stream.of("system.users", "system.roles")
+                .flatMap(table -> collection("admin", table).find().into(new ArrayList<>()).stream())
+                .map(BsonDocument::toJson)
+                .sorted()
+                .collect(Collectors.joining("\n"));
     }
 
     private static void ttlMonitor(boolean enabled) {
