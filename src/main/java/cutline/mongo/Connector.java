@@ -50,7 +50,7 @@ public final class Connector implements AutoCloseable {
 
     /** Whatever the URI names: routers, or a replica set. */
     public Server asGiven() {
-        return server("", _ -> {});
+        return server("", cluster -> cluster.serverSelector(new SameServer()));
     }
 
     /** One process, whatever its state. */
