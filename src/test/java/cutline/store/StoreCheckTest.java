@@ -4,9 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import cutline.base.Refused;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class StoreCheckTest {
+    @Test
+    void refusesAStoreThatListsOutOfOrder() {
+        MemoryStore unsorted = new MemoryStore() {
+            @Override
+            public synchronized List<Listed> list(String prefix, int limit) {
+                return super.list(prefix, limit).reversed();
+            }
+        };
+        assertThatThrownBy(() -> StoreCheck.requireConditionalWrites(unsorted))
+                .isInstanceOf(Refused.class)
+                .hasMessageContaining("key order");
+        assertThat(unsorted.list("")).isEmpty();
+    }
+
     @Test
     void refusesAStoreThatOverwrites() {
         MemoryStore careless = new MemoryStore() {
