@@ -1,5 +1,6 @@
 package cutline.inspect;
 
+import com.google.common.collect.Iterables;
 import cutline.bson.SortKey;
 import cutline.fold.Folded;
 import cutline.past.ClusterAt;
@@ -37,8 +38,8 @@ record IdRange(@Nullable BsonValue min, @Nullable BsonValue max) {
         for (Part part : collection.parts()) {
             GroupAt group = cluster.group(part.shard());
             KeyRange whole = KeyRange.of(part.uuid());
-            for (Key point : group.splitPoints(whole, pieceBytes)) {
-                try (Cursor<Folded> from = group.documents(new KeyRange(point, whole.to()))) {
+            for (KeyRange piece : Iterables.skip(whole.cutAt(group.splitPoints(whole, pieceBytes)), 1)) {
+                try (Cursor<Folded> from = group.documents(piece)) {
                     if (from.hasNext()) {
                         BsonValue id = Lookup.id(new RawBsonDocument(from.next().bytes()));
                         bounds.put(SortKey.of(id), id);

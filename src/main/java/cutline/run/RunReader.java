@@ -21,17 +21,34 @@ public final class RunReader {
     /** Shared between the lanes of a merge by their size. */
     private static final int REQUEST_BYTES_OF_ALL_LANES = 2 << 20;
 
+    /** A scan that needs local files is made in pieces of about this size, so that the files stay small. */
+    private static final long SPILLED_PIECE_BYTES = 1L << 30;
+    /** Each piece opens every run that overlaps it, so it has to take a fair amount from each. */
+    private static final int PIECE_SHARES = 512;
+
+    private final long pieceBytes;
     private final ObjectStore store;
     private final RunFetcher fetcher;
 
     public RunReader(ObjectStore store) {
+        this(store, SPILLED_PIECE_BYTES);
+    }
+
+    RunReader(ObjectStore store, long pieceBytes) {
+        this.pieceBytes = pieceBytes;
         this.store = store;
         fetcher = new RunFetcher(store);
     }
 
     /** Every version in {@code range}, in order and without exact duplicates. */
     public Cursor<Version> scan(List<RunRef> runs, KeyRange range) {
-        return read(runs, new Selection.Range(range));
+        Selection selection = new Selection.Range(range);
+        List<Lane> lanes = lanes(runs, selection);
+        long bytes = Math.max(pieceBytes, pieceBytes / PIECE_SHARES * lanes.size());
+        List<Key> points = passes(lanes).size() == 1 ? List.of() : splitPoints(runs, range, bytes);
+        return points.isEmpty()
+                ? mergeInPasses(lanes, selection)
+                : new Pieces(range.cutAt(points), piece -> read(runs, new Selection.Range(piece)));
     }
 
     /** Every version of the given keys, in order and without exact duplicates. */
@@ -55,9 +72,16 @@ public final class RunReader {
         StoredRun.of(run, store.require(run.object())).check();
     }
 
+    private static List<Lane> lanes(List<RunRef> runs, Selection selection) {
+        return Lane.arrange(runs.stream().filter(selection::overlaps).toList());
+    }
+
     private Cursor<Version> read(List<RunRef> runs, Selection selection) {
-        List<List<Lane>> passes =
-                passes(Lane.arrange(runs.stream().filter(selection::overlaps).toList()));
+        return mergeInPasses(lanes(runs, selection), selection);
+    }
+
+    private Cursor<Version> mergeInPasses(List<Lane> lanes, Selection selection) {
+        List<List<Lane>> passes = passes(lanes);
         if (passes.size() == 1) {
             return merge(passes.getFirst(), selection);
         }

@@ -44,7 +44,7 @@ class RunReaderTest {
                 runs.add(put(store, "run" + runs.size(), part));
             }
         }
-        RunReader subject = new RunReader(store);
+        RunReader subject = new RunReader(store, 1L << random.nextInt(14, 24));
         runs.forEach(subject::check);
         TreeSet<Version> model = new TreeSet<>(versions);
         Key from = key(random.nextInt(2), random.nextInt(ids));
@@ -90,6 +90,28 @@ class RunReaderTest {
                 .isEqualTo(
                         IntStream.range(0, 2 * count).mapToObj(i -> key(0, i)).toList());
         assertThat(memory.requests()).isEqualTo(count);
+    }
+
+    @Test
+    void aWeekOfLayersGoesThroughLocalFilesOnePieceAtATime() {
+        List<RunRef> runs = new ArrayList<>();
+        for (int layer = 0; layer < 168; layer++) {
+            for (int first = layer; first < 8000; first += 1000) {
+                runs.add(put(
+                        memory,
+                        "run" + first,
+                        List.of(image(key(0, first), 40_000), image(key(0, first + 500), 40_000))));
+            }
+        }
+        RunReader subject = new RunReader(memory, 8 << 20);
+        assertThat(subject.scan(runs, KeyRange.ALL).map(Version::key).toList())
+                .hasSize(2 * runs.size())
+                .isSorted();
+        memory.resetCounts();
+        try (Cursor<Version> cursor = subject.scan(runs, KeyRange.ALL)) {
+            cursor.next();
+            assertThat(memory.bytesRead()).isLessThan(RunRef.storedBytes(runs) / 5);
+        }
     }
 
     @Test
