@@ -194,6 +194,11 @@ class CompressedWeekIT {
         assertThat(window.to().seconds() - window.from().seconds())
                 .isBetween(RETAIN.toSeconds() - 2, RETAIN.toSeconds() + 40);
         assertThat(view.backup("hour-1")).isEmpty();
+        // The first backup may stay in the ledger for its images, but it has to leave the list.
+        assertThat(view.ledger().unexpired()).isNotEmpty().allSatisfy(backup -> {
+            assertThat(backup.id()).isNotEqualTo("hour-0");
+            assertThat(backup.time()).isGreaterThanOrEqualTo(window.from());
+        });
         assertThat(view.groups())
                 .filteredOn(group -> !group.group().leads())
                 .allSatisfy(shard -> assertThat(shard.layers().layers())

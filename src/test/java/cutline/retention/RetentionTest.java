@@ -126,16 +126,23 @@ class RetentionTest {
         ClusterTime before = group.now();
         group.advance(10, 10);
         ClusterTime spoiled = group.now().previous();
-        store.overwrite(archive.log("g").tail().entries().getFirst().object(), new byte[1]);
+        RunRef slice = archive.log("g").tail().entries().getFirst();
+        store.overwrite(slice.object(), new byte[1]);
         assertThatThrownBy(compactor::settle).isInstanceOf(Damaged.class);
         group.done("after", group.copy("after", 1));
+        ClusterTime after = group.now();
         group.advance(DAY, 10);
         compactor.settle();
 
         assertThat(archive.view().groups().getFirst().unmergedSlices()).isEmpty();
-        group.assertExact(group.sourcesAt(before));
-        group.assertExact(group.sourcesAt(group.now()));
-        assertThatThrownBy(() -> group.assertExact(group.sourcesAt(spoiled))).isInstanceOf(Damaged.class);
+        for (ClusterTime sound : List.of(before, slice.oldest().previous(), after, after.next(), group.now())) {
+            group.assertExact(group.sourcesAt(sound));
+        }
+        for (ClusterTime time : List.of(slice.oldest(), spoiled)) {
+            assertThatThrownBy(() -> group.assertExact(group.sourcesAt(time)))
+                    .isInstanceOf(Damaged.class)
+                    .hasMessageContaining(slice.object());
+        }
     }
 
     @Test
