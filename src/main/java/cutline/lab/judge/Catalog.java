@@ -22,6 +22,7 @@ final class Catalog {
     private static final Set<String> INTERNAL_DATABASES = Set.of("admin", "config", "local");
     private static final Set<String> INTERNAL_COLLECTIONS = Set.of("system.views", "system.profile");
     private static final List<String> VIEW_FIELDS = List.of("viewOn", "pipeline", "collation");
+    private static final List<String> BALANCING_FIELDS = List.of("noBalance", "maxChunkSizeBytes", "enableAutoMerge");
     private static final JsonWriterSettings EXACT =
             JsonWriterSettings.builder().outputMode(JsonMode.EXTENDED).build();
 
@@ -118,8 +119,11 @@ final class Catalog {
         if (!permitsMigrations(placed)) {
             facts.put(Snapshot.MIGRATIONS, "forbidden");
         }
-        if (flag(placed, "noBalance")) {
-            facts.put(Snapshot.BALANCING, "off");
+        BsonDocument balancing = new BsonDocument();
+        BALANCING_FIELDS.stream().filter(placed::containsKey).forEach(field -> balancing.put(field, placed.get(field)));
+        balancing.remove("noBalance", BsonBoolean.FALSE);
+        if (!balancing.isEmpty()) {
+            facts.put(Snapshot.BALANCING, balancing.toJson());
         }
         if (zoneRanges.containsKey(text(placed, "_id"))) {
             facts.put(Snapshot.ZONES, zoneRanges.get(text(placed, "_id")).toString());

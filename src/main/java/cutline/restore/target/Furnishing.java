@@ -18,9 +18,12 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import org.bson.BsonDocument;
+import org.bson.BsonValue;
 
 /** Everything in a blueprint other than documents and indexes. Each step looks at what is there, and can be repeated. */
 public final class Furnishing {
+    private static final List<String> BALANCER_SETTINGS = List.of("noBalance", "maxChunkSizeBytes", "enableAutoMerge");
+
     private final Assignment job;
     private final Hosts hosts;
     private final Blueprint blueprint;
@@ -137,12 +140,15 @@ public final class Furnishing {
         new Zones(hosts).set(collection.name(), wanted.zones());
         BsonDocument identity = Fields.of("_id", collection.name(), "uuid", uuid);
         for (BsonDocument present : hosts.config("collections", identity)) {
-            boolean noBalance = Fields.flag(wanted.config(), "noBalance", false);
-            if (noBalance != Fields.flag(present, "noBalance", false)) {
-                BsonDocument update =
-                        Fields.of("q", identity, "u", Fields.of("$set", Fields.of("noBalance", noBalance)));
-                hosts.leading()
-                        .configure(Server.CONFIG, Fields.of("update", "collections", "updates", List.of(update)));
+            for (String field : BALANCER_SETTINGS) {
+                BsonValue value = wanted.config().get(field);
+                if (!Objects.equals(value, present.get(field))) {
+                    setBalancing(
+                            identity,
+                            value == null
+                                    ? Fields.of("$unset", Fields.of(field, true))
+                                    : Fields.of("$set", Fields.of(field, value)));
+                }
             }
             boolean migrations = Fields.flag(wanted.config(), "permitMigrations", true);
             if (migrations != Fields.flag(present, "permitMigrations", true)) {
@@ -152,6 +158,11 @@ public final class Furnishing {
                                 Fields.of("setAllowMigrations", collection.name(), "allowMigrations", migrations));
             }
         }
+    }
+
+    private void setBalancing(BsonDocument identity, BsonDocument change) {
+        BsonDocument update = Fields.of("q", identity, "u", change);
+        hosts.leading().configure(Server.CONFIG, Fields.of("update", "collections", "updates", List.of(update)));
     }
 
     private static Sharding sharding(CollectionAt collection) {
