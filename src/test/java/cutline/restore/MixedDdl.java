@@ -49,9 +49,9 @@ final class MixedDdl {
             PLAIN SHARDED | {renameCollection: '@ns', to: '@db.@new'} | {renameCollection: '@db.@old', to: '@ns'} \
                   | {renameCollection: '@db.@new', to: '@db.@old'}
             PLAIN | {enableSharding: 'spare', primaryShard: '@home'} | {renameCollection: '@ns', to: 'spare.@new'}
-            PLAIN | {aggregate: '@c', pipeline: [{$limit: 50}, {$out: {db: 'brief', coll: '@new'}}], cursor: {}} \
+            PLAIN | {enableSharding: 'brief'} | {aggregate: '@c', pipeline: [{$limit: 50}, {$out: {db: 'brief', coll: '@new'}}], cursor: {}} \
                   | {movePrimary: 'brief', to: '@shard'}
-            PLAIN | {aggregate: '@c', pipeline: [{$limit: 5}, {$out: {db: 'brief', coll: '@new'}}], cursor: {}} \
+            PLAIN | {enableSharding: 'brief'} | {aggregate: '@c', pipeline: [{$limit: 5}, {$out: {db: 'brief', coll: '@new'}}], cursor: {}} \
                   | {dropDatabase: 1, $db: 'brief'}
             PLAIN SHARDED | {aggregate: '@c', pipeline: [{$limit: 50}, {$out: '@old'}], cursor: {}}
             SERIES | {aggregate: '@c', pipeline: [{$out: {db: '@db', coll: '@new', timeseries: {timeField: 't', metaField: 'm'}}}], cursor: {}}
@@ -86,6 +86,24 @@ final class MixedDdl {
             PLAIN | {insert: 'system.js', documents: [{_id: '@new', value: @n}]}
             PLAIN | {createRole: '@new', privileges: [], roles: ['read']} | {createUser: '@new', pwd: 'secret', roles: ['@new']}
             PLAIN SHARDED | @huge
+            PLAIN | {create: '@new', storageEngine: {wiredTiger: {configString: 'block_compressor=zlib'}}, \
+                    indexOptionDefaults: {storageEngine: {wiredTiger: {configString: 'prefix_compression=false'}}}, \
+                    validator: {$jsonSchema: {required: ['seen']}}, validationAction: 'warn'} | @fill
+            PLAIN SHARDED | {createIndexes: '@c', indexes: [{key: {seen: -1.0, k: {$numberLong: '2'}}, name: 'old', v: 1, background: true, sparse: false, \
+                    collation: {locale: 'simple'}}, {key: {k: 1, 'b.$**': 1}, name: 'wide'}, \
+                    {key: {g: '2dsphere', k: 1}, name: 'older', '2dsphereIndexVersion': 2}, \
+                    {key: {never: 1}, name: 'instant', expireAfterSeconds: 0.0, hidden: true}]}
+            PLAIN | {shardCollection: '@db.@new', key: {k: 'hashed'}} | @fill | {dropIndexes: '@new', index: 'k_hashed'}
+            PLAIN | {createIndexes: '@new', indexes: [{key: {k: 1, u: 1}, name: 'own', unique: true}]} \
+                  | {shardCollection: '@db.@new', key: {k: 1}} | @fill
+            PLAIN | {updateZoneKeyRange: '@db.@new', min: {k: 0}, max: {k: 50}, zone: 'south'} \
+                  | {shardCollection: '@db.@new', key: {k: 1}} | @fill | {createIndexes: '@new', indexes: [{key: {k: 1, u: 1}, name: 'ku'}]} \
+                  | {refineCollectionShardKey: '@db.@new', key: {k: 1, u: 1}} | {dropIndexes: '@new', index: 'k_1'}
+            PLAIN | {create: '@new', timeseries: {timeField: 't', metaField: 'm'}, collation: {locale: 'en', strength: 2}} \
+                  | {collMod: '@new', timeseries: {bucketMaxSpanSeconds: 7200, bucketRoundingSeconds: 7200}} \
+                  | {insert: '@new', documents: [{t: {$date: -5000000}, m: {site: 1}}, {t: {$date: 9000000000000}, m: {site: 'A'}}]}
+            PLAIN | {shardCollection: '@db.@new', key: {t: 1}, timeseries: {timeField: 't'}}
+            SHARDED | {configureCollectionBalancing: '@ns', chunkSize: 2@n, enableAutoMerger: false}
             PLAIN | @transactionThatCreates
             PLAIN | {create: '@new', timeseries: {timeField: 't', metaField: 'm', bucketMaxSpanSeconds: 60, bucketRoundingSeconds: 60}} \
                   | {shardCollection: '@db.@new', key: {'m.site': 1, t: 1}}
@@ -101,7 +119,7 @@ final class MixedDdl {
             """;
 
     private static final Pattern FOR_ADMIN = Pattern.compile(
-            "\\{(\\w+Collection(ShardKey)?|enableSharding|movePrimary|updateZoneKeyRange|setAllowMigrations):.*");
+            "\\{(\\w+Collection(ShardKey)?|enableSharding|movePrimary|configureCollectionBalancing|updateZoneKeyRange|setAllowMigrations):.*");
     private static final Pattern NEEDS_VERSION_8 = Pattern.compile("unshardCollection|moveCollection");
     private static final int TRIES = 6;
     private static final int FILL = 40;

@@ -7,6 +7,7 @@ import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.MongoException;
 import com.mongodb.client.model.Filters;
+import cutline.base.ClusterTime;
 import cutline.bson.RandomValues;
 import cutline.lab.judge.Judge;
 import cutline.lab.judge.Snapshot;
@@ -34,7 +35,7 @@ import org.bson.Document;
  */
 final class MixedWorkload {
     private static final int WRITERS = 3;
-    private static final int CARDS_BEFORE_THE_FIRST_BACKUP = 6;
+    private static final int MOST_CARDS_BEFORE_A_BACKUP = 12;
     private static final String MIGRATION = "MIGRATION";
 
     /** What the judge saw at one time. */
@@ -45,6 +46,7 @@ final class MixedWorkload {
     private final Random random;
     private final Multiset<String> accepted = ConcurrentHashMultiset.create();
     private final List<BsonTimestamp> writeTimes = new CopyOnWriteArrayList<>();
+    private final List<ClusterTime> timesInsideDdl = new ArrayList<>();
     private volatile boolean running = true;
     private volatile boolean backedUp;
 
@@ -73,6 +75,11 @@ final class MixedWorkload {
         }
     }
 
+    /** The times of the writes made while a card was played. The judge can see none of them. */
+    List<ClusterTime> timesInsideDdl() {
+        return List.copyOf(timesInsideDdl);
+    }
+
     private void furnish() {
         new Menagerie(sandbox.cluster()).create();
         cluster.config("settings").insertOne(BsonDocument.parse("{_id: 'chunksize', value: 1}"));
@@ -96,17 +103,24 @@ final class MixedWorkload {
         List<Moment> moments = new ArrayList<>();
         int played = 0;
         for (int i = 0; i < deck.size(); i++) {
-            if (i == CARDS_BEFORE_THE_FIRST_BACKUP) {
+            if (i == 0) {
                 threads.add(repeat(this::backUp, Duration.ofSeconds(2)));
+            } else if (i == MOST_CARDS_BEFORE_A_BACKUP) {
+                Await.until(
+                        "the first backup", () -> backedUp || threads.getLast().isDone());
             }
+            boolean restorable = backedUp;
+            writeTimes.clear();
             MixedDdl.Played card = ddl.play(deck.get(i));
+            if (restorable) {
+                writeTimes.forEach(time -> timesInsideDdl.add(ClusterTime.of(time)));
+            }
             System.out.println(card.description());
             played += card.accepted() ? 1 : 0;
             if (backedUp && random.nextInt(deck.size() - i) < count - moments.size()) {
                 moments.add(capture());
             }
         }
-        Await.until("the first backup", () -> backedUp || threads.getLast().isDone());
         while (moments.size() < count) {
             moments.add(capture());
         }

@@ -2,7 +2,10 @@ package cutline.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ObjectArrays;
+import cutline.archive.Archive;
+import cutline.archive.ArchiveView;
 import cutline.base.ClusterTime;
 import cutline.kit.Lab;
 import cutline.lab.judge.Judge;
@@ -10,11 +13,17 @@ import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Sandbox;
+import cutline.past.ClusterAt;
 import cutline.restore.MixedWorkload.Moment;
+import cutline.run.RunReader;
+import cutline.store.ObjectStore;
+import cutline.store.StoreAddress;
+import cutline.store.Stores;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Function;
 import org.bson.Document;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -28,6 +37,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RandomMixIT {
     @RegisterExtension
     static final Lab LAB = new Lab();
+
+    private static final int FOLDS_PER_MOMENT = 20;
 
     private final List<String> differences = new ArrayList<>();
 
@@ -55,16 +66,21 @@ class RandomMixIT {
                         "--setParameter=reshardingMinimumOperationDurationMillis=0",
                         "--setParameter=reshardingDelayBeforeRemainingOperationTimeQueryMillis=0"));
         source.init();
-        List<Moment> moments = new ArrayList<>(new MixedWorkload(source, version, random).run(count));
+        MixedWorkload workload = new MixedWorkload(source, version, random);
+        List<Moment> moments = new ArrayList<>(workload.run(count));
         // Or restored documents would expire before the judge could read them.
         source.cluster()
                 .members()
                 .forEach(member -> member.admin(Document.parse("{setParameter: 1, ttlMonitorEnabled: false}")));
-        source.awaitRestorable(ClusterTime.of(moments.getLast().data().time()));
+        new Restoring(source).remember();
+        List<ClusterTime> unseen = new ArrayList<>(workload.timesInsideDdl());
+        Collections.shuffle(unseen, random);
+        foldEach(source, unseen.stream().limit((long) count * FOLDS_PER_MOMENT).toList());
 
-        // Newest first, as each rewind replaces some collections, and those cannot be rewound in place again.
-        moments.reversed().forEach(moment -> restore(source, moment, "--method", "rewind"));
+        // Rewinds come first, as nothing that a load has replaced can be rewound in place.
         Collections.shuffle(moments, random);
+        moments.forEach(moment -> restore(source, moment, "--method", "rewind"));
+        unseen.subList(0, count / 3).forEach(time -> compareRoutes(source, time));
         moments.forEach(moment -> restore(source, moment, "--method", "load"));
         source.destroyCluster();
 
@@ -87,19 +103,64 @@ class RandomMixIT {
                 .get(seed % 3);
     }
 
+    /** A fold fails on a collection that its shard lacks, and on a change to a document that it has never seen. */
+    private void foldEach(Sandbox source, List<ClusterTime> times) {
+        try (ObjectStore store = Stores.open(
+                StoreAddress.parse(source.store().url(), source.store().endpoint()))) {
+            ArchiveView view = new Archive(store).view();
+            RunReader reader = new RunReader(store);
+            for (ClusterTime time : times) {
+                ClusterAt then = ClusterAt.of(view, time, reader);
+                long documents = then.collections().stream()
+                        .flatMap(
+                                collection -> collection.parts().stream().map(part -> then.documents(collection, part)))
+                        .mapToLong(part -> part.toList().size())
+                        .sum();
+                assertThat(documents).as("documents at %s", time).isPositive();
+            }
+        }
+    }
+
+    /** Where the judge cannot look, both routes must succeed and agree. */
+    private void compareRoutes(Sandbox source, ClusterTime time) {
+        restore(source, time, _ -> List.of(), "--method", "rewind");
+        Snapshot rewound = new Restoring(source).judge().now();
+        restore(source, time, judge -> judge.compare(rewound), "--method", "load");
+    }
+
     private void restore(Sandbox target, Moment moment, String... options) {
-        String[] always = Rewinding.restore(moment.data(), "--yes", "--json", "--users");
+        Snapshot data = target.cluster().routers().isEmpty() ? moment.data().withoutShardKeys() : moment.data();
+        restore(
+                target,
+                ClusterTime.of(data.time()),
+                judge -> Iterables.concat(judge.compare(data), moment.accounts().differencesTo(judge.accounts())),
+                options);
+    }
+
+    /** It goes on after a difference, because a run takes minutes and cannot be repeated exactly. */
+    private void restore(Sandbox target, ClusterTime time, Function<Judge, Iterable<String>> check, String... options) {
+        String[] always = {"restore", "--time", time.toString(), "--yes", "--json", "--users"};
         Cli.Result result = target.cli().run(ObjectArrays.concat(always, options, String.class));
         List<String> found = new ArrayList<>();
         if (result.status() == 0) {
-            Judge judge = new Judge(target.cluster().client());
-            Snapshot data = moment.data();
-            found.addAll(judge.compare(target.cluster().routers().isEmpty() ? data.withoutShardKeys() : data));
-            found.addAll(moment.accounts().differencesTo(judge.accounts()));
+            check.apply(new Restoring(target).judge()).forEach(found::add);
+            found.addAll(inconsistencies(target));
         } else {
             found.add(result.out());
         }
         System.out.println(result.command() + " took " + result.elapsed().toSeconds() + " s: " + found);
         found.forEach(difference -> differences.add(result.command() + ": " + difference));
+    }
+
+    private static List<String> inconsistencies(Sandbox target) {
+        if (target.cluster().routers().isEmpty()) {
+            return List.of();
+        }
+        return Menagerie.run(target.cluster().client(), "admin", "{checkMetadataConsistency: 1}")
+                .getDocument("cursor")
+                .getArray("firstBatch")
+                .stream()
+                .map(Object::toString)
+                .toList();
     }
 }
