@@ -6,8 +6,10 @@ import cutline.control.Holder;
 import cutline.fault.FailPoints.Trap;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Child;
 import cutline.lab.sandbox.Node;
+import cutline.lab.sandbox.ReplicaSet;
 import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.BeforeAll;
@@ -75,6 +77,29 @@ abstract class StalledRestore {
         worker.wake();
 
         assertThat(drill.hasEnded(restore)).isFalse();
+        restores.requireExact(restore);
+    }
+
+    @Test
+    void aPrimaryThatFreezesInMidWriteIsLeftBehind() {
+        restores.wreck();
+        ReplicaSet shard = drill.cluster.group(Drill.SHARD);
+        Node primary = shard.primary();
+        Trap write = FailPoints.delayNext(primary, workersWrite, TIME_TO_DO_HARM);
+        String restore = restores.start(method);
+        write.awaitHit();
+        primary.pause();
+        Instant frozen = Instant.now();
+        try {
+            restores.awaitEnd(restore);
+            Drill.report(
+                    "ended after ms", Duration.between(frozen, Instant.now()).toMillis());
+        } finally {
+            primary.resume();
+        }
+        Await.until("the old primary to step down", primary::isSecondary);
+        shard.awaitHealthy();
+
         restores.requireExact(restore);
     }
 
