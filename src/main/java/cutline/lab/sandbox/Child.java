@@ -154,6 +154,8 @@ public final class Child {
     private static void killAttached() {
         synchronized (ATTACHED) {
             exiting = true;
+            // Waiting for one that has ended would wait for whatever has its pid now.
+            ATTACHED.removeIf(old -> !old.isAlive());
             ATTACHED.forEach(Process::destroyForcibly);
             ATTACHED.forEach(process -> process.onExit().join());
         }
