@@ -64,7 +64,11 @@ public final class Ending {
         }
         State state = row.value();
         if (new WriteBlock(control, target).repair()) {
-            control.bulletin().post(state.operation(), "agent", "repaired a write block that a stale leader changed");
+            control.bulletin()
+                    .post(
+                            state.operation(),
+                            "agent",
+                            "corrected the write block, as a command for it was late or unanswered");
         }
         if (state.phase() == Phase.SWEPT) {
             history.mirror(state);
