@@ -11,8 +11,8 @@ holder, a request that arrives late, a lost reply, an election that rolls writes
 | Method | Cost, on a busy shared 32-core machine | Found |
 |---|---|---|
 | Reading the steps against the faults | | 7 of the 10 below |
-| Seeded simulation of the real leader, workers, ending and write block (`RestoreSimulation`) | 0.1 core-seconds a seed, with about a dozen restores | 3 more, and it reproduces 2 of the 7 |
-| Real processes (`Battered*IT`, `Stalled*IT`, `FailedRestoreIT`, `WrongClocksIT`) | 15-80 s a restore | REAL |
+| Seeded simulation of the real leader, workers, ending and write block (`RestoreSimulation`) | 0.1 core-seconds a seed | 3 more, and it reproduces 2 of the 7 |
+| Real processes (`Battered*IT`, `Stalled*IT`, `FailedRestoreIT`, `WrongClocksIT`) | 15-130 s a case | No wrong answer. They ran in full only after race 1 was closed. |
 
 The routes talk to MongoDB directly, so the simulation runs a model of each (`FakeRoute`) under the real leader, with the real
 orders, tasks and proof. A fake server under the real routes would have had to answer some thirty commands, and would have
@@ -58,4 +58,14 @@ its last check and such a command sends it once on waking. The manual lists each
 
 ## Figures
 
-FIGURES
+All were taken on a shared 32-core machine with a load average of 50-120, with 2 shards of 3 members and 100 writes a second.
+
+| | Measured |
+|---|---|
+| A restore's holder replaced after SIGKILL or SIGSTOP, 15 times | 3.6-7.8 s, median 6.7 s |
+| A load's end after its shard's primary froze | 62 s, once; the worker had been replaced within 12 s, and the rest was not traced |
+| Setting the write block | usually under 1 s, but 74 s once |
+
+In that slow case the shards' logs show clients' transactions, one idle and others queued behind the block's barrier, until the
+server aborted them. It looks like a deadlock between cross-shard transactions and the barriers of two shards. It cost time and
+no data, and nothing was changed for it.
