@@ -9,6 +9,7 @@ import cutline.base.Clock;
 import cutline.base.Refused;
 import cutline.base.SystemClock;
 import cutline.mongo.Connector;
+import cutline.mongo.ErrorCodes;
 import cutline.mongo.Member;
 import cutline.store.StoreAddress;
 import cutline.store.Stores;
@@ -29,8 +30,6 @@ public final class Agent implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Agent.class);
     private static final Duration RETRY = Duration.ofMillis(500);
     private static final Duration TIME_TO_HAND_OVER = Duration.ofSeconds(8);
-    private static final int COMMAND_NOT_FOUND = 59;
-    private static final int NO_REPLICATION_ENABLED = 76;
 
     private final ConnectionString node;
     private final Path stateDir;
@@ -105,7 +104,9 @@ public final class Agent implements AutoCloseable {
                 return new Posting(member, found, this::archive, stateDir, clock);
             });
         } catch (MongoException e) {
-            if (e.getCode() == COMMAND_NOT_FOUND || e.getCode() == NO_REPLICATION_ENABLED || isFromRouter(e)) {
+            if (e.getCode() == ErrorCodes.COMMAND_NOT_FOUND
+                    || e.getCode() == ErrorCodes.NO_REPLICATION_ENABLED
+                    || isFromRouter(e)) {
                 throw new Refused(node.getHosts().getFirst() + " is not a replica set member; an agent stands beside"
                         + " each mongod of a shard or of the config group, and not beside a mongos");
             }

@@ -2,6 +2,7 @@ package cutline.cli;
 
 import com.mongodb.MongoException;
 import com.mongodb.MongoSecurityException;
+import cutline.mongo.ErrorCodes;
 import dev.failsafe.Failsafe;
 import dev.failsafe.RetryPolicy;
 import java.time.Duration;
@@ -9,7 +10,6 @@ import java.util.function.Supplier;
 
 /** Lets a command sit out an election in the config group. */
 public final class Failovers {
-    private static final int UNAUTHORIZED = 13;
     private static final RetryPolicy<Object> ONE_ELECTION = RetryPolicy.builder()
             .handleIf(Failovers::mayPass)
             .withDelay(Duration.ofMillis(200))
@@ -31,6 +31,6 @@ public final class Failovers {
     }
 
     static boolean isUnauthorized(MongoException thrown) {
-        return thrown.getCode() == UNAUTHORIZED;
+        return thrown.getCode() == ErrorCodes.UNAUTHORIZED;
     }
 }

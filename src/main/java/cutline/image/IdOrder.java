@@ -2,6 +2,7 @@ package cutline.image;
 
 import com.mongodb.MongoCommandException;
 import cutline.bson.RawDocument;
+import cutline.mongo.ErrorCodes;
 import cutline.mongo.RawCursor;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,7 +30,8 @@ final class IdOrder {
     /** A jump costs about as much as reading this many bytes in order. */
     private static final long JUMP_COST_BYTES = 32 << 10;
 
-    private static final List<Integer> RENAMED_OR_DROPPED = List.of(Snapshots.NAMESPACE_NOT_FOUND, 175, 361);
+    private static final List<Integer> RENAMED_OR_DROPPED =
+            List.of(ErrorCodes.NAMESPACE_NOT_FOUND, ErrorCodes.QUERY_PLAN_KILLED, ErrorCodes.UUID_MISMATCH);
 
     private final Scanner scanner;
     private final Source source;

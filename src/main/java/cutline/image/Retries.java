@@ -2,6 +2,7 @@ package cutline.image;
 
 import com.mongodb.MongoException;
 import cutline.job.Hold;
+import cutline.mongo.ErrorCodes;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
@@ -10,9 +11,15 @@ import java.util.function.Supplier;
 
 /** Repeats a read that the member turned down for a passing reason, as a takeover would cost far more. */
 record Retries(Lag lag, Hold hold) {
-    static final int TIME_LIMIT = 50;
-    /** Not found, cursor not found, capped position lost, plan killed, snapshot too old or unavailable, stale config. */
-    private static final Set<Integer> PASSING = Set.of(Snapshots.NAMESPACE_NOT_FOUND, 43, 136, 175, 239, 246, 13388);
+
+    private static final Set<Integer> PASSING = Set.of(
+            ErrorCodes.NAMESPACE_NOT_FOUND,
+            ErrorCodes.CURSOR_NOT_FOUND,
+            ErrorCodes.CAPPED_POSITION_LOST,
+            ErrorCodes.QUERY_PLAN_KILLED,
+            ErrorCodes.SNAPSHOT_TOO_OLD,
+            ErrorCodes.SNAPSHOT_UNAVAILABLE,
+            ErrorCodes.STALE_CONFIG);
 
     private static final int TRIES = 50;
     private static final Duration BETWEEN_TRIES = Duration.ofMillis(100);
@@ -30,10 +37,10 @@ record Retries(Lag lag, Hold hold) {
                 hold.progressed();
                 return Optional.of(result);
             } catch (MongoException e) {
-                if (e.getCode() == Snapshots.NAMESPACE_NOT_FOUND && get(dropped::getAsBoolean)) {
+                if (e.getCode() == ErrorCodes.NAMESPACE_NOT_FOUND && get(dropped::getAsBoolean)) {
                     return Optional.empty();
                 }
-                if (e.getCode() == TIME_LIMIT) {
+                if (e.getCode() == ErrorCodes.TIME_LIMIT) {
                     // A peer would wait just as long for a prepared transaction or a slow majority.
                     lag.requireKeepingUp();
                     hold.progressed();

@@ -5,6 +5,7 @@ import com.mongodb.MongoException;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.bson.RawDocument;
+import cutline.mongo.ErrorCodes;
 import cutline.mongo.RawCursor;
 import java.time.Duration;
 import java.util.List;
@@ -65,7 +66,7 @@ record Scanner(Snapshots snapshots, Retries retries, Release release, Clock cloc
         try {
             return read.get();
         } catch (MongoException e) {
-            if (e.getCode() == Retries.TIME_LIMIT) {
+            if (e.getCode() == ErrorCodes.TIME_LIMIT) {
                 snapshots.stepBackFromPrepared();
             } else {
                 snapshots.readAtMajorityPoint();

@@ -1,6 +1,7 @@
 package cutline.image;
 
 import com.mongodb.MongoCommandException;
+import cutline.mongo.ErrorCodes;
 import cutline.mongo.RawCursor;
 import cutline.mongo.Server;
 import org.bson.BsonArray;
@@ -11,7 +12,6 @@ import org.bson.RawBsonDocument;
 /** The server's estimate of a collection. It shapes the work, and nothing that is copied depends on it. */
 record Size(long bytes, long documents) {
 
-    private static final int NOW_A_VIEW = 166;
     private static final BsonArray STATS = BsonArray.parse("""
             [{$collStats: {storageStats: {}}},
              {$project: {bytes: "$storageStats.size", documents: "$storageStats.count"}}]""");
@@ -25,7 +25,7 @@ record Size(long bytes, long documents) {
             BsonDocument stats = new RawBsonDocument(cursor.batch().getFirst());
             return new Size(count(stats, "bytes"), count(stats, "documents"));
         } catch (MongoCommandException e) {
-            if (e.getCode() == Snapshots.NAMESPACE_NOT_FOUND || e.getCode() == NOW_A_VIEW) {
+            if (e.getCode() == ErrorCodes.NAMESPACE_NOT_FOUND || e.getCode() == ErrorCodes.NOW_A_VIEW) {
                 return new Size(0, 0);
             }
             throw e;

@@ -3,6 +3,7 @@ package cutline.image;
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
 import cutline.fold.CatalogEntry;
+import cutline.mongo.ErrorCodes;
 import cutline.mongo.OpenTransactions;
 import cutline.mongo.RawCursor;
 import cutline.mongo.Server;
@@ -28,7 +29,6 @@ final class Snapshots {
     private static final BsonInt32 CATALOG_MAX_TIME_MS = new BsonInt32(20_000);
     private static final BsonArray LIST_CATALOG = BsonArray.parse("[{$listCatalog: {}}]");
     private static final String AT_CLUSTER_TIME = "atClusterTime";
-    static final int NAMESPACE_NOT_FOUND = 26;
 
     private final Server server;
     private final ClusterTime floor;
@@ -90,7 +90,7 @@ final class Snapshots {
     ClusterTime timeOf(RawCursor cursor) {
         if (!cursor.reply().containsKey(AT_CLUSTER_TIME)) {
             // This is how the server answers for a collection that it did not find: no error and no documents.
-            throw new MongoException(NAMESPACE_NOT_FOUND, "a snapshot read found no collection");
+            throw new MongoException(ErrorCodes.NAMESPACE_NOT_FOUND, "a snapshot read found no collection");
         }
         ClusterTime time = ClusterTime.of(cursor.reply().getTimestamp(AT_CLUSTER_TIME));
         if (time.isBefore(floor)) {

@@ -9,6 +9,7 @@ import cutline.archive.ArchiveView;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.fold.Folded;
+import cutline.mongo.ErrorCodes;
 import cutline.mongo.RawCursor;
 import cutline.mongo.Server;
 import cutline.oplog.Namespaces;
@@ -107,7 +108,7 @@ public final class LiveComparison {
                     return;
                 }
             } catch (MongoCommandException e) {
-                if (e.getErrorCodeName().equals("Unauthorized")) {
+                if (e.getCode() == ErrorCodes.UNAUTHORIZED) {
                     throw e;
                 }
                 obstacle = e.getErrorMessage();

@@ -21,7 +21,7 @@ public enum Access {
     RESTORE("cutlineRestore", "bypassWriteBlockingMode"),
     ACCOUNTS("cutlineAccounts", "createRole");
 
-    private static final List<Integer> ALREADY_EXISTS = List.of(51002, 51003);
+    private static final List<Integer> ALREADY_EXISTS = List.of(ErrorCodes.ROLE_EXISTS, ErrorCodes.USER_EXISTS);
     private static final String EXTERNAL = "$external";
 
     private final String role;

@@ -27,7 +27,6 @@ public final class MongoBulletin implements Bulletin {
     private static final String EVENTS = "cutline.events";
     private static final long COMMANDS_BYTES = 16 << 10;
     private static final long EVENTS_BYTES = 8 << 20;
-    private static final int NAMESPACE_EXISTS = 48;
     private static final Duration LIMIT = Duration.ofSeconds(2);
     private static final Logger LOG = LoggerFactory.getLogger(MongoBulletin.class);
 
@@ -85,7 +84,7 @@ public final class MongoBulletin implements Bulletin {
             admin.createCollection(
                     name, new CreateCollectionOptions().capped(true).sizeInBytes(capBytes));
         } catch (MongoCommandException e) {
-            if (e.getErrorCode() != NAMESPACE_EXISTS) {
+            if (e.getErrorCode() != ErrorCodes.NAMESPACE_EXISTS) {
                 throw e;
             }
         }

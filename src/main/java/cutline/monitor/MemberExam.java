@@ -3,6 +3,7 @@ package cutline.monitor;
 import com.mongodb.MongoCommandException;
 import com.mongodb.MongoException;
 import com.mongodb.MongoSecurityException;
+import cutline.mongo.ErrorCodes;
 import cutline.mongo.Login;
 import cutline.mongo.Server;
 import java.util.List;
@@ -35,9 +36,7 @@ sealed interface MemberExam {
         } catch (MongoSecurityException e) {
             return new Denied(host, "cannot log in");
         } catch (MongoCommandException e) {
-            return e.getErrorCodeName().equals("Unauthorized")
-                    ? new Denied(host, "not authorized")
-                    : new Unreachable(host);
+            return e.getCode() == ErrorCodes.UNAUTHORIZED ? new Denied(host, "not authorized") : new Unreachable(host);
         } catch (MongoException e) {
             return new Unreachable(host);
         }

@@ -13,6 +13,7 @@ import cutline.control.Operations;
 import cutline.control.Result;
 import cutline.control.Rows;
 import cutline.mongo.Cluster;
+import cutline.mongo.ErrorCodes;
 import cutline.past.ClusterAt;
 import cutline.restore.documents.DocumentsRoute;
 import cutline.restore.plan.Blueprint;
@@ -93,7 +94,7 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
         Rejected.unless(
                 () -> ending(Records.fromDocument(restore.request(), Request.class))
                         .cancel(restore, "cancelled by " + cancelledBy),
-                Rejected.UNAUTHORIZED);
+                ErrorCodes.UNAUTHORIZED);
         // A user who may only give commands cannot lift the write block, and waits for an agent to do it.
         Duration start = clock.uptime();
         while (control().operations().result(restore.id()).isEmpty()

@@ -8,6 +8,7 @@ import com.mongodb.client.ClientSession;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Refused;
+import cutline.mongo.ErrorCodes;
 import cutline.mongo.Server;
 import cutline.restore.plan.Blueprint;
 import cutline.restore.plan.Name;
@@ -76,7 +77,7 @@ public final class DocumentsRoute implements Route {
                 () -> job.hosts()
                         .leading()
                         .configure(Server.ADMIN, Fields.of("insert", TICKETS, "documents", List.of(ticket))),
-                Rejected.DUPLICATE_KEY);
+                ErrorCodes.DUPLICATE_KEY);
     }
 
     @Override

@@ -2,6 +2,7 @@ package cutline.restore.load;
 
 import cutline.base.Parallel;
 import cutline.bson.ShardKey;
+import cutline.mongo.ErrorCodes;
 import cutline.mongo.Server;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Chunk;
@@ -79,7 +80,7 @@ final class Stager {
     private void create(Name staging, BsonDocument create) {
         // The cluster keeps no record of a new unsharded collection, so there is nothing for a router to coordinate.
         Endpoint endpoint = staging.holdsBuckets() ? hosts.router() : hosts.homeOf(staging.db());
-        Rejected.unless(() -> endpoint.change(staging.db(), create), Rejected.NAMESPACE_EXISTS);
+        Rejected.unless(() -> endpoint.change(staging.db(), create), ErrorCodes.NAMESPACE_EXISTS);
     }
 
     /** Zones that cover every value give exactly those ranges on those shards, and no migration runs. */

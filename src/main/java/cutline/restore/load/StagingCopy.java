@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import cutline.base.Failure;
 import cutline.base.Refused;
 import cutline.bson.RawDocument;
+import cutline.mongo.ErrorCodes;
 import cutline.past.CollectionAt;
 import cutline.restore.plan.Name;
 import cutline.restore.plan.Planned;
@@ -80,11 +81,11 @@ record StagingCopy(Assignment job, Endpoint group, Planned planned, UUID uuid) {
     }
 
     private BsonDocument send(BsonDocument insert) {
-        Set<Integer> tolerated = Set.of(Rejected.DUPLICATE_KEY);
+        Set<Integer> tolerated = Set.of(ErrorCodes.DUPLICATE_KEY);
         try {
             return group.change(name().db(), insert, tolerated);
         } catch (Rejected rejected) {
-            if (rejected.code() != Rejected.MIXED_SCHEMA) {
+            if (rejected.code() != ErrorCodes.MIXED_SCHEMA) {
                 throw rejected;
             }
             // Buckets written by old versions can mix types in one field, and the collection must be told so.

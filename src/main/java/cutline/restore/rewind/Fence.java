@@ -2,6 +2,7 @@ package cutline.restore.rewind;
 
 import cutline.base.ClusterTime;
 import cutline.base.Fenced;
+import cutline.mongo.ErrorCodes;
 import cutline.mongo.Server;
 import cutline.restore.target.Endpoint;
 import cutline.restore.target.Fields;
@@ -29,7 +30,7 @@ record Fence(Endpoint group, ClusterTime horizon, long token) {
                 IntStream.range(0, LANES).mapToObj(this::claim).toList();
         // A lane that a later worker holds does not match, and so the upsert meets its id.
         BsonDocument command = Fields.of("update", COLLECTION, "updates", claims);
-        if (!Rejected.unless(() -> group.configure(Server.ADMIN, command), Rejected.DUPLICATE_KEY)) {
+        if (!Rejected.unless(() -> group.configure(Server.ADMIN, command), ErrorCodes.DUPLICATE_KEY)) {
             throw lost();
         }
     }

@@ -8,6 +8,7 @@ import com.mongodb.TransactionOptions;
 import com.mongodb.WriteConcern;
 import com.mongodb.client.ClientSession;
 import cutline.job.Hold;
+import cutline.mongo.ErrorCodes;
 import cutline.mongo.Server;
 import cutline.restore.target.Endpoint;
 import cutline.restore.target.Fields;
@@ -26,7 +27,6 @@ import org.bson.RawBsonDocument;
 
 /** Rewrites batches of documents on one shard, each in a transaction behind the {@link Fence}. A batch can be repeated. */
 final class Transactions {
-    private static final int TOO_LARGE_FOR_CACHE = 388;
     private static final TransactionOptions DURABLE = TransactionOptions.builder()
             .readConcern(ReadConcern.LOCAL)
             .writeConcern(WriteConcern.MAJORITY)
@@ -68,9 +68,9 @@ final class Transactions {
                     .get(() -> hold.waiting(
                             () -> group.server().inSession(session -> commit(session, lane, collection, batch))));
         } catch (Rejected rejected) {
-            if (rejected.code() == TOO_LARGE_FOR_CACHE && batch.size() > 1) {
+            if (rejected.code() == ErrorCodes.TOO_LARGE_FOR_CACHE && batch.size() > 1) {
                 Lists.partition(batch, Math.ceilDiv(batch.size(), 2)).forEach(half -> write(lane, collection, half));
-            } else if (rejected.code() == Rejected.DUPLICATE_KEY) {
+            } else if (rejected.code() == ErrorCodes.DUPLICATE_KEY) {
                 // A client has taken a unique value since the survey. The next one finds both documents wrong.
                 hold.post("left a batch for the next round: " + rejected.getMessage());
             } else {

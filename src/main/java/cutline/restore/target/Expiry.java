@@ -5,6 +5,7 @@ import cutline.control.Control;
 import cutline.control.Row;
 import cutline.control.Rows;
 import cutline.fold.CatalogEntry;
+import cutline.mongo.ErrorCodes;
 import cutline.past.CollectionAt;
 import cutline.restore.plan.Name;
 import cutline.restore.plan.Planned;
@@ -131,8 +132,8 @@ public final class Expiry {
         // On a live cluster, a client may have dropped the index or the collection since.
         Rejected.unless(
                 () -> hosts.router().change(name.db(), collMod),
-                Rejected.INDEX_NOT_FOUND,
-                Rejected.NAMESPACE_NOT_FOUND,
-                Rejected.UUID_MISMATCH);
+                ErrorCodes.INDEX_NOT_FOUND,
+                ErrorCodes.NAMESPACE_NOT_FOUND,
+                ErrorCodes.UUID_MISMATCH);
     }
 }

@@ -2,6 +2,7 @@ package cutline.restore.target;
 
 import cutline.base.Parallel;
 import cutline.bson.RawDocument;
+import cutline.mongo.ErrorCodes;
 import cutline.mongo.Server;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Sharding;
@@ -72,7 +73,7 @@ public final class Furnishing {
                 if (hosts.primaryShard(database.getKey()).isEmpty()) {
                     BsonDocument create =
                             Fields.of("enableSharding", database.getKey(), "primaryShard", database.getValue());
-                    Rejected.unless(() -> hosts.router().change(Server.ADMIN, create), Rejected.NAMESPACE_EXISTS);
+                    Rejected.unless(() -> hosts.router().change(Server.ADMIN, create), ErrorCodes.NAMESPACE_EXISTS);
                 }
             });
         }

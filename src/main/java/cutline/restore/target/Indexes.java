@@ -3,6 +3,7 @@ package cutline.restore.target;
 import com.google.common.collect.Sets;
 import cutline.base.Failure;
 import cutline.fold.CatalogEntry;
+import cutline.mongo.ErrorCodes;
 import cutline.past.CollectionAt;
 import cutline.restore.plan.Name;
 import java.util.List;
@@ -15,7 +16,6 @@ import org.bson.BsonInt64;
 
 /** The secondary indexes of one collection on one group. Every change is fenced by {@code uuid}. */
 public record Indexes(Endpoint group, Name name, UUID uuid) {
-    private static final int CANNOT_DROP_SHARD_KEY_INDEX = 366;
     private static final String COLLATION = "collation";
 
     /** What to build for {@code source}. Documents do not expire by these; see {@link Expiry}. */
@@ -61,7 +61,10 @@ public record Indexes(Endpoint group, Name name, UUID uuid) {
     /** Does nothing if the shard key still needs it. */
     public void drop(String index) {
         BsonDocument drop = Fields.of("dropIndexes", name.collection(), "index", index, "collectionUUID", uuid);
-        Rejected.unless(() -> group.change(name.db(), drop), Rejected.INDEX_NOT_FOUND, CANNOT_DROP_SHARD_KEY_INDEX);
+        Rejected.unless(
+                () -> group.change(name.db(), drop),
+                ErrorCodes.INDEX_NOT_FOUND,
+                ErrorCodes.CANNOT_DROP_SHARD_KEY_INDEX);
     }
 
     public void hide(String index, boolean hidden) {

@@ -2,6 +2,7 @@ package cutline.restore.target;
 
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
+import cutline.mongo.ErrorCodes;
 import cutline.mongo.NoOp;
 import cutline.mongo.Server;
 import cutline.restore.plan.Name;
@@ -73,9 +74,9 @@ public record MongoTarget(Hosts hosts) implements Target {
         }
         Rejected.unless(
                 () -> ddlEndpoint(from, to).change(Server.ADMIN, rename),
-                Rejected.UUID_MISMATCH,
-                Rejected.NAMESPACE_NOT_FOUND,
-                Rejected.NAMESPACE_EXISTS);
+                ErrorCodes.UUID_MISMATCH,
+                ErrorCodes.NAMESPACE_NOT_FOUND,
+                ErrorCodes.NAMESPACE_EXISTS);
     }
 
     @Override
@@ -85,7 +86,9 @@ public record MongoTarget(Hosts hosts) implements Target {
                 && !hosts.config("collections", Fields.of("_id", name)).isEmpty();
         BsonDocument drop = Fields.of("drop", (byView ? name.visible() : name).collection(), "collectionUUID", uuid);
         Rejected.unless(
-                () -> ddlEndpoint(name).change(name.db(), drop), Rejected.UUID_MISMATCH, Rejected.NAMESPACE_NOT_FOUND);
+                () -> ddlEndpoint(name).change(name.db(), drop),
+                ErrorCodes.UUID_MISMATCH,
+                ErrorCodes.NAMESPACE_NOT_FOUND);
     }
 
     @Override
@@ -103,7 +106,7 @@ public record MongoTarget(Hosts hosts) implements Target {
             if (view.inStaging() && staging.test(view)) {
                 Rejected.unless(
                         () -> hosts.router().change(view.db(), Fields.of("drop", view.collection())),
-                        Rejected.NAMESPACE_NOT_FOUND);
+                        ErrorCodes.NAMESPACE_NOT_FOUND);
             }
         }
         new Zones(hosts).removeStaging(staging);

@@ -1,6 +1,7 @@
 package cutline.restore.target;
 
 import com.google.common.collect.Lists;
+import cutline.mongo.ErrorCodes;
 import cutline.mongo.Server;
 import cutline.oplog.Namespaces;
 import cutline.past.CollectionAt.Zone;
@@ -19,7 +20,6 @@ import org.bson.BsonValue;
 public record Zones(Hosts hosts) {
     private static final String TAGS = "tags";
     private static final int RANGES_IN_COMMAND = 1000;
-    private static final int ZONE_STILL_IN_USE = 171;
 
     public void addShard(String shard, String zone) {
         hosts.router().run(Server.ADMIN, Fields.of("addShardToZone", shard, "zone", zone));
@@ -39,7 +39,7 @@ public record Zones(Hosts hosts) {
             Rejected.unless(
                     () -> hosts.leading()
                             .configure(Server.CONFIG, Fields.of("insert", TAGS, "documents", some, "ordered", false)),
-                    Rejected.DUPLICATE_KEY);
+                    ErrorCodes.DUPLICATE_KEY);
         }
     }
 
@@ -61,7 +61,7 @@ public record Zones(Hosts hosts) {
             for (BsonValue zone : shard.getArray(TAGS, new BsonArray())) {
                 if (isUnwanted(zone.asString().getValue(), unwanted)) {
                     BsonDocument remove = Fields.of("removeShardFromZone", shard.getString("_id"), "zone", zone);
-                    Rejected.unless(() -> hosts.router().run(Server.ADMIN, remove), ZONE_STILL_IN_USE);
+                    Rejected.unless(() -> hosts.router().run(Server.ADMIN, remove), ErrorCodes.ZONE_STILL_IN_USE);
                 }
             }
         }

@@ -1,0 +1,29 @@
+package cutline.mongo;
+
+/** The server's error codes that Cutline acts on by name. */
+public final class ErrorCodes {
+    public static final int UNAUTHORIZED = 13;
+    public static final int NAMESPACE_NOT_FOUND = 26;
+    public static final int INDEX_NOT_FOUND = 27;
+    public static final int CURSOR_NOT_FOUND = 43;
+    public static final int NAMESPACE_EXISTS = 48;
+    public static final int TIME_LIMIT = 50;
+    public static final int COMMAND_NOT_FOUND = 59;
+    public static final int NO_REPLICATION_ENABLED = 76;
+    public static final int CAPPED_POSITION_LOST = 136;
+    public static final int NOW_A_VIEW = 166;
+    public static final int ZONE_STILL_IN_USE = 171;
+    public static final int QUERY_PLAN_KILLED = 175;
+    public static final int SNAPSHOT_TOO_OLD = 239;
+    public static final int SNAPSHOT_UNAVAILABLE = 246;
+    public static final int UUID_MISMATCH = 361;
+    public static final int CANNOT_DROP_SHARD_KEY_INDEX = 366;
+    public static final int TOO_LARGE_FOR_CACHE = 388;
+    public static final int MIXED_SCHEMA = 408;
+    public static final int DUPLICATE_KEY = 11000;
+    public static final int STALE_CONFIG = 13388;
+    public static final int ROLE_EXISTS = 51002;
+    public static final int USER_EXISTS = 51003;
+
+    private ErrorCodes() {}
+}
