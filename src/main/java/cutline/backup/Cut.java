@@ -1,5 +1,7 @@
 package cutline.backup;
 
+import static cutline.base.Units.some;
+
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.Base;
@@ -22,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The leader's one try at choosing the backup's time, and at seeing every group's log stored through it. */
@@ -169,11 +170,5 @@ final class Cut {
 
     private static Part partOf(Lease lease) {
         return lease.saved(Part.class).orElseThrow();
-    }
-
-    private static String some(List<String> names) {
-        int shown = 3;
-        return names.stream().limit(shown).collect(Collectors.joining(", "))
-                + (names.size() > shown ? " and " + (names.size() - shown) + " more" : "");
     }
 }

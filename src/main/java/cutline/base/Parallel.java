@@ -44,15 +44,21 @@ public final class Parallel {
         try {
             return work.get();
         } catch (ExecutionException e) {
-            Throwable cause = e.getCause() == null ? e : e.getCause();
-            Throwables.throwIfUnchecked(cause);
-            throw new IllegalStateException(cause);
+            throw thrownBy(e);
         } catch (InterruptedException e) {
             throw cancelled();
         }
     }
 
-    static CancellationException cancelled() {
+    /** What the work itself threw. */
+    public static RuntimeException thrownBy(ExecutionException work) {
+        Throwable cause = work.getCause() == null ? work : work.getCause();
+        Throwables.throwIfUnchecked(cause);
+        return new IllegalStateException(cause);
+    }
+
+    /** What to throw after an interrupt. It keeps the thread interrupted. */
+    public static CancellationException cancelled() {
         Thread.currentThread().interrupt();
         return new CancellationException("interrupted");
     }

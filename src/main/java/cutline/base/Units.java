@@ -1,13 +1,16 @@
 package cutline.base;
 
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Locale;
+import java.util.stream.Collectors;
 
-/** Sizes and spans of time, rounded for people to read. */
+/** Sizes, counts, lists and spans of time, shortened for people to read. */
 public final class Units {
     private static final String PREFIXES = "KMGTPE";
     private static final double STEP = 1000;
     private static final double ROUNDS_UP_TO_STEP = 999.95;
+    private static final int NAMES_SHOWN = 3;
 
     private Units() {}
 
@@ -27,6 +30,12 @@ public final class Units {
     /** {@code 1 document}, {@code 1,200 documents}. */
     public static String count(long number, String noun) {
         return String.format(Locale.ROOT, "%,d %s%s", number, noun, number == 1 ? "" : "s");
+    }
+
+    /** {@code a, b, c and 45 more}, so that a message stays short however many groups it is about. */
+    public static String some(Collection<String> names) {
+        String first = names.stream().limit(NAMES_SHOWN).collect(Collectors.joining(", "));
+        return names.size() > NAMES_SHOWN ? first + " and " + (names.size() - NAMES_SHOWN) + " more" : first;
     }
 
     /** The two largest units: {@code 45s}, {@code 3m20s}, {@code 7d}. */

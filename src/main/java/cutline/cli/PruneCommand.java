@@ -53,9 +53,8 @@ final class PruneCommand implements Runnable {
     }
 
     private void report(List<String> expired, Removal removal, List<Span> spans) {
-        String text = (dryRun ? "Would expire " : "Expired ") + expired.size()
-                + (expired.size() == 1 ? " backup" : " backups") + (dryRun ? " and free " : " and freed ")
-                + Units.bytes(removal.bytes()) + ".\n";
+        String text = (dryRun ? "Would expire " : "Expired ") + Units.count(expired.size(), "backup")
+                + (dryRun ? " and free " : " and freed ") + Units.bytes(removal.bytes()) + ".\n";
         if (removal.laterBytes() > 0) {
             text += "The agents will free " + Units.bytes(removal.laterBytes()) + " more.\n";
         }

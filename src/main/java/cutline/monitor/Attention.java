@@ -1,7 +1,7 @@
 package cutline.monitor;
 
+import static cutline.base.Units.some;
 import static cutline.monitor.Finding.problem;
-import static cutline.monitor.Finding.some;
 import static cutline.monitor.Finding.warning;
 
 import cutline.archive.Span;

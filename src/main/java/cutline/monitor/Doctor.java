@@ -1,8 +1,8 @@
 package cutline.monitor;
 
+import static cutline.base.Units.some;
 import static cutline.monitor.Finding.good;
 import static cutline.monitor.Finding.problem;
-import static cutline.monitor.Finding.some;
 import static cutline.monitor.Finding.warning;
 
 import cutline.archive.Archive;

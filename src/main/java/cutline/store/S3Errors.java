@@ -1,8 +1,8 @@
 package cutline.store;
 
 import com.google.common.base.Throwables;
+import cutline.base.Parallel;
 import java.util.Objects;
-import java.util.concurrent.CancellationException;
 import software.amazon.awssdk.core.exception.AbortedException;
 import software.amazon.awssdk.core.exception.ApiCallAttemptTimeoutException;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -14,8 +14,7 @@ final class S3Errors {
 
     static RuntimeException explain(StoreAddress address, String action, SdkException e) {
         if (e instanceof AbortedException) {
-            Thread.currentThread().interrupt();
-            return new CancellationException("interrupted");
+            return Parallel.cancelled();
         }
         String cause = e instanceof S3Exception answer ? answered(address, answer) : unanswered(e);
         return new StoreUnavailable("cannot " + action + " in " + address.describe() + ": " + cause, e);

@@ -1,5 +1,6 @@
 package cutline.restore.load;
 
+import cutline.base.InFlight;
 import cutline.restore.load.FillProgress.Open;
 
 /**

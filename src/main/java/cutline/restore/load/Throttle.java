@@ -5,6 +5,7 @@ import cutline.archive.LogState;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
+import cutline.base.Parallel;
 import cutline.base.Units;
 import cutline.mongo.Server;
 import cutline.restore.target.Assignment;
@@ -12,7 +13,6 @@ import cutline.restore.target.Endpoint;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.Semaphore;
 import org.bson.BsonDocument;
 
@@ -100,8 +100,7 @@ public final class Throttle {
         try {
             semaphore.acquire(permits);
         } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new CancellationException("interrupted");
+            throw Parallel.cancelled();
         }
     }
 

@@ -2,8 +2,8 @@ package cutline.restore.rewind;
 
 import com.google.common.collect.Lists;
 import cutline.base.Clock;
+import cutline.base.InFlight;
 import cutline.base.Parallel;
-import cutline.restore.load.InFlight;
 import cutline.restore.load.Throttle;
 import cutline.restore.steps.Shift;
 import cutline.restore.target.Assignment;

@@ -4,6 +4,7 @@ import cutline.base.Clock;
 import cutline.base.Failure;
 import cutline.base.Records;
 import cutline.base.Refused;
+import cutline.base.Units;
 import cutline.control.Control;
 import cutline.control.Lease;
 import cutline.control.Row;
@@ -94,7 +95,7 @@ public final class Crew {
             if (behind.isEmpty()) {
                 return;
             }
-            patience.pause("waiting for " + String.join(", ", behind) + " to " + task);
+            patience.pause("waiting for " + Units.some(behind) + " to " + task);
             command.check();
         }
     }

@@ -1,9 +1,9 @@
 package cutline.restore.target;
 
 import com.google.common.base.Suppliers;
-import com.google.common.base.Throwables;
 import com.mongodb.MongoCommandException;
 import com.mongodb.MongoException;
+import cutline.base.Parallel;
 import cutline.bson.RawDocument;
 import cutline.mongo.RawCursor;
 import cutline.mongo.Server;
@@ -12,9 +12,7 @@ import dev.failsafe.RetryPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -155,11 +153,9 @@ public final class Endpoint {
                 }
             }
         } catch (ExecutionException e) {
-            Throwables.throwIfUnchecked(Objects.requireNonNull(e.getCause()));
-            throw new IllegalStateException(e);
+            throw Parallel.thrownBy(e);
         } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new CancellationException("interrupted");
+            throw Parallel.cancelled();
         } finally {
             task.cancel(true);
         }

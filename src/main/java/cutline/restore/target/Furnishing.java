@@ -1,6 +1,7 @@
 package cutline.restore.target;
 
 import cutline.base.Parallel;
+import cutline.base.Units;
 import cutline.bson.RawDocument;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Server;
@@ -86,7 +87,7 @@ public final class Furnishing {
         if (expiring == 0) {
             return List.of();
         }
-        String collections = expiring + (expiring == 1 ? " collection" : " collections");
+        String collections = Units.count(expiring, "collection");
         return List.of(
                 job.request().keepTtlPaused()
                         ? "TTL expiry is paused on " + collections + " until you run `cutline resume-ttl`."

@@ -1,11 +1,7 @@
-package cutline.restore.load;
+package cutline.base;
 
-import com.google.common.base.Throwables;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.Objects;
-import java.util.concurrent.CancellationException;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 
@@ -44,15 +40,7 @@ public final class InFlight<P> implements AutoCloseable {
     }
 
     private void awaitOldest() {
-        try {
-            calls.getFirst().task().get();
-        } catch (ExecutionException e) {
-            Throwables.throwIfUnchecked(Objects.requireNonNull(e.getCause()));
-            throw new IllegalStateException(e);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new CancellationException("interrupted");
-        }
+        Parallel.await(calls.getFirst().task());
         reached.accept(calls.removeFirst().position());
     }
 }
