@@ -17,9 +17,12 @@ public final class NoOp {
      * acknowledged, and after every cluster time that this process has seen.
      */
     public static ClusterTime write(Server primary) {
-        BsonDocument note = Server.command("appendOplogNote")
-                .append("data", new BsonDocument("msg", new BsonString("cutline")))
-                .append("writeConcern", new BsonDocument("w", new BsonInt32(1)));
+        BsonDocument note = command().append("writeConcern", new BsonDocument("w", new BsonInt32(1)));
         return ClusterTime.of(primary.run(Server.ADMIN, note, LIMIT).getTimestamp("operationTime"));
+    }
+
+    /** It names no write concern. */
+    public static BsonDocument command() {
+        return Server.command("appendOplogNote").append("data", new BsonDocument("msg", new BsonString("cutline")));
     }
 }

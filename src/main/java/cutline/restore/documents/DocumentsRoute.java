@@ -1,9 +1,5 @@
 package cutline.restore.documents;
 
-import com.mongodb.MongoCommandException;
-import com.mongodb.ReadConcern;
-import com.mongodb.TransactionOptions;
-import com.mongodb.WriteConcern;
 import com.mongodb.client.ClientSession;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
@@ -25,9 +21,7 @@ import cutline.restore.target.Fields;
 import cutline.restore.target.Hosts;
 import cutline.restore.target.MongoTarget;
 import cutline.restore.target.Rejected;
-import cutline.restore.target.ServerErrors;
 import java.util.List;
-import java.util.Set;
 import java.util.UUID;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;
@@ -41,10 +35,6 @@ public final class DocumentsRoute implements Route {
     private static final String TICKETS = "cutline.tickets";
     private static final String OPEN = "open";
     private static final String USED = "used";
-    private static final TransactionOptions DURABLE = TransactionOptions.builder()
-            .readConcern(ReadConcern.LOCAL)
-            .writeConcern(WriteConcern.MAJORITY)
-            .build();
 
     private final Assignment job;
     private final Planned collection;
@@ -122,17 +112,17 @@ public final class DocumentsRoute implements Route {
     private boolean replace(
             Endpoint router, ClientSession session, List<BsonValue> ids, List<RawBsonDocument> documents) {
         Name name = collection.name();
-        session.startTransaction(DURABLE);
-        if (write(router, session, Server.ADMIN, takeTicket(USED)) == 0) {
+        Endpoint.startTransaction(session);
+        if (router.writeIn(session, Server.ADMIN, takeTicket(USED)) == 0) {
             session.abortTransaction();
             throw new Failure("an earlier leader could not put the documents back");
         }
         BsonDocument matching = Fields.of("q", Fields.of("_id", Fields.of("$in", ids)), "limit", 0);
-        write(router, session, name.db(), Fields.of("delete", name.collection(), "deletes", List.of(matching)));
+        router.writeIn(session, name.db(), Fields.of("delete", name.collection(), "deletes", List.of(matching)));
         for (RawBsonDocument document : documents) {
             BsonDocument insert = Fields.of("insert", name.collection(), "documents", List.of(document));
-            insert.putAll(Fields.of("bypassDocumentValidation", true, "bypassEmptyTsReplacement", true));
-            write(router, session, name.db(), insert);
+            insert.putAll(Fields.asTheyWere(collection.source()));
+            router.writeIn(session, name.db(), insert);
         }
         session.commitTransaction();
         return true;
@@ -153,16 +143,6 @@ public final class DocumentsRoute implements Route {
                 "u",
                 Fields.of("$set", Fields.of("state", state)));
         return Fields.of("update", TICKETS, "updates", List.of(update));
-    }
-
-    private static int write(Endpoint router, ClientSession session, String db, BsonDocument command) {
-        try {
-            BsonDocument reply = router.server().run(session, db, command);
-            ServerErrors.requireWritten(reply, db, command, Set.of());
-            return reply.getNumber("n").intValue();
-        } catch (MongoCommandException e) {
-            throw ServerErrors.judge(e, db, command);
-        }
     }
 
     private static UUID liveUuid(Hosts hosts, Name name) {

@@ -3,7 +3,6 @@ package cutline.restore.load;
 import com.mongodb.MongoException;
 import cutline.mongo.Server;
 import cutline.restore.target.Endpoint;
-import cutline.restore.target.Fields;
 import org.bson.BsonValue;
 
 /** Confirms writes that only the primary has acknowledged. Create it before the first of them. */
@@ -18,7 +17,7 @@ final class Barrier {
 
     /** Returns once a majority holds every write acknowledged so far. After an election some may be gone, so it throws. */
     void await() {
-        group.configure(Server.ADMIN, Fields.of("appendOplogNote", 1, "data", Fields.of("msg", "cutline")));
+        group.awaitMajority();
         if (!election(group).equals(election)) {
             throw new MongoException("an election may have undone inserts since the last saved progress");
         }

@@ -1,11 +1,7 @@
 package cutline.restore.rewind;
 
 import com.google.common.collect.Lists;
-import com.mongodb.MongoCommandException;
 import com.mongodb.MongoException;
-import com.mongodb.ReadConcern;
-import com.mongodb.TransactionOptions;
-import com.mongodb.WriteConcern;
 import com.mongodb.client.ClientSession;
 import cutline.job.Hold;
 import cutline.mongo.ErrorCodes;
@@ -13,13 +9,11 @@ import cutline.mongo.Server;
 import cutline.restore.target.Endpoint;
 import cutline.restore.target.Fields;
 import cutline.restore.target.Rejected;
-import cutline.restore.target.ServerErrors;
 import dev.failsafe.Failsafe;
 import dev.failsafe.RetryPolicy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import org.bson.BsonDocument;
@@ -27,10 +21,6 @@ import org.bson.RawBsonDocument;
 
 /** Rewrites batches of documents on one shard, each in a transaction behind the {@link Fence}. A batch can be repeated. */
 final class Transactions {
-    private static final TransactionOptions DURABLE = TransactionOptions.builder()
-            .readConcern(ReadConcern.LOCAL)
-            .writeConcern(WriteConcern.MAJORITY)
-            .build();
 
     /** Long enough for an election. A successor would have to survey the shard again first. */
     private static final RetryPolicy<Object> RETRY = RetryPolicy.builder()
@@ -81,12 +71,12 @@ final class Transactions {
 
     /** A replacement would refuse some field names that an insert accepts. */
     private boolean commit(ClientSession session, int lane, Kept collection, List<Finding> batch) {
-        session.startTransaction(DURABLE);
-        if (send(session, Server.ADMIN, fence.passage(lane)) != 1) {
+        Endpoint.startTransaction(session);
+        if (group.writeIn(session, Server.ADMIN, fence.passage(lane)) != 1) {
             throw fence.lost();
         }
         String db = collection.name().db();
-        send(session, db, command("delete", collection, "deletes", deletes(collection, batch)));
+        group.writeIn(session, db, command("delete", collection, "deletes", deletes(collection, batch)));
         List<RawBsonDocument> documents = batch.stream()
                 .filter(Finding::wanted)
                 .map(finding -> new RawBsonDocument(finding.body()))
@@ -94,7 +84,7 @@ final class Transactions {
         if (!documents.isEmpty()) {
             BsonDocument insert = command("insert", collection, "documents", documents);
             insert.putAll(Fields.asTheyWere(collection.then()));
-            send(session, db, insert);
+            group.writeIn(session, db, insert);
         }
         session.commitTransaction();
         return true;
@@ -111,15 +101,5 @@ final class Transactions {
     private BsonDocument command(String verb, Kept collection, String field, List<? extends BsonDocument> items) {
         return group.bypassing(
                 Fields.of(verb, collection.name().collection(), field, items, "collectionUUID", collection.uuid()));
-    }
-
-    private int send(ClientSession session, String db, BsonDocument command) {
-        try {
-            BsonDocument reply = group.server().run(session, db, command);
-            ServerErrors.requireWritten(reply, db, command, Set.of());
-            return reply.getNumber("n").intValue();
-        } catch (MongoCommandException e) {
-            throw ServerErrors.judge(e, db, command);
-        }
     }
 }

@@ -3,8 +3,13 @@ package cutline.restore.target;
 import com.google.common.base.Suppliers;
 import com.mongodb.MongoCommandException;
 import com.mongodb.MongoException;
+import com.mongodb.ReadConcern;
+import com.mongodb.TransactionOptions;
+import com.mongodb.WriteConcern;
+import com.mongodb.client.ClientSession;
 import cutline.base.Parallel;
 import cutline.bson.RawDocument;
+import cutline.mongo.NoOp;
 import cutline.mongo.RawCursor;
 import cutline.mongo.Server;
 import dev.failsafe.Failsafe;
@@ -29,6 +34,10 @@ import org.bson.BsonValue;
  */
 public final class Endpoint {
     private static final BsonDocument MAJORITY = Fields.of("w", "majority");
+    private static final TransactionOptions DURABLE = TransactionOptions.builder()
+            .readConcern(ReadConcern.LOCAL)
+            .writeConcern(WriteConcern.MAJORITY)
+            .build();
     private static final Duration WATCH_EVERY = Duration.ofSeconds(1);
     private static final Duration HELLO_LIMIT = Duration.ofSeconds(4);
     private static final RetryPolicy<Object> RETRY = RetryPolicy.builder()
@@ -80,6 +89,27 @@ public final class Endpoint {
     /** For a command that fails if it is repeated. */
     public BsonDocument configureOnce(String db, BsonDocument command) {
         return write(db, copy(command).append("writeConcern", MAJORITY), Set.of());
+    }
+
+    /** Returns once a majority of the group holds all that its primary held at the call. */
+    public void awaitMajority() {
+        configure(Server.ADMIN, NoOp.command());
+    }
+
+    /** Starts a transaction that commits at majority. */
+    public static void startTransaction(ClientSession session) {
+        session.startTransaction(DURABLE);
+    }
+
+    /** One write of a transaction, which only its caller can retry. Returns how many documents it met. */
+    public int writeIn(ClientSession session, String db, BsonDocument command) {
+        try {
+            BsonDocument reply = server.run(session, db, command);
+            ServerErrors.requireWritten(reply, db, command, Set.of());
+            return reply.getNumber("n").intValue();
+        } catch (MongoCommandException e) {
+            throw ServerErrors.judge(e, db, command);
+        }
     }
 
     /** A copy of {@code command} that the write block lets through. With a login, its privileges see to that instead. */

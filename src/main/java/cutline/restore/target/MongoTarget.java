@@ -55,8 +55,8 @@ public record MongoTarget(Hosts hosts) implements Target {
 
     @Override
     public void awaitMajority() {
-        BsonDocument note = Fields.of("appendOplogNote", 1, "data", Fields.of("msg", "cutline"));
-        Parallel.forEach(Hosts.SIDE_BY_SIDE, hosts.allGroups(), group -> group.configure(Server.ADMIN, note));
+
+        Parallel.forEach(Hosts.SIDE_BY_SIDE, hosts.allGroups(), Endpoint::awaitMajority);
     }
 
     @Override
