@@ -8,6 +8,7 @@ import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
+import cutline.bson.Fingerprint;
 import cutline.fold.Folded;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.RawCursor;
@@ -122,16 +123,11 @@ public final class LiveComparison {
     }
 
     private Optional<String> compare(ClusterAt cluster, MongoNamespace name, IdRange range) {
-        Tally live = read(name, range, cluster.time());
-        Tally folded = new Tally();
-        find(cluster, name).ifPresent(collection -> {
-            for (Part part : collection.parts()) {
-                try (Cursor<Folded> cursor = cluster.documents(collection, part, range.keysIn(part.uuid()))) {
-                    cursor.forEachRemaining(document -> folded.add(document.bytes()));
-                }
-            }
-        });
-        if (live.matches(folded)) {
+        Fingerprint live = read(name, range, cluster.time());
+        Fingerprint folded = find(cluster, name)
+                .map(collection -> Fingerprint.of(visitor -> fold(cluster, collection, range, visitor), false))
+                .orElse(Fingerprint.NOTHING);
+        if (live.equals(folded)) {
             documents += live.documents();
             return Optional.empty();
         }
@@ -144,15 +140,22 @@ public final class LiveComparison {
                         live.documents() == folded.documents() ? "as many with other content" : folded.documents()));
     }
 
-    private Tally read(MongoNamespace name, IdRange range, ClusterTime time) {
+    private static void fold(ClusterAt cluster, CollectionAt collection, IdRange range, Consumer<byte[]> visitor) {
+        for (Part part : collection.parts()) {
+            try (Cursor<Folded> cursor = cluster.documents(collection, part, range.keysIn(part.uuid()))) {
+                cursor.forEachRemaining(document -> visitor.accept(document.bytes()));
+            }
+        }
+    }
+
+    private Fingerprint read(MongoNamespace name, IdRange range, ClusterTime time) {
         BsonDocument snapshot = Server.snapshotAt(time);
         BsonDocument find =
                 new BsonDocument("find", new BsonString(name.getCollectionName())).append("readConcern", snapshot);
-        Tally tally = new Tally();
+
         try (RawCursor cursor = router.open(name.getDatabaseName(), range.limit(find))) {
-            cursor.forEach(tally::add);
+            return Fingerprint.of(cursor::forEach, false);
         }
-        return tally;
     }
 
     private static Optional<CollectionAt> find(ClusterAt cluster, MongoNamespace name) {

@@ -2,6 +2,7 @@ package cutline.restore.load;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
+import cutline.bson.Fingerprint;
 import cutline.bson.RawDocument;
 import cutline.fold.Folded;
 import cutline.past.ClusterAt;

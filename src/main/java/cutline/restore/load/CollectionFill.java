@@ -2,6 +2,7 @@ package cutline.restore.load;
 
 import com.google.common.collect.Lists;
 import cutline.base.Parallel;
+import cutline.bson.Fingerprint;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Part;
 import cutline.restore.load.FillProgress.Open;
@@ -21,17 +22,17 @@ final class CollectionFill {
 
     private final Assignment job;
     private final StagingCopy copy;
-    private final Tally tally;
+    private final FillTracker tracker;
     private final Throttle throttle;
     private final CollectionAt source;
     private final List<Part> parts;
     private final Indexes indexes;
     private final List<BsonDocument> specs;
 
-    CollectionFill(Assignment job, StagingCopy copy, Tally tally, Throttle throttle) {
+    CollectionFill(Assignment job, StagingCopy copy, FillTracker tracker, Throttle throttle) {
         this.job = job;
         this.copy = copy;
-        this.tally = tally;
+        this.tracker = tracker;
         this.throttle = throttle;
         this.source = copy.planned().source();
         this.parts = job.blueprint().partsFor(copy.planned(), job.shard());
@@ -52,12 +53,12 @@ final class CollectionFill {
                 position = insert(position);
             }
             position = new Open(position.collection(), position.part(), null, position.fingerprint(), true);
-            tally.inserted(
+            tracker.inserted(
                     position,
                     FillProgress.weigh(copy.planned(), position.fingerprint().documents()));
         }
         finish(position.fingerprint(), indexed);
-        tally.verified(
+        tracker.verified(
                 position,
                 parts.stream()
                         .mapToLong(part -> FillProgress.mark(copy.uuid(), part))
@@ -87,7 +88,7 @@ final class CollectionFill {
         Part part = parts.get(from.part());
         try (Batches batches =
                         job.hold().waiting(() -> Batches.of(job.blueprint().past(), source, part, from));
-                Pipeline pipeline = new Pipeline(copy, tally)) {
+                Pipeline pipeline = new Pipeline(copy, tracker)) {
             while (job.hold().waiting(batches::hasNext)) {
                 List<byte[]> batch = job.hold().waiting(batches::next);
                 job.hold()

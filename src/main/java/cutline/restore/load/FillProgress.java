@@ -1,6 +1,7 @@
 package cutline.restore.load;
 
 import com.google.common.hash.Hashing;
+import cutline.bson.Fingerprint;
 import cutline.past.CollectionAt.Part;
 import cutline.restore.plan.Planned;
 import java.nio.charset.StandardCharsets;

@@ -21,12 +21,12 @@ final class Filler {
 
     private final Assignment job;
     private final List<Planned> collections;
-    private final Tally tally;
+    private final FillTracker tracker;
 
     Filler(Assignment job, List<Planned> collections, Shift shift) {
         this.job = job;
         this.collections = collections;
-        this.tally = new Tally(shift, job.site().clock(), collections.size());
+        this.tracker = new FillTracker(shift, job.site().clock(), collections.size());
     }
 
     void run() {
@@ -38,21 +38,21 @@ final class Filler {
                 ? Catalog.read(group, job.blueprint().scope()::touches).collections()
                 : Map.of();
         job.hold().note("filling");
-        tally.expect(job.hold().waiting(() -> expectedBytes(here)));
+        tracker.expect(job.hold().waiting(() -> expectedBytes(here)));
         Throttle throttle = new Throttle(job, group, "filling");
         Parallel.forEach(COLLECTIONS_AT_ONCE, Collections.nCopies(COLLECTIONS_AT_ONCE, here), _ -> {
-            for (Optional<Open> next = tally.take(); next.isPresent(); next = tally.take()) {
+            for (Optional<Open> next = tracker.take(); next.isPresent(); next = tracker.take()) {
                 Planned collection = collections.get(next.get().collection());
                 UUID uuid = here.get(collection.staging(job.operation()));
                 if (uuid == null) {
-                    tally.verified(next.get(), 0);
+                    tracker.verified(next.get(), 0);
                 } else {
-                    new CollectionFill(job, new StagingCopy(job, group, collection, uuid), tally, throttle)
+                    new CollectionFill(job, new StagingCopy(job, group, collection, uuid), tracker, throttle)
                             .run(next.get());
                 }
             }
         });
-        tally.save();
+        tracker.save();
     }
 
     private long expectedBytes(Map<Name, UUID> here) {

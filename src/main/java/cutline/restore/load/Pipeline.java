@@ -18,11 +18,11 @@ final class Pipeline implements AutoCloseable {
     private long bytesAtBarrier;
 
     /** A capped collection takes its documents in order, so it is filled one batch at a time, and never resumed. */
-    Pipeline(StagingCopy copy, Tally tally) {
+    Pipeline(StagingCopy copy, FillTracker tracker) {
         boolean inOrder = copy.planned().source().isCapped();
         this.barrier = new Barrier(copy.group());
         this.inserts = new InFlight<>(inOrder ? 1 : INSERTS_AT_ONCE, this::acknowledged);
-        this.barriers = new InFlight<>(BARRIERS_AT_ONCE, inOrder ? _ -> {} : tally::reached);
+        this.barriers = new InFlight<>(BARRIERS_AT_ONCE, inOrder ? _ -> {} : tracker::reached);
     }
 
     void add(Runnable insert, Open position) {

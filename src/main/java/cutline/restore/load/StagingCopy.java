@@ -3,7 +3,7 @@ package cutline.restore.load;
 import com.google.common.collect.Lists;
 import cutline.base.Failure;
 import cutline.base.Refused;
-import cutline.bson.RawDocument;
+import cutline.bson.Fingerprint;
 import cutline.mongo.ErrorCodes;
 import cutline.past.CollectionAt;
 import cutline.restore.plan.Name;
@@ -18,7 +18,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicReference;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonInt64;
@@ -68,11 +67,7 @@ record StagingCopy(Assignment job, Endpoint group, Planned planned, UUID uuid) {
         long batchSize = Math.max(1, READ_BYTES / Math.max(1, expected.bytes() / Math.max(1, expected.documents())));
         BsonDocument find =
                 command("find").append("hint", Fields.of("$natural", 1)).append("batchSize", new BsonInt64(batchSize));
-        AtomicReference<Fingerprint> read = new AtomicReference<>(Fingerprint.NOTHING);
-        boolean inOrder = source().isCapped();
-        group.scan(
-                name().db(), find, document -> read.setPlain(read.getPlain().with(RawDocument.of(document), inOrder)));
-        Fingerprint found = read.getPlain();
+        Fingerprint found = Fingerprint.of(visitor -> group.scan(name().db(), find, visitor), source().isCapped());
         if (!found.equals(expected)) {
             throw new Failure("the staging copy of " + planned.name() + " differs from the backup: it holds "
                     + found.documents() + " documents of " + found.bytes() + " bytes, and should hold "

@@ -12,7 +12,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /** Hands a group's collections out to its threads, and saves their {@link FillProgress} about once a second. */
-final class Tally {
+final class FillTracker {
     private static final Duration SAVE_EVERY = Duration.ofSeconds(1);
 
     private final Shift shift;
@@ -28,7 +28,7 @@ final class Tally {
     private Duration lastSaved;
     private boolean savedAsInserted;
 
-    Tally(Shift shift, Clock clock, int collections) {
+    FillTracker(Shift shift, Clock clock, int collections) {
         FillProgress saved = shift.saved(FillProgress.class).orElse(FillProgress.START);
         this.shift = shift;
         this.clock = clock;

@@ -1,8 +1,9 @@
-package cutline.restore.load;
+package cutline.bson;
 
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
-import cutline.bson.RawDocument;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 
 /** Sums up some documents, byte for byte. */
 public record Fingerprint(long documents, long bytes, long hash) {
@@ -11,8 +12,15 @@ public record Fingerprint(long documents, long bytes, long hash) {
     private static final HashFunction HASH = Hashing.farmHashFingerprint64();
     private static final long ODD_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
 
+    /** Sums up whatever {@code scan} passes to its visitor. */
+    public static Fingerprint of(Consumer<Consumer<byte[]>> scan, boolean ordered) {
+        AtomicReference<Fingerprint> sum = new AtomicReference<>(NOTHING);
+        scan.accept(document -> sum.setPlain(sum.getPlain().with(RawDocument.of(document), ordered)));
+        return sum.getPlain();
+    }
+
     /** With {@code ordered}, as for a capped collection, the result also depends on the documents' order. */
-    Fingerprint with(RawDocument document, boolean ordered) {
+    public Fingerprint with(RawDocument document, boolean ordered) {
         long added = HASH.hashBytes(document.bytes(), document.offset(), document.length())
                 .asLong();
         return new Fingerprint(
