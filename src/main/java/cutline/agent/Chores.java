@@ -76,9 +76,6 @@ final class Chores implements AutoCloseable {
                                 site.group(),
                                 status.map(MemberStatus::state).orElse("UNREACHABLE"),
                                 status.map(MemberStatus::lag).orElse(Duration.ZERO),
-                                status.filter(MemberStatus::isReadable)
-                                        .map(_ -> site.member().oplogWindow())
-                                        .orElse(Duration.ZERO),
                                 version));
     }
 

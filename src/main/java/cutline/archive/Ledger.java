@@ -9,6 +9,7 @@ import cutline.chain.Sequence;
 import cutline.chain.StoredForm;
 import cutline.store.ObjectStore;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /** The one record that anyone may change, by creating its next version. Old versions are never deleted. */
@@ -63,6 +64,11 @@ public final class Ledger {
     public void unpin(String operation) {
         update(state ->
                 state.withPins(without(state.pins(), pin -> pin.operation().equals(operation))));
+    }
+
+    /** Drops the pins of operations that are over: one that could not reach the store, or a paused one that pinned late. */
+    public void unpinEnded(Predicate<String> hasEnded) {
+        read().pins().stream().map(Pin::operation).filter(hasEnded).forEach(this::unpin);
     }
 
     /** Takes every time after {@code after} out of the window. Only an operation's first call counts. */

@@ -104,9 +104,7 @@ final class InitCommand implements Runnable {
                             old -> output.note("Leaving " + old.describe() + " as it is; --from can still read it."));
             Settings defaults = new Settings(store, Schedule.HOURLY, USUAL_RETENTION, false, null);
             Settings wanted = changed(current.map(Row::value).orElse(defaults), store);
-            Optional<Row<Settings>> written = current.isEmpty()
-                    ? control.settings().insert(Rows.ONLY, wanted)
-                    : control.settings().replace(current.get(), wanted);
+            Optional<Row<Settings>> written = control.settings().writeOver(current, Rows.ONLY, wanted);
             if (written.isPresent()) {
                 control.bulletin().ring("settings");
                 return written.get().value();

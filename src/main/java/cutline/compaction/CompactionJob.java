@@ -1,7 +1,6 @@
 package cutline.compaction;
 
 import cutline.archive.Archive;
-import cutline.archive.Pin;
 import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.control.Row;
@@ -50,19 +49,10 @@ public final class CompactionJob implements Job {
 
     private boolean retain(Retention retention) {
         if (site.group().leads()) {
-            dropAbandonedPins();
+            archive.ledger().unpinEnded(site.control().operations()::hasEnded);
         }
         retention.round(retain());
         return false;
-    }
-
-    /** A restore that could not reach the store as it ended has left its pin there. */
-    private void dropAbandonedPins() {
-        for (Pin pin : archive.ledger().read().pins()) {
-            if (site.control().operations().result(pin.operation()).isPresent()) {
-                archive.ledger().unpin(pin.operation());
-            }
-        }
     }
 
     /** Takes steps while they find work, and rests in between. Damage that stops one loop must not stop the others. */

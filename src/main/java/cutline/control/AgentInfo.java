@@ -8,11 +8,9 @@ import java.time.Duration;
  *
  * @param memberState PRIMARY, SECONDARY and so on, or UNREACHABLE
  * @param lag how far its member is behind the group's newest write
- * @param oplogWindow the time between its member's oldest and newest oplog entries
  * @param version of Cutline
  */
-public record AgentInfo(
-        String host, Group group, String memberState, Duration lag, Duration oplogWindow, String version) {
+public record AgentInfo(String host, Group group, String memberState, Duration lag, String version) {
     public static final Duration HEARTBEAT = Duration.ofSeconds(15);
     public static final Duration MISSING_AFTER = Duration.ofSeconds(40);
 }

@@ -33,9 +33,7 @@ public final class Operations {
             if (other.get().id().equals(operation.id())) {
                 break;
             }
-            if (result(other.get().id()).isEmpty()) {
-                throw new Refused(other.get().describe() + " is running; wait for it, or cancel it");
-            }
+            requireEnded(other.get());
             release(other.get().id());
         }
         bulletin.ring("start " + operation.id());
@@ -47,6 +45,19 @@ public final class Operations {
 
     public Optional<Operation> running() {
         return lock.value(Rows.ONLY);
+    }
+
+    public boolean isRunning(String id) {
+        return running().filter(operation -> operation.id().equals(id)).isPresent();
+    }
+
+    public boolean hasEnded(String id) {
+        return result(id).isPresent();
+    }
+
+    /** Refuses as {@link #start} would, without taking the lock. */
+    public void requireIdle() {
+        running().ifPresent(this::requireEnded);
     }
 
     public Optional<Result> result(String id) {
@@ -87,5 +98,11 @@ public final class Operations {
 
     Rows<Operation> lock() {
         return lock;
+    }
+
+    private void requireEnded(Operation other) {
+        if (!hasEnded(other.id())) {
+            throw new Refused(other.describe() + " is running; wait for it, or cancel it");
+        }
     }
 }

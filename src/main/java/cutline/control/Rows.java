@@ -40,11 +40,15 @@ public record Rows<T extends Record>(Table table, String prefix, Class<T> type) 
         return table.replace(expected, Records.toDocument(value)).map(row -> row.with(value));
     }
 
+    /** Inserts or replaces, going by {@code seen}. Empty if the row is no longer as it was then. */
+    public Optional<Row<T>> writeOver(Optional<Row<T>> seen, String name, T value) {
+        return seen.isPresent() ? replace(seen.get(), value) : insert(name, value);
+    }
+
     /** Writes whatever is there. */
     public Row<T> put(String name, T value) {
         while (true) {
-            Optional<Row<T>> current = get(name);
-            Optional<Row<T>> written = current.isPresent() ? replace(current.get(), value) : insert(name, value);
+            Optional<Row<T>> written = writeOver(get(name), name, value);
             if (written.isPresent()) {
                 return written.get();
             }

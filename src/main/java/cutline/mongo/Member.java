@@ -2,15 +2,11 @@ package cutline.mongo;
 
 import com.mongodb.client.model.Filters;
 import cutline.archive.Group;
-import cutline.base.ClusterTime;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import org.bson.BsonArray;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
-import org.bson.BsonInt32;
 import org.bson.BsonString;
 
 /**
@@ -42,22 +38,6 @@ public record Member(Connector connector, String address, String host) {
 
     public MemberStatus status() {
         return MemberStatus.parse(server().run(Server.ADMIN, Server.command("replSetGetStatus"), PROBE));
-    }
-
-    /** The time between its oldest and newest oplog entries. */
-    public Duration oplogWindow() {
-        return Duration.between(oplogEnd(1), oplogEnd(-1));
-    }
-
-    private Instant oplogEnd(int direction) {
-        BsonDocument find = BsonDocument.parse("{find: 'oplog.rs', projection: {ts: 1}, limit: 1, singleBatch: true}")
-                .append("sort", new BsonDocument("$natural", new BsonInt32(direction)));
-        BsonArray batch =
-                server().run("local", find, PROBE).getDocument("cursor").getArray("firstBatch");
-        return batch.isEmpty()
-                ? Instant.EPOCH
-                : ClusterTime.of(batch.getFirst().asDocument().getTimestamp("ts"))
-                        .instant();
     }
 
     /** Empty for a shard that has not been added to a cluster. */

@@ -72,11 +72,6 @@ public record MemberStatus(
         return between(applied, majorityApplied == null ? applied : majorityApplied);
     }
 
-    /** How far the group's majority is behind its newest write. */
-    public Duration majorityLag() {
-        return between(committed, newest);
-    }
-
     private static Duration between(ClusterTime earlier, ClusterTime later) {
         return Duration.ofSeconds(Math.max(0, later.seconds() - earlier.seconds()));
     }

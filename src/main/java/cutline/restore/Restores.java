@@ -6,10 +6,8 @@ import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Records;
-import cutline.base.Refused;
 import cutline.control.Control;
 import cutline.control.Operation;
-import cutline.control.Operations;
 import cutline.control.Result;
 import cutline.control.Rows;
 import cutline.mongo.Cluster;
@@ -80,13 +78,7 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
 
     /** A conflict is the first thing to tell the operator, and the quickest to find. Only taking the lock decides it. */
     public void requireIdle() {
-        Operations operations = control().operations();
-        operations
-                .running()
-                .filter(running -> operations.result(running.id()).isEmpty())
-                .ifPresent(running -> {
-                    throw new Refused(running.describe() + " is running; wait for it, or cancel it");
-                });
+        control().operations().requireIdle();
     }
 
     /** Leaves the cluster as it was and frees the lock. It is refused once live data has begun to change. */

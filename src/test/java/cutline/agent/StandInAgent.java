@@ -102,9 +102,7 @@ final class StandInAgent implements AutoCloseable {
 
     private void heartbeat() {
         String host = site.member().host();
-        site.control()
-                .agents()
-                .put(host, new AgentInfo(host, site.group(), "SECONDARY", Duration.ZERO, Duration.ZERO, "stand-in"));
+        site.control().agents().put(host, new AgentInfo(host, site.group(), "SECONDARY", Duration.ZERO, "stand-in"));
     }
 
     private Thread repeat(Duration pause, Runnable task) {

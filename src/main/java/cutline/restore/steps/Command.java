@@ -2,7 +2,6 @@ package cutline.restore.steps;
 
 import cutline.base.Fenced;
 import cutline.control.Control;
-import cutline.control.Operation;
 import cutline.control.Row;
 import cutline.control.Rows;
 import java.util.Optional;
@@ -36,9 +35,7 @@ final class Command {
             if (state.token() > token) {
                 throw new Fenced("the restore has a newer leader", state.token());
             }
-            Optional<Row<State>> written = current.isPresent()
-                    ? rows.replace(current.get(), state.ledBy(token))
-                    : rows.insert(Rows.ONLY, state.ledBy(token));
+            Optional<Row<State>> written = rows.writeOver(current, Rows.ONLY, state.ledBy(token));
             if (written.isPresent()) {
                 return new Command(rows, written.get());
             }
@@ -81,11 +78,7 @@ final class Command {
     }
 
     static void requireRunning(Control control, String operation) {
-        if (control.operations()
-                .running()
-                .map(Operation::id)
-                .filter(operation::equals)
-                .isEmpty()) {
+        if (!control.operations().isRunning(operation)) {
             throw new Fenced("restore " + operation + " has ended", 0);
         }
     }

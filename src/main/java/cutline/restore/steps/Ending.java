@@ -126,10 +126,7 @@ public final class Ending {
     private void decideFailed(Operation operation, String reason, boolean refused, Predicate<State> allowed) {
         while (true) {
             Optional<Row<State>> row = states.get(Rows.ONLY);
-            if (control.operations()
-                    .running()
-                    .filter(now -> now.id().equals(operation.id()))
-                    .isEmpty()) {
+            if (!control.operations().isRunning(operation.id())) {
                 return;
             }
             Optional<State> last = row.map(Row::value);
@@ -143,7 +140,7 @@ public final class Ending {
                 return;
             }
             State failed = state.failed(reason, refused);
-            if ((row.isPresent() ? states.replace(row.get(), failed) : states.insert(Rows.ONLY, failed)).isPresent()) {
+            if (states.writeOver(row, Rows.ONLY, failed).isPresent()) {
                 return;
             }
         }

@@ -4,7 +4,6 @@ import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.Coverage;
 import cutline.archive.Epoch;
-import cutline.archive.Pin;
 import cutline.archive.Window;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
@@ -92,10 +91,7 @@ public record History(Control control, Optional<Archive> archive, Clock clock) {
 
     /** A leader that was paused can pin after its restore has ended, and that would stop retention for ever. */
     public void unpinEnded() {
-        archive.ifPresent(own -> own.ledger().read().pins().stream()
-                .map(Pin::operation)
-                .filter(operation -> control.operations().result(operation).isPresent())
-                .forEach(own.ledger()::unpin));
+        archive.ifPresent(own -> own.ledger().unpinEnded(control.operations()::hasEnded));
     }
 
     void unpin(State state) {
