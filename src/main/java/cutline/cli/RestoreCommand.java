@@ -133,6 +133,9 @@ final class RestoreCommand implements Callable<Integer> {
     private RestorePlan plan(Restores restores, Checked checked) {
         Request asked = checked.request();
         Preview preview = restores.preview(asked, checked.blueprint());
+        if (asked.method() == Request.Method.DOCUMENTS) {
+            return new RestorePlan(asked, preview.ofDocuments(asked.ids().size()));
+        }
         Forecast forecast = method == Method.AUTO ? preview.best() : preview.of(asked.method());
         return new RestorePlan(asked.by(forecast.method()), forecast);
     }

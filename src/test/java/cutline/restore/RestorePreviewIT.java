@@ -2,6 +2,8 @@ package cutline.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ObjectArrays;
+import com.mongodb.client.model.Filters;
 import cutline.base.ClusterTime;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
@@ -12,6 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.bson.Document;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -123,14 +126,37 @@ final class RestorePreviewIT {
         shop.restoring().assertHolds(good);
     }
 
+    @Test
+    void anIdChangesOnlyItsDocumentWhateverTheMethodAndHoweverItIsConfirmed() {
+        String[] one = {"--only", "shop.orders", "--id", "7"};
+        List<Supplier<Cli.Result>> ways = List.of(
+                () -> restore(ObjectArrays.concat(one, "--yes")),
+                () -> answering("y", one),
+                () -> answering("y", ObjectArrays.concat(one, "--method=load")),
+                () -> answering("y", ObjectArrays.concat(one, "--method=rewind")));
+
+        for (Supplier<Cli.Result> way : ways) {
+            shop.update("orders", "{_id: {$in: [7, 8]}}", "{$set: {later: 1}}");
+            assertThat(way.get().succeeded().err()).contains("Route: documents");
+            assertThat(shop.collection("orders").find(Filters.exists("later")))
+                    .map(order -> order.getInt32("_id").getValue())
+                    .containsExactly(8);
+        }
+
+        assertThat(restore(ObjectArrays.concat(one, "--dry-run")).succeeded().out())
+                .containsPattern("shop.orders +replace +1 ");
+        shop.update("orders", "{_id: 8}", "{$unset: {later: 1}}");
+        shop.restoring().assertHolds(good);
+    }
+
     private static Cli.Result restore(String... options) {
         return sandbox.cli().run(Rewinding.restore(good, options));
     }
 
-    private static Cli.Result answering(String answer) {
+    private static Cli.Result answering(String answer, String... options) {
         Cli cli = sandbox.cli();
-        String pipeline =
-                "echo '%s' | '%s' %s".formatted(answer, cli.program(), String.join(" ", Rewinding.restore(good)));
+        String pipeline = "echo '%s' | '%s' %s"
+                .formatted(answer, cli.program(), String.join(" ", Rewinding.restore(good, options)));
         return Cli.of(Path.of("/bin/sh"), cli.environment(), cli.logs()).run("-c", pipeline);
     }
 }

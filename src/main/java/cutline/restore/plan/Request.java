@@ -1,5 +1,6 @@
 package cutline.restore.plan;
 
+import com.google.common.base.Preconditions;
 import cutline.base.ClusterTime;
 import cutline.store.StoreAddress;
 import java.util.List;
@@ -30,6 +31,11 @@ public record Request(
         LOAD,
         REWIND,
         DOCUMENTS
+    }
+
+    public Request {
+        Preconditions.checkArgument(
+                ids.isEmpty() || method == Method.DOCUMENTS, "%s would restore more than the ids", method);
     }
 
     public Request by(Method other) {

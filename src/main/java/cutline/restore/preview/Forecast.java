@@ -27,6 +27,7 @@ public record Forecast(
     public enum Action {
         REWIND,
         LOAD,
+        REPLACE,
         CREATE,
         REDEFINE,
         DROP

@@ -47,6 +47,17 @@ public final class Preview {
         return (method == Method.REWIND ? rewind().forecast() : load()).because("you asked for it");
     }
 
+    /** For {@code --id}, which has one route and leaves the rest of its collection alone. */
+    public Forecast ofDocuments(int count) {
+        Planned collection = blueprint.collections().getFirst();
+        long bytes =
+                sizes.ofDocuments(collection.source().parts().getFirst(), count).bytes();
+        Forecast.Line line =
+                new Forecast.Line(collection.name(), Forecast.Action.REPLACE, count, bytes, "in one transaction");
+        return new Forecast(
+                Method.DOCUMENTS, "--id changes only those named", List.of(line), 0, 0, new Workload().total(), null);
+    }
+
     /** The faster of the routes that are safe. */
     public Forecast best() {
         Forecast load = load();
