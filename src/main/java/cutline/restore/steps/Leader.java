@@ -4,7 +4,6 @@ import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Refused;
 import cutline.control.Control;
-import cutline.control.Operations;
 import cutline.job.Hold;
 import cutline.restore.plan.Placement;
 import cutline.restore.plan.Request;
@@ -48,12 +47,6 @@ public final class Leader {
             Function<@Nullable Dirty, Placement> check,
             Function<State, Route> routes) {
         String operation = hold.lease().job();
-        Operations operations = history.control().operations();
-        if (operations.result(operation).isPresent()) {
-            // A request that was long delayed has taken the lock again.
-            operations.release(operation);
-            return;
-        }
         Command command = Command.take(history.control(), operation, hold.token(), previous -> {
             Placement placement = check.apply(previous == null ? null : previous.dirty());
             return State.begin(operation, request, placement, previous);
