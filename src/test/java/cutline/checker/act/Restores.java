@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Restores to a pictured time. All clients stop but one, which keeps inserting through the switch. */
@@ -59,35 +60,41 @@ public record Restores(
         restore(new Plan(anyMethod(dice), null, null, false, surround), dice);
     }
 
+    /** A restore that leaves the cluster dirty is repaired as the manual says: by restoring again. */
     private void restore(Plan plan, Dice dice) {
         terminal.awaitIdle();
         clients.close();
+        if (!attempt(plan, dice)) {
+            Plan repair = new Plan("load", null, null, false, Runnable::run);
+            terminal.until("a restore to repair the cluster", () -> attempt(repair, dice), clean -> clean);
+        }
+        clients.start();
+    }
+
+    /** Returns whether the cluster is said to be clean afterwards. */
+    private boolean attempt(Plan plan, Dice dice) {
         Picture before = camera.now();
         Picture target = target(dice);
         List<Write> late = Collections.synchronizedList(new ArrayList<>());
         Writer writer = new Writer(database, 0, dice.split());
+        Supplier<Write> insert = () -> {
+            late.add(writer.insertLate());
+            return late.getLast();
+        };
         Operation operation;
         try (Loops loops = new Loops()) {
             loops.repeat(() -> BETWEEN_LATE_WRITES, () -> late.add(writer.insertLate()));
             operation = run(plan, target, dice);
             terminal.awaitIdle();
         }
-        try {
-            if (operation.isDone() || operation.outcome().text("reason").contains("No live data was changed")) {
-                terminal.until(
-                        "writes to be let in after " + operation,
-                        () -> {
-                            late.add(writer.insertLate());
-                            return late.getLast();
-                        },
-                        Write::isAcknowledged);
-            }
-        } finally {
-            Picture after = camera.now();
-            history.add(new Restore(operation, plan.only(), plan.as(), target, before, after, List.copyOf(late)));
-            history.add(new Era(after.mark()));
+        boolean clean = operation.isDone() || operation.changedNothing();
+        if (clean) {
+            terminal.until("writes to be let in after " + operation, insert, Write::isAcknowledged);
         }
-        clients.start();
+        Picture after = camera.now();
+        history.add(new Restore(operation, plan.only(), plan.as(), target, before, after, List.copyOf(late)));
+        history.add(new Era(after.mark()));
+        return clean;
     }
 
     private Operation run(Plan plan, Picture target, Dice dice) {

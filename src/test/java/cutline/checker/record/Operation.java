@@ -15,6 +15,11 @@ public record Operation(Command request, Command outcome, boolean cancelSent) {
         return !id().isEmpty() && !outcome.says("refused");
     }
 
+    /** Whether a restore that is not done says that the cluster is as it was. */
+    public boolean changedNothing() {
+        return !began() || outcome.text("reason").contains("No live data was changed");
+    }
+
     @Override
     public String toString() {
         return request.equals(outcome) ? request.toString() : request + ", then " + outcome;

@@ -28,6 +28,7 @@ record OperationRules(History history, Verdict verdict, boolean majorityMayFail)
         history.all(Stall.class).forEach(stall -> verdict.require(Promise.COMPLETES, false, stall::what));
         history.all(MajorityLoss.class).forEach(this::checkLoss);
         history.all(Command.class).forEach(this::checkInterface);
+        checkHourlyBackupsReadNothing();
         checkOutcomesStand();
         checkTokensRise();
     }
@@ -59,9 +60,21 @@ record OperationRules(History history, Verdict verdict, boolean majorityMayFail)
         if (operation.cancelSent() && operation.request().verb().equals("restore") && !operation.isDone()) {
             verdict.require(
                     Promise.RESTORE,
-                    operation.outcome().text("reason").contains("No live data was changed"),
+                    operation.changedNothing(),
                     () -> "a cancelled restore must leave the cluster as it was: " + operation);
         }
+    }
+
+    private void checkHourlyBackupsReadNothing() {
+        history.all(Operation.class).stream()
+                .filter(operation ->
+                        operation.isDone() && operation.request().verb().equals("backup"))
+                .skip(1)
+                .filter(backup -> !backup.request().arguments().contains("--full"))
+                .forEach(backup -> verdict.require(
+                        Promise.HOURLY,
+                        backup.outcome().json().getNumber("bytesRead").longValue() == 0,
+                        backup::toString));
     }
 
     private void checkLoss(MajorityLoss loss) {

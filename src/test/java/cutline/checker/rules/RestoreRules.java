@@ -29,7 +29,7 @@ record RestoreRules(History history, Verdict verdict) {
             Operation operation = restore.operation();
             if (operation.isDone()) {
                 checkDone(restore);
-            } else if (!operation.began() || operation.outcome().text("reason").contains("No live data was changed")) {
+            } else if (operation.changedNothing()) {
                 verdict.requireNone(Promise.RESTORE, differences(restore.before(), restore.after()), restore);
                 verdict.requireNone(Promise.RESTORE, lateObjections(restore, restore.before(), false), restore);
             }
