@@ -18,7 +18,7 @@ It is the restore's own view (`ClusterAt`), loaded lazily, so the two cannot dis
 
 I expected latency to dominate. It is CPU: one run with about 640 requests used 3.7 s of it, against 1.2 s for `list`. So the count of
 requests is what matters, and that is one manifest and one index for each layer on each shard. The goal is not shown to be met. What
-would cut the count is in the layers, and was not tried: keeping a small layer's only run in the layer's own record, or a tier of days.
+would cut the count is in the layers, and was not tried (see [manifests.md](manifests.md)): keeping a small layer's only run in the layer's own record, or a tier of days.
 
 Skipping `config.chunks` when only one shard has the id was rejected: that copy may be an orphan of a deleted document.
 

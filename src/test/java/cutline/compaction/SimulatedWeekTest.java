@@ -30,7 +30,8 @@ class SimulatedWeekTest {
     private static final int SLICES_AN_HOUR = 15;
     private static final int SLICE_SECONDS = 3600 / SLICES_AN_HOUR;
     private static final int DOCUMENTS = 2000;
-    private static final int MAX_SEAL_BYTES = 8 << 10;
+    private static final int MAX_SEAL_BYTES = 5 << 10;
+    private static final int MEAN_SEAL_BYTES = 3 << 10;
 
     private final List<Compactor> stale = new ArrayList<>();
     private Random random;
@@ -81,6 +82,7 @@ class SimulatedWeekTest {
                 .filter(link -> Chain.isSeal(store, link.key()))
                 .toList();
         assertThat(seals).hasSize((int) token).allMatch(seal -> seal.size() < MAX_SEAL_BYTES);
+        assertThat(bytes(seals)).isLessThan(token * MEAN_SEAL_BYTES);
         assertThat(bytes(store.list("")) - bytes(seals)).isLessThan(2 * log + 3 * image.storedBytes());
         for (int i = 0; i < 50; i++) {
             Sources sources = group.sourcesAt(i == 0 ? window.to() : randomTime(window));
