@@ -55,6 +55,8 @@ its last check and such a command sends it once on waking. The manual lists each
   aimed at the one change that a successor skips. Then seed 5 showed it.
 - Two of the new tests failed at first by their own fault: one expected the word "damaged" where the message names the object and
   its checksum, and one took a collection that the load generator writes to for a quiet one.
+- `DONT_FAKE_MONOTONIC`, the usual advice for a JVM, made libfaketime 0.9.8 end every timed wait at once: 200,000 parks a second
+  instead of 5, and agents that spun and lost their leases. Shifting both clocks works.
 
 ## Figures
 
@@ -62,7 +64,7 @@ All were taken on a shared 32-core machine with a load average of 50-120, with 2
 
 | | Measured |
 |---|---|
-| A restore's holder replaced after SIGKILL or SIGSTOP, 15 times | 3.6-7.8 s, median 6.7 s |
+| A restore's holder replaced after SIGKILL or SIGSTOP, 16 times | 3.6-7.8 s, median 6.6 s |
 | A load's end after its shard's primary froze | 62 s, once; the worker had been replaced within 12 s, and the rest was not traced |
 | Setting the write block | usually under 1 s, but 74 s once |
 

@@ -20,7 +20,7 @@ class WrongClocksIT {
     @RegisterExtension
     static final Lab LAB = new Lab();
 
-    private static final Path LIBRARY = Checkout.root().resolve(".tools/libfaketime/lib/faketime/libfaketime.so.1");
+    private static final Path LIBRARY = Checkout.root().resolve(".tools/libfaketime/lib/faketime/libfaketimeMT.so.1");
     private static final List<String> ERRORS = List.of("+7m", "-9m", "+3m");
 
     @Test
@@ -47,11 +47,11 @@ class WrongClocksIT {
                 .isGreaterThan(Duration.ofMinutes(2));
     }
 
+    /** The monotonic clock is shifted too. If it is exempted, this library makes every timed wait in a JVM return at once. */
     private static AgentSpec withClock(Node member, String error) {
         return AgentSpec.beside(member)
                 .with("LD_PRELOAD", LIBRARY.toString())
-                .with("FAKETIME", error)
-                .with("DONT_FAKE_MONOTONIC", "1");
+                .with("FAKETIME", error);
     }
 
     private static Instant lastLogged(Child agent) {
