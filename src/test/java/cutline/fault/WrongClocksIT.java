@@ -49,9 +49,7 @@ class WrongClocksIT {
 
     /** The monotonic clock is shifted too. If it is exempted, this library makes every timed wait in a JVM return at once. */
     private static AgentSpec withClock(Node member, String error) {
-        return AgentSpec.beside(member)
-                .with("LD_PRELOAD", LIBRARY.toString())
-                .with("FAKETIME", error);
+        return AgentSpec.beside(member).with("LD_PRELOAD", LIBRARY.toString()).with("FAKETIME", error);
     }
 
     private static Instant lastLogged(Child agent) {
