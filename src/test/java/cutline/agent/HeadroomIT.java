@@ -2,6 +2,8 @@ package cutline.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
 import com.mongodb.ConnectionString;
 import cutline.archive.Group;
 import cutline.base.Clock;
@@ -12,6 +14,7 @@ import cutline.control.Lease;
 import cutline.control.Leases;
 import cutline.control.Operation;
 import cutline.control.Row;
+import cutline.lab.fleet.ConfigPrimary;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalCluster;
@@ -55,12 +58,14 @@ class HeadroomIT {
     private final List<StandInAgent> agents = new ArrayList<>();
     private LocalCluster servers;
     private Control control;
+    private ConfigPrimary configPrimary;
 
     @BeforeEach
     void start(@TempDir Path folder) {
         servers = LocalCluster.start(ClusterSpec.sharded(1), folder);
         Cluster cluster = connect();
         control = cluster.control();
+        configPrimary = new ConfigPrimary(cluster.config());
         for (int group = 0; group < GROUPS; group++) {
             if (group % GROUPS_PER_CLIENT == 0) {
                 cluster = connect();
@@ -117,24 +122,19 @@ class HeadroomIT {
 
     private void measure(String when) {
         Node primary = servers.config().primary();
-        long commands = commands(primary);
+        Multiset<String> before = configPrimary.commands();
         Duration processor = processorTime(primary);
         clock.sleep(MEASURE_FOR);
+        Multiset<String> commands = Multisets.difference(configPrimary.commands(), before);
+        int replication = commands.count(ConfigPrimary.REPLICATION);
+        double agentSeconds = (double) MEASURE_FOR.toSeconds() * agents.size();
         System.out.printf(
-                "%s: %.2f commands/s for each agent, and %.2f cores of the config primary%n",
+                "%s: %.2f commands/s for each agent, %.2f more for replication, %.2f cores of the config primary. %s%n",
                 when,
-                (commands(primary) - commands) / (double) MEASURE_FOR.toSeconds() / agents.size(),
-                processorTime(primary).minus(processor).toMillis() / (double) MEASURE_FOR.toMillis());
-    }
-
-    private static long commands(Node node) {
-        return node
-                .admin(new Document("serverStatus", 1))
-                .getEmbedded(List.of("metrics", "commands"), Document.class)
-                .values()
-                .stream()
-                .mapToLong(counts -> counts instanceof Document named ? named.get("total", 0L) : 0)
-                .sum();
+                (commands.size() - replication) / agentSeconds,
+                replication / agentSeconds,
+                processorTime(primary).minus(processor).toMillis() / (double) MEASURE_FOR.toMillis(),
+                Multisets.copyHighestCountFirst(commands));
     }
 
     private static Duration processorTime(Node node) {

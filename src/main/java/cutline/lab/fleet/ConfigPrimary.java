@@ -12,8 +12,10 @@ import org.bson.BsonDocument;
 import org.bson.conversions.Bson;
 
 /** What the config group's primary knows of the work that agents give it. */
-record ConfigPrimary(Server server) {
-    static ConfigPrimary of(Cluster cluster) {
+public record ConfigPrimary(Server server) {
+    public static final String REPLICATION = "replication";
+
+    public static ConfigPrimary of(Cluster cluster) {
         String seeds = cluster.config()
                 .run(Server.ADMIN, Server.command("serverStatus"))
                 .getDocument("sharding")
@@ -22,18 +24,25 @@ record ConfigPrimary(Server server) {
         return new ConfigPrimary(cluster.connector().primary(seeds));
     }
 
-    /** The commands received since it started, MongoDB's own included. */
-    Multiset<String> commands() {
+    /** The commands received since it started, by name. The secondaries' all count as {@link #REPLICATION}. */
+    public Multiset<String> commands() {
+        BsonDocument metrics =
+                server.run(Server.ADMIN, Server.command("serverStatus")).getDocument("metrics");
         Multiset<String> commands = HashMultiset.create();
-        server.run(Server.ADMIN, Server.command("serverStatus"))
-                .getDocument("metrics")
-                .getDocument("commands")
-                .forEach((name, counts) -> {
-                    if (counts.isDocument() && counts.asDocument().isNumber("total")) {
-                        commands.add(
-                                name, counts.asDocument().getNumber("total").intValue());
-                    }
-                });
+        metrics.getDocument("commands").forEach((name, counts) -> {
+            if (counts.isDocument() && counts.asDocument().isNumber("total")) {
+                commands.add(
+                        name.startsWith("replSet") ? REPLICATION : name,
+                        counts.asDocument().getNumber("total").intValue());
+            }
+        });
+        int fetches = metrics.getDocument("repl")
+                .getDocument("network")
+                .getDocument("oplogGetMoresProcessed")
+                .getNumber("num")
+                .intValue();
+        commands.remove("getMore", fetches);
+        commands.add(REPLICATION, fetches);
         return commands;
     }
 

@@ -60,7 +60,7 @@ final class WatchCommand implements Runnable {
             Multiset<String> commands = Multisets.difference(primary.commands(), before);
             double seconds = clock.since(began).toMillis() / 1e3;
             output.note("Commands in %.1f s: %s".formatted(seconds, Multisets.copyHighestCountFirst(commands)));
-            print(lags, commands.size() / seconds, agents);
+            print(lags, (commands.size() - commands.count(ConfigPrimary.REPLICATION)) / seconds, agents);
         }
     }
 
@@ -88,7 +88,7 @@ final class WatchCommand implements Runnable {
                         commandsPerSecond,
                         "agents",
                         agents),
-                "Restorable lag over %d samples: p50 %.1f s, p99 %.1f s, max %.1f s. Config primary: %.0f commands/s, %.2f for each of %d agents."
+                "Restorable lag over %d samples: p50 %.1f s, p99 %.1f s, max %.1f s. Config primary: %.0f commands/s besides replication, %.2f for each of %d agents."
                         .formatted(lags.size(), p50, p99, max, commandsPerSecond, commandsPerSecond / agents, agents));
     }
 }
