@@ -87,7 +87,10 @@ public final class RunningTurn {
     private void keep() {
         // The limit doubles with each holder that stalls, so that work which is slow everywhere still ends.
         Duration limit = STALL_LIMIT.multipliedBy(1L << Math.min(hold().lease().stalls(), MOST_DOUBLINGS));
-        while (!endsWithin(RENEW_EVERY)) {
+        Duration lastTry = clock.uptime();
+        // Counted from the start of the last try, so that one which timed out is followed at once.
+        while (!endsWithin(RENEW_EVERY.minus(clock.since(lastTry)))) {
+            lastTry = clock.uptime();
             if (hold().sinceProgress().compareTo(limit) > 0) {
                 stop("no progress for " + limit.toSeconds() + " s", lease -> lease.withStalls(lease.stalls() + 1));
             } else {

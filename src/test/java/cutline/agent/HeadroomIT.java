@@ -35,6 +35,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -61,7 +62,7 @@ class HeadroomIT {
     private ConfigPrimary configPrimary;
 
     @BeforeEach
-    void start(@TempDir Path folder) {
+    void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
         servers = LocalCluster.start(ClusterSpec.sharded(1), folder);
         Cluster cluster = connect();
         control = cluster.control();
