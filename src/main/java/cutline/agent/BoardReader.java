@@ -64,6 +64,10 @@ final class BoardReader {
         }
         try {
             board = control.board(group);
+            if (board.leases().stream().anyMatch(Leases::hasExpired)) {
+                // A primary that cannot commit still answers reads, in which every lease grows old.
+                control.awaitCommits();
+            }
             if (inContactSince == null || clock.since(began).compareTo(SLOW_READ) > 0) {
                 inContactSince = clock.uptime();
             }

@@ -5,6 +5,7 @@ import cutline.backup.Ticks;
 import cutline.control.AgentInfo;
 import cutline.control.Board;
 import cutline.control.Lease;
+import cutline.control.Row;
 import cutline.job.Site;
 import cutline.mongo.MemberStatus;
 import cutline.restore.Restores;
@@ -33,6 +34,7 @@ final class Chores implements AutoCloseable {
     private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(
             THREADS, Thread.ofPlatform().daemon().name("chore-", 0).factory());
     private @Nullable StoreAddress remembered;
+    private @Nullable Row<AgentInfo> lastBeat;
 
     Chores(Site site, Fitness fitness, Seats seats, StateFolder state) {
         this.site = site;
@@ -67,7 +69,7 @@ final class Chores implements AutoCloseable {
     private void heartbeat(String version) {
         Optional<MemberStatus> status = fitness.status();
         String host = site.member().host();
-        site.control()
+        lastBeat = site.control()
                 .agents()
                 .put(
                         host,
@@ -76,7 +78,8 @@ final class Chores implements AutoCloseable {
                                 site.group(),
                                 status.map(MemberStatus::state).orElse("UNREACHABLE"),
                                 status.map(MemberStatus::lag).orElse(Duration.ZERO),
-                                version));
+                                version),
+                        lastBeat);
     }
 
     /** The first request through the SDK takes a second, which the first job should not have to wait for. */

@@ -3,7 +3,9 @@ package cutline.control;
 import com.google.common.collect.Iterables;
 import cutline.archive.Group;
 import cutline.base.Refused;
+import java.time.Instant;
 import java.util.List;
+import java.util.UUID;
 import org.bson.BsonDocument;
 
 /** All of a cluster's control tables. */
@@ -33,6 +35,11 @@ public record Control(Table table, Bulletin bulletin) {
 
     public Leases leases() {
         return new Leases(table);
+    }
+
+    /** Takes as long as a write would, and changes nothing: a write that matches no row still waits for the majority. */
+    public void awaitCommits() {
+        table.delete(new Row<>("none", new UUID(0, 0), Instant.EPOCH, Instant.EPOCH, new BsonDocument()));
     }
 
     public Board board(Group group) {

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of a {@link Table} that hold one kind of record. Each id is {@code prefix} and then a name. */
 public record Rows<T extends Record>(Table table, String prefix, Class<T> type) {
@@ -53,6 +54,11 @@ public record Rows<T extends Record>(Table table, String prefix, Class<T> type) 
                 return written.get();
             }
         }
+    }
+
+    /** The same, without a read if {@code last} is still what is there. */
+    public Row<T> put(String name, T value, @Nullable Row<T> last) {
+        return Optional.ofNullable(last).flatMap(row -> replace(row, value)).orElseGet(() -> put(name, value));
     }
 
     /** Changes a row if there is one. {@code change} may run more than once, and may throw to give up. */

@@ -7,6 +7,7 @@ import cutline.base.SystemClock;
 import cutline.control.AgentInfo;
 import cutline.control.Board;
 import cutline.control.Lease;
+import cutline.control.Row;
 import cutline.job.Hold;
 import cutline.job.Job;
 import cutline.job.Site;
@@ -20,6 +21,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An agent's coordination, light enough for a thousand to share a process. The board reader, doorbell, fitness probe,
@@ -37,6 +39,7 @@ final class StandInAgent implements AutoCloseable {
     private final Fitness fitness;
     private final Seats seats;
     private final List<Thread> threads;
+    private @Nullable Row<AgentInfo> lastBeat;
 
     StandInAgent(Member member, Member.Place place) {
         reader = new BoardReader(place.cluster().control(), place.group(), clock);
@@ -102,7 +105,9 @@ final class StandInAgent implements AutoCloseable {
 
     private void heartbeat() {
         String host = site.member().host();
-        site.control().agents().put(host, new AgentInfo(host, site.group(), "SECONDARY", Duration.ZERO, "stand-in"));
+        lastBeat = site.control()
+                .agents()
+                .put(host, new AgentInfo(host, site.group(), "SECONDARY", Duration.ZERO, "stand-in"), lastBeat);
     }
 
     private Thread repeat(Duration pause, Runnable task) {
