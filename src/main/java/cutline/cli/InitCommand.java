@@ -10,7 +10,7 @@ import cutline.control.Rows;
 import cutline.control.Schedule;
 import cutline.control.Settings;
 import cutline.mongo.Cluster;
-import cutline.monitor.MongoVersions;
+import cutline.mongo.Release;
 import cutline.monitor.Topology;
 import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
@@ -67,10 +67,10 @@ final class InitCommand implements Runnable {
     public void run() {
         checkOptions();
         try (Cluster connected = cluster.connect()) {
-            String version = MongoVersions.of(connected.config());
-            if (!MongoVersions.isTested(version)) {
-                throw new Refused("MongoDB " + version + " may log changes in ways that this release of Cutline would"
-                        + " misread. " + MongoVersions.advice());
+            Release version = Release.of(connected.config());
+            if (!version.isTested()) {
+                throw new Refused("MongoDB " + version
+                        + " may scan or log in ways that this release of Cutline would misread. " + Release.ADVICE);
             }
             Settings saved = Failovers.outlast(() -> save(connected));
             output.result(

@@ -13,6 +13,7 @@ import cutline.fold.CatalogEntry;
 import cutline.job.Hold;
 import cutline.job.Site;
 import cutline.mongo.Member;
+import cutline.mongo.Release;
 import cutline.oplog.Unsupported;
 import cutline.run.Cursor;
 import cutline.run.Key;
@@ -67,6 +68,7 @@ public final class ImageCopy {
         }
         ImageCopy copy = new ImageCopy(site, hold, request, new RunReader(archive.store()), writer);
         Release release = Release.of(site.member().server());
+        release.requireResumableScans();
         if (writer.state().epoch() != request.epoch()) {
             copy.storeCatalog();
         }

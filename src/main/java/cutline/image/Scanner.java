@@ -7,6 +7,7 @@ import cutline.base.ClusterTime;
 import cutline.bson.RawDocument;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.RawCursor;
+import cutline.mongo.Release;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

@@ -1,6 +1,5 @@
 package cutline.mongo;
 
-import com.google.common.base.Splitter;
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoClientSettings;
 import com.mongodb.MongoCredential;
@@ -65,16 +64,14 @@ public final class Connector implements AutoCloseable {
 
     /** The primary of a group, given as MongoDB writes it: {@code name/host:port,host:port}. */
     public Server primary(String seeds) {
-        int slash = seeds.indexOf('/');
-        List<ServerAddress> hosts = Splitter.on(',')
-                .splitToStream(seeds.substring(slash + 1))
-                .map(ServerAddress::new)
-                .toList();
+        Seeds set = Seeds.parse(seeds);
+        List<ServerAddress> hosts =
+                set.members().stream().map(ServerAddress::new).toList();
         return server(
                 seeds,
                 cluster -> cluster.applySettings(ClusterSettings.builder()
                         .hosts(hosts)
-                        .requiredReplicaSetName(seeds.substring(0, slash))
+                        .requiredReplicaSetName(set.name())
                         .mode(ClusterConnectionMode.MULTIPLE)
                         .build()));
     }

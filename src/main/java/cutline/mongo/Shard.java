@@ -13,6 +13,6 @@ public record Shard(String name, String seeds, boolean draining) {
     }
 
     public String setName() {
-        return seeds.substring(0, seeds.indexOf('/'));
+        return Seeds.parse(seeds).name();
     }
 }

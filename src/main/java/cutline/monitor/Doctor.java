@@ -12,6 +12,7 @@ import cutline.base.Parallel;
 import cutline.base.Units;
 import cutline.control.AgentInfo;
 import cutline.mongo.Cluster;
+import cutline.mongo.Release;
 import cutline.monitor.MemberExam.Denied;
 import cutline.monitor.MemberExam.Seen;
 import cutline.monitor.MemberExam.Unreachable;
@@ -111,13 +112,16 @@ public record Doctor(Cluster cluster, Function<StoreAddress, Archive> archives, 
 
     private static Finding versions(List<Seen> members) {
         List<String> untested = members.stream()
-                .filter(member -> !MongoVersions.isTested(member.version()))
+                .filter(member -> !member.version().isTested())
                 .map(member -> member.host() + " (" + member.version() + ")")
                 .toList();
         return untested.isEmpty()
                 ? good("MongoDB: "
-                        + some(members.stream().map(Seen::version).distinct().toList()) + ", a tested release.")
-                : problem("An untested MongoDB runs on " + some(untested) + ".", MongoVersions.advice());
+                        + some(members.stream()
+                                .map(member -> member.version().toString())
+                                .distinct()
+                                .toList()) + ", a tested release.")
+                : problem("An untested MongoDB runs on " + some(untested) + ".", Release.ADVICE);
     }
 
     private static Finding oplogs(List<Seen> members) {

@@ -5,6 +5,7 @@ import com.mongodb.MongoException;
 import com.mongodb.MongoSecurityException;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Login;
+import cutline.mongo.Release;
 import cutline.mongo.Server;
 import java.util.List;
 import org.bson.BsonDocument;
@@ -19,12 +20,12 @@ sealed interface MemberExam {
     record Denied(String host, String lacks) implements MemberExam {}
 
     /** {@code dataBytes} is on disk, with indexes and without the oplog. */
-    record Seen(String host, String group, String version, OplogSize oplog, long dataBytes, long freeBytes)
+    record Seen(String host, String group, Release version, OplogSize oplog, long dataBytes, long freeBytes)
             implements MemberExam {}
 
     static MemberExam of(String group, String host, Server member) {
         try {
-            String version = MongoVersions.of(member);
+            Release version = Release.of(member);
             List<String> lacking = lackingActions(member);
             if (!lacking.isEmpty()) {
                 return new Denied(host, "lacks " + String.join(" ", lacking));

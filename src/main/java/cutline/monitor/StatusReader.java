@@ -16,6 +16,7 @@ import cutline.control.Row;
 import cutline.control.Rows;
 import cutline.control.Settings;
 import cutline.mongo.Cluster;
+import cutline.mongo.Seeds;
 import cutline.store.StoreAddress;
 import java.time.Instant;
 import java.util.Comparator;
@@ -43,7 +44,7 @@ public record StatusReader(Cluster cluster, Function<StoreAddress, Archive> arch
         Control control = cluster.control();
         Optional<Row<Settings>> settings = control.settings().get(Rows.ONLY);
         Reading store = settings.map(row -> readStore(row.value().store())).orElse(Reading.nothing(null));
-        List<Topology.ReplicaSet> sets = Topology.of(cluster);
+        List<Seeds> sets = Topology.of(cluster);
         List<AgentInfo> agents = liveAgents(control);
         Optional<Operation> operation = control.operations().running();
         List<Row<Lease>> leases = control.leases().all();
@@ -89,7 +90,7 @@ public record StatusReader(Cluster cluster, Function<StoreAddress, Archive> arch
     }
 
     private static GroupStatus group(
-            Topology.ReplicaSet set, List<AgentInfo> allAgents, List<Row<Lease>> leases, List<GroupView> stored) {
+            Seeds set, List<AgentInfo> allAgents, List<Row<Lease>> leases, List<GroupView> stored) {
         String name = set.name();
         List<AgentInfo> agents = allAgents.stream()
                 .filter(agent -> agent.group().name().equals(name))

@@ -1,16 +1,15 @@
 package cutline.monitor;
 
-import com.google.common.base.Splitter;
 import com.mongodb.MongoException;
 import cutline.archive.Group;
 import cutline.base.Failure;
 import cutline.mongo.Cluster;
 import cutline.mongo.Member;
+import cutline.mongo.Seeds;
 import cutline.mongo.Server;
 import cutline.mongo.Shard;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
@@ -19,24 +18,13 @@ import org.bson.BsonDocument;
 public final class Topology {
     private Topology() {}
 
-    /** {@code seeds} is {@code name/host:port,host:port}. Hidden members are not in it. */
-    public record ReplicaSet(String seeds) {
-        public String name() {
-            return seeds.substring(0, seeds.indexOf('/'));
-        }
-
-        public List<String> members() {
-            return Splitter.on(',').splitToList(seeds.substring(seeds.indexOf('/') + 1));
-        }
-    }
-
-    /** The leading group comes first. */
-    public static List<ReplicaSet> of(Cluster cluster) {
-        ReplicaSet leading = leading(cluster);
-        Stream<ReplicaSet> shards = cluster.shards().stream()
+    /** The leading group comes first. Hidden members are left out. */
+    public static List<Seeds> of(Cluster cluster) {
+        Seeds leading = leading(cluster);
+        Stream<Seeds> shards = cluster.shards().stream()
                 .map(Shard::seeds)
                 .sorted(GroupStatus.NAME_ORDER)
-                .map(ReplicaSet::new)
+                .map(Seeds::parse)
                 .filter(shard -> !shard.name().equals(leading.name()));
         return Stream.concat(Stream.of(leading), shards).toList();
     }
@@ -59,15 +47,17 @@ public final class Topology {
                 + " reaches the config group (" + errors.getFirst() + ")");
     }
 
-    private static ReplicaSet leading(Cluster cluster) {
+    private static Seeds leading(Cluster cluster) {
         BsonDocument hello = cluster.config().run(Server.ADMIN, Server.command("hello"));
         if (!hello.containsKey("setName")) {
             BsonDocument map = cluster.config().run(Server.ADMIN, Server.command("getShardMap"));
-            return new ReplicaSet(map.getDocument("map").getString("config").getValue());
+            return Seeds.parse(map.getDocument("map").getString("config").getValue());
         }
-        return new ReplicaSet(Stream.of("hosts", "passives")
-                .flatMap(field -> hello.getArray(field, new BsonArray()).stream())
-                .map(host -> host.asString().getValue())
-                .collect(Collectors.joining(",", hello.getString("setName").getValue() + "/", "")));
+        return new Seeds(
+                hello.getString("setName").getValue(),
+                Stream.of("hosts", "passives")
+                        .flatMap(field -> hello.getArray(field, new BsonArray()).stream())
+                        .map(host -> host.asString().getValue())
+                        .toList());
     }
 }

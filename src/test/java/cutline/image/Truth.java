@@ -17,6 +17,7 @@ import cutline.lab.sandbox.Node;
 import cutline.mongo.Connector;
 import cutline.mongo.NoOp;
 import cutline.mongo.RawCursor;
+import cutline.mongo.Release;
 import cutline.mongo.Server;
 import cutline.oplog.Namespaces;
 import cutline.oplog.OplogDecoder;

@@ -3,6 +3,7 @@ package cutline.monitor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.base.ClusterTime;
+import cutline.mongo.Release;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -13,7 +14,7 @@ class DoctorTest {
 
     @Test
     void aYoungOplogIsJudgedByItsRateAndNotItsAge() {
-        assertThat(troubles(new MemberExam.Seen("a", "s0", "8.0.23", ROOMY, GB, 9 * GB)))
+        assertThat(troubles(new MemberExam.Seen("a", "s0", Release.parse("8.0.23"), ROOMY, GB, 9 * GB)))
                 .isEmpty();
     }
 
@@ -21,7 +22,7 @@ class DoctorTest {
     void aSmallOplogGetsTheSizeThatWouldDo() {
         OplogSize small = oplog(GB, GB, Duration.ZERO);
 
-        assertThat(troubles(new MemberExam.Seen("a", "s0", "8.0.23", small, GB, 9 * GB)))
+        assertThat(troubles(new MemberExam.Seen("a", "s0", Release.parse("8.0.23"), small, GB, 9 * GB)))
                 .singleElement()
                 .satisfies(finding -> assertThat(finding.fix()).contains("replSetResizeOplog: 1, size: 7200"));
         assertThat(small.headroom(ClusterTime.of(1000, 0))).isEqualTo(Duration.ofSeconds(1000));
@@ -35,8 +36,8 @@ class DoctorTest {
     @Test
     void eachTroubleNamesItsMemberAndAFix() {
         List<Finding> troubles = troubles(
-                new MemberExam.Seen("old", "s0", "6.0.5", ROOMY, GB, 9 * GB),
-                new MemberExam.Seen("full", "s0", "8.0.23", ROOMY, 9 * GB, 9 * GB),
+                new MemberExam.Seen("old", "s0", Release.parse("6.0.5"), ROOMY, GB, 9 * GB),
+                new MemberExam.Seen("full", "s0", Release.parse("8.0.23"), ROOMY, 9 * GB, 9 * GB),
                 new MemberExam.Denied("locked", "cannot log in"),
                 new MemberExam.Unreachable("gone"));
 

@@ -1,0 +1,59 @@
+package cutline.mongo;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import cutline.base.Failure;
+import java.util.List;
+
+/** A server's version of MongoDB, and what follows from it. */
+public record Release(int major, int minor, int patch) {
+    private static final int FIRST_SOUND_7_0 = 26;
+    private static final int FIRST_SOUND_8_0 = 14;
+    /** The series whose oplog and catalog Cutline has been tested against. */
+    private static final List<String> TESTED_SERIES = List.of("7.0", "8.0", "8.3");
+
+    public static final String ADVICE =
+            "Use a tested release: 7.0 from 7.0." + FIRST_SOUND_7_0 + ", 8.0 from 8.0." + FIRST_SOUND_8_0 + ", or 8.3.";
+
+    public static Release of(Server server) {
+        return parse(server.run(Server.ADMIN, Server.command("buildInfo"))
+                .getString("version")
+                .getValue());
+    }
+
+    /** Anything after the third number, as in {@code 8.0.23-4}, is left out. */
+    public static Release parse(String version) {
+        List<Integer> parts = Splitter.on(CharMatcher.inRange('0', '9').negate())
+                .splitToStream(version)
+                .limit(3)
+                .map(Integer::valueOf)
+                .toList();
+        return new Release(parts.get(0), parts.get(1), parts.get(2));
+    }
+
+    public boolean isTested() {
+        return TESTED_SERIES.contains(major + "." + minor) && resumesScans();
+    }
+
+    /** Throws {@link Failure} for a release that cannot resume a scan after a deleted record. */
+    public void requireResumableScans() {
+        if (!resumesScans()) {
+            throw new Failure("cannot back up MongoDB " + this + ". " + ADVICE);
+        }
+    }
+
+    public boolean readsCappedAtSnapshot() {
+        return major >= 8;
+    }
+
+    private boolean resumesScans() {
+        return major == 7
+                ? patch >= FIRST_SOUND_7_0
+                : major > 7 && (major > 8 || minor > 0 || patch >= FIRST_SOUND_8_0);
+    }
+
+    @Override
+    public String toString() {
+        return major + "." + minor + "." + patch;
+    }
+}
