@@ -41,9 +41,7 @@ public final class ArchiveView {
     }
 
     public Optional<Outcome> backup(String id) {
-        return ledger.backups().stream()
-                .filter(backup -> backup.id().equals(id))
-                .findAny();
+        return ledger.backup(id);
     }
 
     /** The groups that count at {@code time}, the leading one first. Refuses a time that cannot be restored. */

@@ -27,6 +27,10 @@ public record LedgerState(
         return groups.stream().filter(Group::leads).findAny();
     }
 
+    public Optional<Outcome> backup(String id) {
+        return backups.stream().filter(backup -> backup.id().equals(id)).findAny();
+    }
+
     public Optional<Outcome> lastDone() {
         return backups.reversed().stream().filter(Outcome::isDone).findFirst();
     }

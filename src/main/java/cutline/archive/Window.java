@@ -20,10 +20,7 @@ public record Window(List<Coverage> groups, ClusterTime floor, List<DirtySpan> d
         leader().ifPresent(leader -> leader.epochs().forEach(epoch -> times.addAll(timesIn(leader, epoch))));
         times.remove(Range.lessThan(floor));
         dirty.forEach(span -> times.remove(Range.closedOpen(span.after().next(), span.until())));
-        return times.asRanges().stream()
-                .map(range ->
-                        new Span(range.lowerEndpoint(), range.upperEndpoint().previous()))
-                .toList();
+        return Span.allOf(times);
     }
 
     public boolean contains(ClusterTime time) {

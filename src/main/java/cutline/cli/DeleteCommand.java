@@ -9,7 +9,6 @@ import cutline.retention.Deletion;
 import cutline.retention.Removal;
 import cutline.store.ObjectStore;
 import java.util.List;
-import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -58,7 +57,7 @@ final class DeleteCommand implements Runnable {
                             StatusJson.spans(spans)),
                     (dryRun ? "Would delete" : "Deleted") + " backup " + deletion.id() + ", freeing "
                             + Units.bytes(removal.bytes()) + ".\nStill restorable: "
-                            + spans.stream().map(Times::wholeSeconds).collect(Collectors.joining("; ")));
+                            + Times.wholeSeconds(spans));
         }
     }
 }

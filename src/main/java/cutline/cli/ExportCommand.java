@@ -60,7 +60,8 @@ final class ExportCommand implements Runnable {
 
     private void export(ArchiveView view) {
         ClusterAt cluster = ClusterAt.of(
-                view, backup != null ? Past.timeOfBackup(view, backup) : time != null ? time : Past.newest(view));
+                view,
+                backup != null ? Past.timeOfBackup(view.ledger(), backup) : time != null ? time : Past.newest(view));
         List<CollectionAt> collections = cluster.collections().stream()
                 .filter(collection -> isWanted(collection.db(), collection.visibleName()))
                 .toList();

@@ -2,6 +2,7 @@ package cutline.cli;
 
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
+import cutline.archive.LedgerState;
 import cutline.archive.Outcome;
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
@@ -32,8 +33,8 @@ final class Past {
         return spans.getLast().to();
     }
 
-    static ClusterTime timeOfBackup(ArchiveView view, String id) {
-        Outcome backup = view.backup(id.strip())
+    static ClusterTime timeOfBackup(LedgerState ledger, String id) {
+        Outcome backup = ledger.backup(id.strip())
                 .orElseThrow(
                         () -> new Refused("the store has no finished backup " + id + "; `cutline list` shows them"));
         ClusterTime time = backup.time();

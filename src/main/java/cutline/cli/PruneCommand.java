@@ -13,7 +13,6 @@ import cutline.retention.Removal;
 import cutline.store.ObjectStore;
 import cutline.store.Stores;
 import java.util.List;
-import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -70,10 +69,7 @@ final class PruneCommand implements Runnable {
                         removal.laterBytes(),
                         "restorable",
                         StatusJson.spans(spans)),
-                text + "Still restorable: "
-                        + (spans.isEmpty()
-                                ? "nothing"
-                                : spans.stream().map(Times::wholeSeconds).collect(Collectors.joining("; "))));
+                text + "Still restorable: " + Times.wholeSeconds(spans));
     }
 
     private Settings settings() {

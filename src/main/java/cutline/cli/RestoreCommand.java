@@ -1,9 +1,7 @@
 package cutline.cli;
 
 import cutline.archive.Archive;
-import cutline.archive.Outcome;
 import cutline.base.ClusterTime;
-import cutline.base.Refused;
 import cutline.base.SystemClock;
 import cutline.control.Operation;
 import cutline.mongo.Cluster;
@@ -159,19 +157,9 @@ final class RestoreCommand implements Callable<Integer> {
     }
 
     private ClusterTime time(Archive source) {
-        if (when.backup == null) {
-            return Objects.requireNonNull(when.time);
-        }
-        String id = when.backup.strip();
-        Outcome backup = source.contents().backups().stream()
-                .filter(outcome -> outcome.id().equals(id))
-                .findAny()
-                .orElseThrow(
-                        () -> new Refused("the store has no finished backup '" + id + "'; 'cutline list' shows them"));
-        if (backup.time() == null) {
-            throw new Refused("backup " + id + " failed: " + backup.reason());
-        }
-        return backup.time();
+        return when.backup == null
+                ? Objects.requireNonNull(when.time)
+                : Past.timeOfBackup(source.contents(), when.backup);
     }
 
     private int run(Cluster cluster, Request request) {

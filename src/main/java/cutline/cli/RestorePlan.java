@@ -21,7 +21,7 @@ record RestorePlan(Request request, Forecast forecast) {
     private static final Set<String> CONSENT = Set.of("y", "yes");
 
     String route() {
-        return "Route: " + lower(forecast.method()) + ", because " + forecast.reason() + ".";
+        return "Route: " + Json.label(forecast.method()) + ", because " + forecast.reason() + ".";
     }
 
     String text() {
@@ -30,7 +30,7 @@ record RestorePlan(Request request, Forecast forecast) {
             boolean sized = line.bytes() > 0;
             table.row(
                     line.name(),
-                    lower(line.action()),
+                    Json.label(line.action()),
                     sized ? String.format(Locale.ROOT, "%,d", line.documents()) : null,
                     sized ? Units.bytes(line.bytes()) : null,
                     line.detail());
@@ -56,7 +56,7 @@ record RestorePlan(Request request, Forecast forecast) {
         return Json.object(
                 "dryRun", true,
                 "time", request.time(),
-                "method", lower(forecast.method()),
+                "method", Json.label(forecast.method()),
                 "reason", forecast.reason(),
                 "collections", Lists.transform(forecast.lines(), RestorePlan::json),
                 "unchanged", forecast.untouched(),
@@ -86,13 +86,9 @@ record RestorePlan(Request request, Forecast forecast) {
     private static BsonDocument json(Line line) {
         return Json.object(
                 "name", line.name(),
-                "action", lower(line.action()),
+                "action", Json.label(line.action()),
                 "documents", line.documents(),
                 "bytes", line.bytes(),
                 "detail", line.detail());
-    }
-
-    private static String lower(Enum<?> value) {
-        return value.name().toLowerCase(Locale.ROOT);
     }
 }

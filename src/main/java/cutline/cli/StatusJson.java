@@ -1,6 +1,5 @@
 package cutline.cli;
 
-import com.google.common.base.Ascii;
 import cutline.archive.Outcome;
 import cutline.archive.Span;
 import cutline.backup.Ending;
@@ -51,7 +50,7 @@ final class StatusJson {
     }
 
     static BsonDocument finding(Finding finding) {
-        return Json.object("level", label(finding.level()), "what", finding.what(), "fix", finding.fix());
+        return Json.object("level", Json.label(finding.level()), "what", finding.what(), "fix", finding.fix());
     }
 
     static BsonDocument settings(Settings settings) {
@@ -62,10 +61,6 @@ final class StatusJson {
                 "schedule", Objects.requireNonNullElse(settings.schedule(), "off"),
                 "retainSeconds", settings.retain().toSeconds());
         // spotless:on
-    }
-
-    static String label(Enum<?> value) {
-        return Ascii.toLowerCase(value.name());
     }
 
     private static BsonDocument operation(Running running) {
@@ -89,7 +84,7 @@ final class StatusJson {
                 "token", part.holder().token(),
                 "bytesDone", part.progress().bytesDone(),
                 "bytesTotal", part.progress().bytesTotal(),
-                "state", label(part.state()),
+                "state", Json.label(part.state()),
                 "doing", part.progress().note());
         // spotless:on
     }
@@ -99,7 +94,7 @@ final class StatusJson {
         // spotless:off
         return Json.object(
                 "name", group.name(),
-                "level", label(attention.levelOf(group)),
+                "level", Json.label(attention.levelOf(group)),
                 "members", group.members(),
                 "missingAgents", group.missingAgents(),
                 "log", holder == null ? null : Json.object("holder", holder.host(), "token", holder.token()),

@@ -145,7 +145,7 @@ final class StatusScreen {
     private static String share(Running.Part part) {
         long total = part.progress().bytesTotal();
         if (part.state() != Running.State.WORKING || total == 0) {
-            return StatusJson.label(part.state());
+            return Json.label(part.state());
         }
         return Math.min(100, 100 * part.progress().bytesDone() / total) + "%";
     }

@@ -13,8 +13,10 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Reads a time to restore to. It never guesses: a wrong guess would restore the wrong data. */
 final class Times {
@@ -50,6 +52,12 @@ final class Times {
         Instant first = span.from().instant();
         Instant last = span.to().next().instant().minusSeconds(1);
         return last.isBefore(first) ? "part of " + first : first + " to " + last;
+    }
+
+    static String wholeSeconds(List<Span> spans) {
+        return spans.isEmpty()
+                ? "nothing"
+                : spans.stream().map(Times::wholeSeconds).collect(Collectors.joining("; "));
     }
 
     private static Instant instant(String text, Matcher calendar, ZoneId localZone) {

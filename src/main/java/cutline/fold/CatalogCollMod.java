@@ -1,6 +1,7 @@
 package cutline.fold;
 
 import cutline.base.Failure;
+import cutline.bson.Fields;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -136,8 +137,7 @@ final class CatalogCollMod {
     }
 
     private static boolean isOn(BsonDocument document, String flag) {
-        BsonValue value = document.get(flag, BsonBoolean.FALSE);
-        return value.isNumber() ? value.asNumber().doubleValue() != 0 : value.equals(BsonBoolean.TRUE);
+        return Fields.flag(document, flag, false);
     }
 
     private static void setIf(boolean present, BsonDocument document, String field, BsonValue value) {

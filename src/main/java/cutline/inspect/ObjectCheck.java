@@ -109,18 +109,11 @@ public final class ObjectCheck {
         try {
             return times.isEmpty() ? List.of() : reading.get();
         } catch (Damaged e) {
-            damage.add(new Damage(e.key(), group, String.valueOf(e.getMessage()), spans(times)));
+            damage.add(new Damage(e.key(), group, String.valueOf(e.getMessage()), Span.allOf(times)));
         } catch (MissingObject e) {
-            damage.add(new Damage(e.key(), group, String.valueOf(e.getMessage()), spans(times)));
+            damage.add(new Damage(e.key(), group, String.valueOf(e.getMessage()), Span.allOf(times)));
         }
         return List.of();
-    }
-
-    private static List<Span> spans(RangeSet<ClusterTime> times) {
-        return times.asRanges().stream()
-                .map(range ->
-                        new Span(range.lowerEndpoint(), range.upperEndpoint().previous()))
-                .toList();
     }
 
     /** Lists one group's runs, reading the manifests and links that name them. */

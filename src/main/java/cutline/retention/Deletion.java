@@ -42,8 +42,7 @@ public record Deletion(Archive archive, String id) {
     }
 
     private boolean isListed(LedgerState ledger) {
-        return ledger.undecided().contains(id)
-                || ledger.backups().stream().anyMatch(backup -> backup.id().equals(id));
+        return ledger.undecided().contains(id) || ledger.backup(id).isPresent();
     }
 
     private void requireNothingRunning(LedgerState ledger) {

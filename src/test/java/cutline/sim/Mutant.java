@@ -37,7 +37,7 @@ enum Mutant {
     NO_LAST_MOMENT_TO_CANCEL("restore/steps/Ending.java", "if (state.phase().changesLiveData()) {", "if (false) {"),
     NO_BLOCK_REPAIR("restore/steps/WriteBlock.java", "if (target.writesBlocked() != wanted()) {", "if (false) {"),
     NO_DURABLE_STEPS("restore/steps/Leader.java", "target.awaitMajority();", "if (true) { return true; }"),
-    NO_FIRST_RUN_CHECK("restore/steps/Command.java", "requireFirstRun(control, operation);", "");
+    NO_FIRST_RUN_CHECK("restore/steps/Leadership.java", "requireFirstRun(control, operation);", "");
 
     private final String file;
     private final String safeguard;

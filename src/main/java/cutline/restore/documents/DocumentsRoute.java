@@ -4,6 +4,7 @@ import com.mongodb.client.ClientSession;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Refused;
+import cutline.bson.Fields;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Server;
 import cutline.restore.plan.Blueprint;
@@ -17,8 +18,8 @@ import cutline.restore.steps.Swap;
 import cutline.restore.target.Assignment;
 import cutline.restore.target.Endpoint;
 import cutline.restore.target.Expiry;
-import cutline.restore.target.Fields;
 import cutline.restore.target.Hosts;
+import cutline.restore.target.InsertOptions;
 import cutline.restore.target.MongoTarget;
 import cutline.restore.target.Rejected;
 import java.util.List;
@@ -121,7 +122,7 @@ public final class DocumentsRoute implements Route {
         router.writeIn(session, name.db(), Fields.of("delete", name.collection(), "deletes", List.of(matching)));
         for (RawBsonDocument document : documents) {
             BsonDocument insert = Fields.of("insert", name.collection(), "documents", List.of(document));
-            insert.putAll(Fields.asTheyWere(collection.source()));
+            insert.putAll(InsertOptions.asTheyWere(collection.source()));
             router.writeIn(session, name.db(), insert);
         }
         session.commitTransaction();

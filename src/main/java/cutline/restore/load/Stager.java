@@ -1,6 +1,7 @@
 package cutline.restore.load;
 
 import cutline.base.Parallel;
+import cutline.bson.Fields;
 import cutline.bson.ShardKey;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Server;
@@ -12,7 +13,6 @@ import cutline.restore.plan.Name;
 import cutline.restore.plan.Planned;
 import cutline.restore.target.Assignment;
 import cutline.restore.target.Endpoint;
-import cutline.restore.target.Fields;
 import cutline.restore.target.Furnishing;
 import cutline.restore.target.Hosts;
 import cutline.restore.target.Indexes;

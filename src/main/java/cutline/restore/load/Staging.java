@@ -2,6 +2,7 @@ package cutline.restore.load;
 
 import cutline.base.Failure;
 import cutline.base.Parallel;
+import cutline.bson.Fields;
 import cutline.past.CollectionAt.Part;
 import cutline.restore.plan.Name;
 import cutline.restore.plan.Planned;
@@ -10,7 +11,6 @@ import cutline.restore.steps.Ending;
 import cutline.restore.steps.Shift;
 import cutline.restore.steps.Swap;
 import cutline.restore.target.Assignment;
-import cutline.restore.target.Fields;
 import cutline.restore.target.Hosts;
 import java.util.List;
 import java.util.Map;

@@ -3,6 +3,7 @@ package cutline.restore.load;
 import com.google.common.collect.Lists;
 import cutline.base.Failure;
 import cutline.base.Refused;
+import cutline.bson.Fields;
 import cutline.bson.Fingerprint;
 import cutline.mongo.ErrorCodes;
 import cutline.past.CollectionAt;
@@ -10,8 +11,8 @@ import cutline.restore.plan.Name;
 import cutline.restore.plan.Planned;
 import cutline.restore.target.Assignment;
 import cutline.restore.target.Endpoint;
-import cutline.restore.target.Fields;
 import cutline.restore.target.Indexes;
+import cutline.restore.target.InsertOptions;
 import cutline.restore.target.Rejected;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
@@ -40,7 +41,7 @@ record StagingCopy(Assignment job, Endpoint group, Planned planned, UUID uuid) {
         List<RawBsonDocument> documents = Lists.transform(batch, RawBsonDocument::new);
         BsonDocument insert = command("insert");
         insert.putAll(Fields.of("documents", documents, "ordered", false, "writeConcern", Fields.of("w", 1)));
-        insert.putAll(Fields.asTheyWere(source()));
+        insert.putAll(InsertOptions.asTheyWere(source()));
         BsonArray duplicates = send(insert).getArray("writeErrors", new BsonArray());
         if (merging && !duplicates.isEmpty()) {
             requireSame(duplicates.stream()

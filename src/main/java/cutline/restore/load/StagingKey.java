@@ -1,9 +1,9 @@
 package cutline.restore.load;
 
+import cutline.bson.Fields;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Sharding;
 import cutline.restore.plan.Name;
-import cutline.restore.target.Fields;
 import cutline.restore.target.Indexes;
 import java.util.Comparator;
 import java.util.List;

@@ -2,10 +2,10 @@ package cutline.restore.rewind;
 
 import cutline.base.ClusterTime;
 import cutline.base.Fenced;
+import cutline.bson.Fields;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Server;
 import cutline.restore.target.Endpoint;
-import cutline.restore.target.Fields;
 import cutline.restore.target.Rejected;
 import java.util.List;
 import java.util.stream.IntStream;

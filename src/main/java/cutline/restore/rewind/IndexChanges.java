@@ -1,8 +1,8 @@
 package cutline.restore.rewind;
 
+import cutline.bson.Fields;
 import cutline.fold.CatalogEntry;
 import cutline.past.CollectionAt;
-import cutline.restore.target.Fields;
 import cutline.restore.target.Indexes;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,10 +1,10 @@
 package cutline.restore.rewind;
 
 import cutline.base.Parallel;
+import cutline.bson.Fields;
 import cutline.mongo.Server;
 import cutline.past.CollectionAt.Chunk;
 import cutline.past.CollectionAt.Sharding;
-import cutline.restore.target.Fields;
 import cutline.restore.target.Hosts;
 import java.util.List;
 

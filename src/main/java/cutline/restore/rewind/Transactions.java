@@ -3,11 +3,12 @@ package cutline.restore.rewind;
 import com.google.common.collect.Lists;
 import com.mongodb.MongoException;
 import com.mongodb.client.ClientSession;
+import cutline.bson.Fields;
 import cutline.job.Hold;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Server;
 import cutline.restore.target.Endpoint;
-import cutline.restore.target.Fields;
+import cutline.restore.target.InsertOptions;
 import cutline.restore.target.Rejected;
 import dev.failsafe.Failsafe;
 import dev.failsafe.RetryPolicy;
@@ -83,7 +84,7 @@ final class Transactions {
                 .toList();
         if (!documents.isEmpty()) {
             BsonDocument insert = command("insert", collection, "documents", documents);
-            insert.putAll(Fields.asTheyWere(collection.then()));
+            insert.putAll(InsertOptions.asTheyWere(collection.then()));
             group.writeIn(session, db, insert);
         }
         session.commitTransaction();

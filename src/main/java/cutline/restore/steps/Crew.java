@@ -21,15 +21,15 @@ public final class Crew {
     private final Control control;
     private final Hold hold;
     private final Clock clock;
-    private final Command command;
+    private final Leadership leadership;
     private final Route route;
     private final Runnable blockWrites;
 
-    Crew(Control control, Hold hold, Clock clock, Command command, Route route, Runnable blockWrites) {
+    Crew(Control control, Hold hold, Clock clock, Leadership leadership, Route route, Runnable blockWrites) {
         this.control = control;
         this.hold = hold;
         this.clock = clock;
-        this.command = command;
+        this.leadership = leadership;
         this.route = route;
         this.blockWrites = blockWrites;
     }
@@ -42,13 +42,13 @@ public final class Crew {
 
     /** Whether this leader or an earlier one has given out {@code task}. */
     public boolean hasStarted(String task) {
-        return command.state().tasks().contains(task);
+        return leadership.state().tasks().contains(task);
     }
 
     /** Gives out {@code task}, and does the leading group's own part of it. */
     public void start(String task) {
         if (!hasStarted(task)) {
-            command.advance(state -> state.withTask(task));
+            leadership.advance(state -> state.withTask(task));
         }
         new Shift(hold, task).serve(route);
     }
@@ -81,7 +81,7 @@ public final class Crew {
 
     /** Throws unless this leader still leads. It narrows the window for a command that the server cannot fence. */
     public void check() {
-        command.check();
+        leadership.check();
     }
 
     private void await(String task, Predicate<Report> enough) {
@@ -96,14 +96,14 @@ public final class Crew {
                 return;
             }
             patience.pause("waiting for " + Units.some(behind) + " to " + task);
-            command.check();
+            leadership.check();
         }
     }
 
     private Map<String, Report> reports() {
         Map<String, Report> reports = new TreeMap<>();
-        command.state().placement().targets().forEach(shard -> reports.put(shard, Report.NOTHING));
-        for (Row<Lease> row : control.leases().of(command.state().operation())) {
+        leadership.state().placement().targets().forEach(shard -> reports.put(shard, Report.NOTHING));
+        for (Row<Lease> row : control.leases().of(leadership.state().operation())) {
             Lease lease = row.value();
             if (lease.group().leads() || reports.containsKey(lease.group().shard())) {
                 reports.put(lease.group().shard(), lease.saved(Report.class).orElse(Report.NOTHING));

@@ -20,18 +20,18 @@ public final class Leader {
     private final Hold hold;
     private final Target target;
     private final History history;
-    private final Command command;
+    private final Leadership leadership;
     private final Route route;
     private final Crew crew;
 
-    private Leader(Hold hold, Target target, History history, Command command, Route route) {
+    private Leader(Hold hold, Target target, History history, Leadership leadership, Route route) {
         this.control = history.control();
         this.hold = hold;
         this.target = target;
         this.history = history;
-        this.command = command;
+        this.leadership = leadership;
         this.route = route;
-        this.crew = new Crew(control, hold, history.clock(), command, route, this::blockLate);
+        this.crew = new Crew(control, hold, history.clock(), leadership, route, this::blockLate);
     }
 
     /**
@@ -47,13 +47,13 @@ public final class Leader {
             Function<@Nullable Dirty, Placement> check,
             Function<State, Route> routes) {
         String operation = hold.lease().job();
-        Command command = Command.take(history.control(), operation, hold.token(), previous -> {
+        Leadership leadership = Leadership.take(history.control(), operation, hold.token(), previous -> {
             Placement placement = check.apply(previous == null ? null : previous.dirty());
             return State.begin(operation, request, placement, previous);
         });
         hold.activate();
-        if (!command.state().phase().isDecided()) {
-            new Leader(hold, target, history, command, routes.apply(command.state())).decide();
+        if (!leadership.state().phase().isDecided()) {
+            new Leader(hold, target, history, leadership, routes.apply(leadership.state())).decide();
         }
         new Ending(target, history).complete(operation);
     }
@@ -69,7 +69,7 @@ public final class Leader {
                 }
             }
         } catch (Failure failure) {
-            command.advance(state -> state.failed(String.valueOf(failure.getMessage()), failure instanceof Refused));
+            leadership.advance(state -> state.failed(String.valueOf(failure.getMessage()), failure instanceof Refused));
         }
     }
 
@@ -87,7 +87,7 @@ public final class Leader {
         boolean leftBlocked = inherited != null && inherited.blocked();
         boolean asked = route.blocksWrites() || leftBlocked;
         State.Block block = new State.Block(asked && !leftBlocked && blockedByOperator(), asked, target.now(), null);
-        command.advance(state -> state.with(block).in(Phase.BLOCKING));
+        leadership.advance(state -> state.with(block).in(Phase.BLOCKING));
     }
 
     private boolean blockedByOperator() {
@@ -102,20 +102,20 @@ public final class Leader {
         }
         if (block.at() == null) {
             State.Block timed = new State.Block(block.byOperator(), block.asked(), block.since(), target.now());
-            command.advance(state -> state.with(timed));
+            leadership.advance(state -> state.with(timed));
         }
 
         boolean undoable = wantsUndo() && history.awaitRestorable(state().operation(), blockedAt(), hold);
         List<Swap> swaps = route.plan(crew, blockedAt());
         int pages = new FrozenPlans(control).save(state(), swaps);
         State.Frozen frozen = new State.Frozen(hold.token(), pages, target.now(), undoable);
-        command.advance(state -> state.changing(frozen));
+        leadership.advance(state -> state.changing(frozen));
     }
 
     private void blockLate() {
         if (!state().block().asked()) {
             State.Block block = new State.Block(blockedByOperator(), true, target.now(), blockedAt());
-            command.advance(state -> state.with(block).changing(Objects.requireNonNull(state.frozen())));
+            leadership.advance(state -> state.with(block).changing(Objects.requireNonNull(state.frozen())));
         }
         announce("blocking user writes");
         new WriteBlock(control, target).apply();
@@ -131,7 +131,7 @@ public final class Leader {
             route.change(crew, blockedAt());
             return Phase.SWITCHING;
         });
-        command.advance(state -> state.in(next));
+        leadership.advance(state -> state.in(next));
     }
 
     private void switchOver() {
@@ -139,7 +139,7 @@ public final class Leader {
         State.Frozen frozen = Objects.requireNonNull(state().frozen());
         Switch swaps = new Switch(target, state().request().scope(), new FrozenPlans(control).load(state(), frozen));
         ClusterTime cleanAt = durably(() -> switchAndProve(swaps, frozen));
-        command.advance(state -> state.succeeded(cleanAt, Remarks.onSuccess(state, cleanAt, route.remarks())));
+        leadership.advance(state -> state.succeeded(cleanAt, Remarks.onSuccess(state, cleanAt, route.remarks())));
     }
 
     private ClusterTime switchAndProve(Switch swaps, State.Frozen frozen) {
@@ -171,7 +171,7 @@ public final class Leader {
                     throw failure;
                 }
             }
-            command.check();
+            leadership.check();
         }
     }
 
@@ -195,6 +195,6 @@ public final class Leader {
     }
 
     private State state() {
-        return command.state();
+        return leadership.state();
     }
 }

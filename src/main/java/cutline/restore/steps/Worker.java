@@ -31,7 +31,7 @@ public final class Worker {
                     .value(Rows.ONLY)
                     .filter(latest -> latest.operation().equals(operation));
             if (state.isEmpty()) {
-                Command.requireRunning(control, operation);
+                Leadership.requireRunning(control, operation);
             } else if (state.get().phase().isDecided()) {
                 return;
             } else if (route == null) {

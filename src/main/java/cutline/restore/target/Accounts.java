@@ -1,6 +1,7 @@
 package cutline.restore.target;
 
 import com.google.common.collect.Maps;
+import cutline.bson.Fields;
 import cutline.mongo.Server;
 import cutline.past.ClusterAt;
 import cutline.restore.plan.Name;

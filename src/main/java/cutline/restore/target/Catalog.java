@@ -1,6 +1,7 @@
 package cutline.restore.target;
 
 import cutline.base.Parallel;
+import cutline.bson.Fields;
 import cutline.mongo.Server;
 import cutline.oplog.Namespaces;
 import cutline.restore.plan.Name;

@@ -8,6 +8,7 @@ import com.mongodb.TransactionOptions;
 import com.mongodb.WriteConcern;
 import com.mongodb.client.ClientSession;
 import cutline.base.Parallel;
+import cutline.bson.Fields;
 import cutline.bson.RawDocument;
 import cutline.mongo.NoOp;
 import cutline.mongo.RawCursor;

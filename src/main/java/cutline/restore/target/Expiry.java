@@ -1,6 +1,7 @@
 package cutline.restore.target;
 
 import cutline.base.Parallel;
+import cutline.bson.Fields;
 import cutline.control.Control;
 import cutline.control.Row;
 import cutline.control.Rows;

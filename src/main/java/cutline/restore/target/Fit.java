@@ -2,6 +2,7 @@ package cutline.restore.target;
 
 import com.google.common.base.Utf8;
 import cutline.base.Refused;
+import cutline.bson.Fields;
 import cutline.mongo.Server;
 import cutline.mongo.Shard;
 import cutline.past.ClusterAt;

@@ -2,6 +2,7 @@ package cutline.restore.target;
 
 import cutline.base.Parallel;
 import cutline.base.Units;
+import cutline.bson.Fields;
 import cutline.bson.RawDocument;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Server;

@@ -2,6 +2,7 @@ package cutline.restore.target;
 
 import com.google.common.base.Suppliers;
 import cutline.base.Failure;
+import cutline.bson.Fields;
 import cutline.mongo.Cluster;
 import cutline.mongo.Server;
 import cutline.mongo.Shard;

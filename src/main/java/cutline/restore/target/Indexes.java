@@ -2,6 +2,7 @@ package cutline.restore.target;
 
 import com.google.common.collect.Sets;
 import cutline.base.Failure;
+import cutline.bson.Fields;
 import cutline.fold.CatalogEntry;
 import cutline.mongo.ErrorCodes;
 import cutline.past.CollectionAt;

@@ -2,6 +2,7 @@ package cutline.restore.target;
 
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
+import cutline.bson.Fields;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.NoOp;
 import cutline.mongo.Server;

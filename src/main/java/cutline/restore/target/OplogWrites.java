@@ -2,6 +2,7 @@ package cutline.restore.target;
 
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
+import cutline.bson.Fields;
 import cutline.oplog.Namespaces;
 import java.util.List;
 import java.util.Optional;

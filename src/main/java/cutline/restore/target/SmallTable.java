@@ -1,5 +1,6 @@
 package cutline.restore.target;
 
+import cutline.bson.Fields;
 import cutline.restore.plan.Name;
 import java.util.List;
 import java.util.Set;

@@ -1,5 +1,6 @@
 package cutline.restore.target;
 
+import cutline.bson.Fields;
 import cutline.mongo.Server;
 import cutline.restore.plan.Blueprint;
 import cutline.restore.plan.Name;

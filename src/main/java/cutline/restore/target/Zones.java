@@ -1,6 +1,7 @@
 package cutline.restore.target;
 
 import com.google.common.collect.Lists;
+import cutline.bson.Fields;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Server;
 import cutline.oplog.Namespaces;

@@ -3,6 +3,7 @@ package cutline.restore.target;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.ConnectionString;
+import cutline.bson.Fields;
 import cutline.kit.Lab;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.mongo.Cluster;

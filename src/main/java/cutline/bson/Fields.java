@@ -1,18 +1,18 @@
-package cutline.restore.target;
+package cutline.bson;
 
-import cutline.past.CollectionAt;
 import java.util.Collection;
 import java.util.UUID;
 import org.bson.BsonArray;
 import org.bson.BsonBinary;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
+import org.bson.BsonDouble;
 import org.bson.BsonInt32;
 import org.bson.BsonInt64;
 import org.bson.BsonString;
 import org.bson.BsonValue;
 
-/** Writes commands briefly. */
+/** Writes and reads small documents briefly. */
 public final class Fields {
     private Fields() {}
 
@@ -23,14 +23,6 @@ public final class Fields {
             document.append((String) namesAndValues[i], value(namesAndValues[i + 1]));
         }
         return document;
-    }
-
-    /**
-     * The options with which an insert stores documents unchanged, even if they break a newer validator. Buckets have no
-     * validator of their own, and 8.3 refuses that flag for them.
-     */
-    public static BsonDocument asTheyWere(CollectionAt collection) {
-        return of("bypassDocumentValidation", !collection.isTimeSeries(), "bypassEmptyTsReplacement", true);
     }
 
     public static String text(BsonDocument document, String field) {
@@ -49,6 +41,7 @@ public final class Fields {
             case Boolean flag -> BsonBoolean.valueOf(flag);
             case Integer number -> new BsonInt32(number);
             case Long number -> new BsonInt64(number);
+            case Double number -> new BsonDouble(number);
             case UUID uuid -> new BsonBinary(uuid);
             case Collection<?> items ->
                 new BsonArray(items.stream().map(Fields::value).toList());

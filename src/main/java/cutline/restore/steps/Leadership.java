@@ -10,17 +10,17 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's right to move the {@link State} on. It ends when a successor or {@code cancel} writes the row. */
-final class Command {
+final class Leadership {
     private final Rows<State> rows;
     private Row<State> row;
 
-    private Command(Rows<State> rows, Row<State> row) {
+    private Leadership(Rows<State> rows, Row<State> row) {
         this.rows = rows;
         this.row = row;
     }
 
     /** {@code begin} makes the first state of the operation from the previous restore's last. */
-    static Command take(Control control, String operation, long token, Function<@Nullable State, State> begin) {
+    static Leadership take(Control control, String operation, long token, Function<@Nullable State, State> begin) {
         Rows<State> rows = State.rows(control);
         while (true) {
             Optional<Row<State>> current = rows.get(Rows.ONLY);
@@ -37,7 +37,7 @@ final class Command {
             }
             Optional<Row<State>> written = rows.writeOver(current, Rows.ONLY, state.ledBy(token));
             if (written.isPresent()) {
-                return new Command(rows, written.get());
+                return new Leadership(rows, written.get());
             }
         }
     }
