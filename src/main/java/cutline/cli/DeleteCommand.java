@@ -23,7 +23,7 @@ import picocli.CommandLine.Parameters;
             "  cutline delete 20270105-140000-3fa9c1"
         })
 final class DeleteCommand implements Runnable {
-    @Parameters(paramLabel = "ID", description = "The backup, as `cutline list` shows it.")
+    @Parameters(paramLabel = "ID", description = "The backup, as 'cutline list' shows it.")
     String id;
 
     @Option(names = "--dry-run", description = "Say what would happen, and change nothing.")

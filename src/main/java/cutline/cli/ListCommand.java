@@ -43,7 +43,7 @@ final class ListCommand implements Runnable {
 
     private static String backups(LedgerState ledger) {
         if (ledger.backups().isEmpty() && ledger.undecided().isEmpty()) {
-            return "This store has no backups.\n";
+            return "This store has no backups. If you expected some, check the prefix in its address.\n";
         }
         Columns table = new Columns().row("BACKUP", "STATE", "TIME", "STORED", "");
         for (Outcome backup : ledger.unexpired()) {

@@ -28,7 +28,7 @@ final class Past {
     static ClusterTime newest(ArchiveView view) {
         List<Span> spans = view.window().spans();
         if (spans.isEmpty()) {
-            throw new Refused("the store holds no finished backup; run `cutline backup`");
+            throw new Refused("the store holds no finished backup; run 'cutline backup'");
         }
         return spans.getLast().to();
     }
@@ -36,7 +36,7 @@ final class Past {
     static ClusterTime timeOfBackup(LedgerState ledger, String id) {
         Outcome backup = ledger.backup(id.strip())
                 .orElseThrow(
-                        () -> new Refused("the store has no finished backup " + id + "; `cutline list` shows them"));
+                        () -> new Refused("the store has no finished backup " + id + "; 'cutline list' shows them"));
         ClusterTime time = backup.time();
         if (time == null) {
             throw new Refused("backup " + id + " failed: " + backup.reason());

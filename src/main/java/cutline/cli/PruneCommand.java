@@ -21,8 +21,8 @@ import picocli.CommandLine.Option;
         name = "prune",
         description = {
             "Apply retention now, and remove what nothing needs.",
-            "The agents do this by themselves, after a grace period. This command gives none, so a `verify`, `export` or"
-                    + " `restore --from` that is reading the store may have to be run again."
+            "The agents do this by themselves, after a grace period. This command gives none, so a 'verify', 'export' or"
+                    + " 'restore --from' that is reading the store may have to be run again."
         },
         footer = {"%nExamples:", "  cutline prune --dry-run", "  cutline prune"})
 final class PruneCommand implements Runnable {

@@ -175,7 +175,10 @@ final class RolesCommand implements Runnable {
     private String password() {
         String password = passwordFile == null
                 ? System.getenv().getOrDefault(PASSWORD_VARIABLE, "")
-                : CharMatcher.anyOf("\r\n").trimTrailingFrom(read("--password-file", passwordFile));
+                : read("--password-file", passwordFile).strip();
+        if (password.lines().count() > 1) {
+            throw new WrongUsage("the password has more than one line; give it alone");
+        }
         if (password.isEmpty()) {
             throw new WrongUsage("the user needs a password: give --password-file, or set " + PASSWORD_VARIABLE);
         }

@@ -91,7 +91,7 @@ final class VerifyCommand implements Callable<Integer> {
                             + span.to().describe()));
         }
         if (!damage.isEmpty()) {
-            lines.add("Run `cutline backup --full`, so that later times do not depend on what is damaged.");
+            lines.add("Run 'cutline backup --full', so that later times do not depend on what is damaged.");
         }
         return damage.isEmpty();
     }

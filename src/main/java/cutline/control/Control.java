@@ -17,7 +17,9 @@ public record Control(Table table, Bulletin bulletin) {
     public Settings requireSettings() {
         return settings()
                 .value(Rows.ONLY)
-                .orElseThrow(() -> new Refused("this cluster has no store yet; run `cutline init --store s3://…`"));
+                .orElseThrow(() ->
+                        new Refused("this cluster has no store yet; run 'cutline init --store s3://BUCKET/PREFIX'."
+                                + " To read another cluster's backups, give --from instead"));
     }
 
     public Rows<DirtyMark> dirtyMark() {

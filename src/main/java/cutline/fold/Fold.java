@@ -100,7 +100,7 @@ public record Fold(ClusterTime from, ClusterTime time) {
             if (unfounded != null) {
                 throw new Failure("a document of collection " + key.collection() + " (key " + key + ") changed at "
                         + unfounded.time().describe() + ", but the store holds no whole version of it to apply that to;"
-                        + " run `cutline verify`, and take a full backup");
+                        + " run 'cutline verify', and take a full backup");
             }
             return false;
         }

@@ -10,8 +10,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
-/** The operation that holds the lock, and each group's part in it. A part appears once a holder has fenced it. */
-public record Running(Operation operation, List<Part> parts) {
+/**
+ * The operation that holds the lock, and each group's part in it. A part appears once a holder has fenced it.
+ *
+ * @param retrying whether agents have claimed a part more than once, and none could begin it
+ */
+public record Running(Operation operation, List<Part> parts, boolean retrying) {
     public enum State {
         WORKING,
         /** Its last holder has gone, and no other has taken over yet. */
@@ -36,13 +40,19 @@ public record Running(Operation operation, List<Part> parts) {
     }
 
     public static Running of(Operation operation, List<Row<Lease>> leases) {
+        List<Row<Lease>> own = leases.stream()
+                .filter(row -> row.value().job().equals(operation.id()))
+                .toList();
         return new Running(
                 operation,
-                leases.stream()
-                        .filter(row -> row.value().job().equals(operation.id()))
+                own.stream()
                         .flatMap(row -> Part.of(row).stream())
                         .sorted(Comparator.comparing(Part::group, GroupStatus.NAME_ORDER))
-                        .toList());
+                        .toList(),
+                own.stream()
+                        .map(Row::value)
+                        .anyMatch(lease ->
+                                lease.active() == null && lease.claimed().token() > 1));
     }
 
     public Optional<Part> partOf(String group) {
@@ -60,7 +70,9 @@ public record Running(Operation operation, List<Part> parts) {
     /** A few words on where it stands. A shard that is still at work says more than the leader who waits for it. */
     public String doing() {
         if (parts.isEmpty()) {
-            return "waiting for an agent to take it";
+            return retrying
+                    ? "the agents cannot begin it; 'cutline events' says why"
+                    : "waiting for an agent to take it";
         }
         return parts.stream()
                 .filter(part ->

@@ -97,7 +97,7 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
                 .operations()
                 .result(restore.id())
                 .orElseThrow(() -> new Failure("restore " + restore.id()
-                        + " is cancelled, but no agent has lifted its write block yet; see `cutline status`"));
+                        + " is cancelled, but no agent has lifted its write block yet; see 'cutline status'"));
     }
 
     /** See {@link Ending#repair}. It costs a few small reads when there is nothing to do. */

@@ -28,7 +28,7 @@ public record Deletion(Archive archive, String id) {
         ArchiveView view = new ArchiveView(archive, ledger);
         Outcome backup = view.backup(id)
                 .orElseThrow(
-                        () -> new Refused("this store has no backup " + id + "; `cutline list` shows those it has"));
+                        () -> new Refused("this store has no backup " + id + "; 'cutline list' shows those it has"));
         LedgerState rest = ledger.withBackups(
                 ledger.backups().stream().filter(other -> !other.equals(backup)).toList());
         if (!backup.isDone()) {
@@ -62,7 +62,7 @@ public record Deletion(Archive archive, String id) {
                 .toList();
         if (good.isEmpty()) {
             throw new Refused(
-                    "backup " + id + " is the last good backup; take another with `cutline backup --full` first");
+                    "backup " + id + " is the last good backup; take another with 'cutline backup --full' first");
         }
         List<String> dependents = good.stream()
                 .filter(other -> !isRestorable(other, after))

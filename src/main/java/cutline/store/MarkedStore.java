@@ -87,8 +87,9 @@ final class MarkedStore implements ObjectStore {
             throw new Refused("this store is not encrypted, but " + KeyFile.VARIABLE + " names " + keyFile
                     + ". Unset it, or start encrypted backups with 'cutline init' and a new prefix.");
         }
-        if (!Arrays.equals(keyFile == null ? mark : store.require(MARK), MARK_TEXT)) {
-            throw new Damaged(MARK, "it is not in a format that this release knows");
+        if (!Arrays.equals(Envelope.isOne(mark) ? store.require(MARK) : mark, MARK_TEXT)) {
+            throw new Damaged(
+                    MARK, "it is not in a format that this release knows. Check that the endpoint is an S3 server");
         }
         markMatches = true;
     }

@@ -59,7 +59,7 @@ public final class S3Store implements ObjectStore {
             if (hasStatus(e, HttpURLConnection.HTTP_PRECON_FAILED)) {
                 return false;
             }
-            throw S3Errors.explain(address, "write " + key, e);
+            throw S3Errors.explain(address, "write the object '" + key + "'", e);
         }
     }
 
@@ -105,7 +105,7 @@ public final class S3Store implements ObjectStore {
                     .key(root + key)
                     .overrideConfiguration(call -> call.apiCallAttemptTimeout(SMALL_CALL_TIMEOUT)));
         } catch (SdkException e) {
-            throw S3Errors.explain(address, "delete " + key, e);
+            throw S3Errors.explain(address, "delete the object '" + key + "'", e);
         }
     }
 
@@ -124,7 +124,7 @@ public final class S3Store implements ObjectStore {
             if (hasStatus(e, RANGE_NOT_SATISFIABLE)) {
                 return Optional.of(new byte[0]);
             }
-            throw S3Errors.explain(address, "read " + key, e);
+            throw S3Errors.explain(address, "read the object '" + key + "'", e);
         }
     }
 

@@ -100,7 +100,7 @@ public final class BigCluster {
                 new BsonDocument(),
                 cut);
         running = new Running(
-                backup, IntStream.range(0, groups.size()).mapToObj(this::part).toList());
+                backup, IntStream.range(0, groups.size()).mapToObj(this::part).toList(), false);
         return this;
     }
 

@@ -28,7 +28,8 @@ public final class Checkout {
         Path program = root().resolve(".tools/mongodb-" + version + "/bin/" + name);
         if (!Files.isExecutable(program)) {
             throw new Failure("MongoDB " + version + " is not installed: there is no " + program
-                    + ". scripts/build installs " + ClusterSpec.DEFAULT_VERSION + " and scripts/test the others.");
+                    + ". It comes with a checkout and not with a package: scripts/build installs "
+                    + ClusterSpec.DEFAULT_VERSION + " and scripts/test the others.");
         }
         return program;
     }

@@ -76,7 +76,7 @@ final class Recall {
         if (change.body().length == 0) {
             throw new Failure(
                     "the log changes a document of " + share.collection().name() + " (key " + change.key()
-                            + ") that the store never held; run `cutline verify`, and use --method load");
+                            + ") that the store never held; run 'cutline verify', and use --method load");
         }
         return Ids.only(change.body());
     }

@@ -53,7 +53,7 @@ public record History(Control control, Optional<Archive> archive, Clock clock) {
             if (clock.since(start).compareTo(LOG_PATIENCE) > 0) {
                 throw new Failure(
                         "the log has not reached the present in " + LOG_PATIENCE.toSeconds()
-                                + " s, so the restore could not be undone; see `cutline status`, or pass --method load --no-undo");
+                                + " s, so the restore could not be undone; see 'cutline status', or pass --method load --no-undo");
             }
         }
     }

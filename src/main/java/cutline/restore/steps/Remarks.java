@@ -1,6 +1,7 @@
 package cutline.restore.steps;
 
 import cutline.base.ClusterTime;
+import cutline.restore.plan.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -20,8 +21,17 @@ final class Remarks {
         }
         remarks.add(
                 Objects.requireNonNull(state.frozen()).undoable()
-                        ? "To undo it, restore to " + blockedAt + "."
+                        ? howToUndo(state.request(), blockedAt)
                         : "The moment just before it was not confirmed as restorable.");
         return String.join(" ", remarks);
+    }
+
+    /** Undoing a partial restore with a whole one would lose every other write since. */
+    private static String howToUndo(Request request, ClusterTime blockedAt) {
+        if (request.scope().as() != null) {
+            return "To undo it, drop " + request.scope() + ".";
+        }
+        String part = request.ids().isEmpty() ? " with the same --only" : " with the same --only and --id";
+        return "To undo it, restore to " + blockedAt + (request.scope().whole() ? "" : part) + ".";
     }
 }

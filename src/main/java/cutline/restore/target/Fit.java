@@ -80,7 +80,8 @@ public record Fit(Hosts hosts, Request request, ClusterAt past) {
                     .flatMap(some -> some);
             if (names.noneMatch(name -> Scope.matches(replaced, name))) {
                 throw new Refused(scope.only().get(i) + " did not exist at "
-                        + request.time().describe());
+                        + request.time().describe()
+                        + (replaced.contains(",") ? "; for several names, repeat --only" : ""));
             }
         }
     }

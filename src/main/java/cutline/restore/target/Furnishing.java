@@ -91,7 +91,7 @@ public final class Furnishing {
         String collections = Units.count(expiring, "collection");
         return List.of(
                 job.request().keepTtlPaused()
-                        ? "TTL expiry is paused on " + collections + " until you run `cutline resume-ttl`."
+                        ? "TTL expiry is paused on " + collections + " until you run 'cutline resume-ttl'."
                         : "TTL expiry has resumed on " + collections
                                 + ": documents that are past their time go within a minute.");
     }
