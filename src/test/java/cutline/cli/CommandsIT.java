@@ -12,11 +12,15 @@ import cutline.lab.sandbox.LocalCluster;
 import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.Ports;
 import cutline.lab.sandbox.Sandbox;
+import cutline.lab.server.Fault;
+import cutline.lab.server.FaultyStoreProxy;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import org.bson.Document;
 import org.junit.jupiter.api.BeforeAll;
@@ -72,6 +76,21 @@ class CommandsIT {
         assertThat(status.err())
                 .contains("(" + nobody + ": Connection refused)")
                 .hasLineCount(1);
+    }
+
+    @Test
+    @Order(1)
+    void initRefusesAStoreThatAcceptsASecondWriteToOneKey() throws IOException {
+        Set<String> written = ConcurrentHashMap.newKeySet();
+        try (FaultyStoreProxy careless = new FaultyStoreProxy(sandbox.store().endpoint())) {
+            careless.inject(call -> call.isPut() && !written.add(call.target()), new Fault.Answer(200, "OK"));
+
+            Cli.Result init = cli.run("init", "--store", "s3://backups/careless", "--endpoint", careless.endpoint());
+
+            assertThat(init.status()).isEqualTo(3);
+            assertThat(init.err()).contains("ignores If-None-Match");
+        }
+        assertThat(cli.json("status")).containsEntry("settings", null);
     }
 
     @Test

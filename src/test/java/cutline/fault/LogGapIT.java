@@ -61,6 +61,16 @@ class LogGapIT {
                 .run("restore", "--yes", "--time", ClusterTime.of(inGap).toString());
         assertThat(refusal.status()).isEqualTo(REFUSED);
         assertThat(refusal.err()).contains("gap", "nearest");
+        String beforeGap = ClusterTime.of(before.time()).toString();
+        String noRewind = "a rewind is not possible: the log of " + shard.name() + " has a gap";
+        Cli.Result rewind = drill.cli().run("restore", "--yes", "--time", beforeGap, "--method", "rewind");
+        assertThat(rewind.status()).isEqualTo(REFUSED);
+        assertThat(rewind.err()).contains(noRewind);
+        assertThat(drill.cli()
+                        .run("restore", "--dry-run", "--time", beforeGap)
+                        .succeeded()
+                        .out())
+                .contains("Route: load, because " + noRewind);
 
         drill.requireExact(drill.judge.now());
         drill.requireExact(before);

@@ -7,6 +7,7 @@ import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.AgentSpec;
 import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.ReplicaSet;
 import cutline.lab.sandbox.Sandbox;
@@ -104,15 +105,16 @@ final class RewindCatalogIT {
         Await.until(
                 "the log to pass the joining",
                 () -> shop.start(good, "--dry-run").await().status() != 0);
-        assertThat(shop.start(good).await().err()).contains("has no image and log yet");
+        Cli.Result tooEarly = shop.start(good).await();
+        assertThat(tooEarly.status()).isEqualTo(3);
+        assertThat(tooEarly.err()).contains("shard " + joined.name() + " has no image and log yet");
         joined.members().forEach(member -> sandbox.startAgent(member, AgentSpec.beside(member)));
         Await.until(
                 "the automatic backup",
-                () -> sandbox.cli()
-                                        .json("list")
-                                        .getList("backups", Document.class)
-                                        .size()
-                                == 2
+                () -> sandbox.cli().json("list").getList("backups", Document.class).stream()
+                                .map(backup -> backup.getString("state"))
+                                .toList()
+                                .equals(List.of("done", "done"))
                         && sandbox.cli().json("status").get("operation") == null);
         assertThat(shop.rewindTo(good)).contains("Rewound 12 documents in place, and loaded 1 collection anew.");
 

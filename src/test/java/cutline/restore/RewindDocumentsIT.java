@@ -85,6 +85,16 @@ final class RewindDocumentsIT {
         assertThat(remarks)
                 .as("16 changed, and 2 orphans were edited; those that only moved are left alone")
                 .contains("Rewound 18 documents");
+        assertThat(sandbox.cluster()
+                        .shard(0)
+                        .primary()
+                        .client()
+                        .getDatabase("moved")
+                        .getCollection("orders")
+                        .find(Filters.in("_id", 6, 7, 206, 208)))
+                .as("of the donor's orphans, the 2 that were edited are gone")
+                .map(orphan -> orphan.getInteger("_id"))
+                .containsExactlyInAnyOrder(7, 208);
         shop.move("orders", 400, 500, 2, CLEAN);
         shop.undo(remarks);
         shop.restoring().assertHolds(damaged);

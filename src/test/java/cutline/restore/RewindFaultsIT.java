@@ -21,6 +21,7 @@ import cutline.mongo.Cluster;
 import java.util.List;
 import java.util.Optional;
 import org.bson.BsonBoolean;
+import org.bson.BsonDocument;
 import org.bson.Document;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -94,14 +95,16 @@ final class RewindFaultsIT {
         List<Child> killed = List.of(holder(shard), holder(sandbox.cluster().config()));
         killed.forEach(Child::kill);
         assertThatThrownBy(() -> shop.delete("orders", "{k: 1}")).hasMessageContaining("User writes blocked");
-        assertThatThrownBy(() -> shop.move("orders", 0, 1, 1, false)).isInstanceOf(MongoCommandException.class);
-        assertThat(shop.restoring().config("collections"))
-                .anyMatch(orders -> BsonBoolean.FALSE.equals(orders.get("permitMigrations")));
+        assertThatThrownBy(() -> shop.move("orders", 0, 1, 1, false))
+                .isInstanceOf(MongoCommandException.class)
+                .hasMessageFindingMatch("(?i)migrations.*disallowed|User writes blocked");
+        assertThat(ordersMayMigrate()).isFalse();
 
         String id = rewind.await().succeeded().json().getString("id");
 
         shop.restoring().assertHolds(good);
         assertContinued(id);
+        assertThat(ordersMayMigrate()).isTrue();
         killed.forEach(Child::start);
     }
 
@@ -157,6 +160,14 @@ final class RewindFaultsIT {
                     .isPresent();
         });
         return rewind;
+    }
+
+    private static boolean ordersMayMigrate() {
+        BsonDocument orders = shop.restoring().config("collections").stream()
+                .filter(tracked -> tracked.getString("_id").getValue().equals("shop.orders"))
+                .findAny()
+                .orElseThrow();
+        return orders.getBoolean("permitMigrations", BsonBoolean.TRUE).getValue();
     }
 
     private static Optional<Lease> lease(ReplicaSet group) {
