@@ -64,8 +64,8 @@ All were taken on a shared 32-core machine with a load average of 50-120, with 2
 
 | | Measured |
 |---|---|
-| A restore's holder replaced after SIGKILL or SIGSTOP, 16 times | 3.6-7.8 s, median 6.6 s |
-| A load's end after its shard's primary froze | 62 s, once; the worker had been replaced within 12 s, and the rest was not traced |
+| A restore's holder replaced after SIGKILL or SIGSTOP, 22 times | 3.6-7.8 s, median 6.7 s |
+| From a shard's primary freezing to the restore's end, once each | Load 62 s, rewind 34 s. Why it takes so long was not traced. |
 | Setting the write block | usually under 1 s, but 74 s once |
 
 In that slow case the shards' logs show clients' transactions, one idle and others queued behind the block's barrier, until the
