@@ -64,6 +64,9 @@ class BalancerIT {
                     .equals("completed"));
             assertThat(traffic.writes()).isPositive();
         }
+        assertThat(sandbox.cli().json("list").getList("restorable", Document.class))
+                .as("the only gap is before the new shard's image")
+                .hasSizeBetween(1, 2);
     }
 
     /** Once more after {@code done} holds. */

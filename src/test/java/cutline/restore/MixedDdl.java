@@ -89,8 +89,8 @@ final class MixedDdl {
             PLAIN | {create: '@new', storageEngine: {wiredTiger: {configString: 'block_compressor=zlib'}}, \
                     indexOptionDefaults: {storageEngine: {wiredTiger: {configString: 'prefix_compression=false'}}}, \
                     validator: {$jsonSchema: {required: ['seen']}}, validationAction: 'warn'} | @fill
-            PLAIN SHARDED | {createIndexes: '@c', indexes: [{key: {seen: -1.0, k: {$numberLong: '2'}}, name: 'old', v: 1, background: true, sparse: false, \
-                    collation: {locale: 'simple'}}, {key: {k: 1, 'b.$**': 1}, name: 'wide'}, \
+            PLAIN SHARDED | {createIndexes: '@c', indexes: [{key: {seen: -1.0, k: {$numberLong: '2'}}, name: 'old', v: 1, background: true, sparse: false}]}
+            PLAIN SHARDED | {createIndexes: '@c', indexes: [{key: {k: 1, 'b.$**': 1}, name: 'wide'}, \
                     {key: {g: '2dsphere', k: 1}, name: 'older', '2dsphereIndexVersion': 2}, \
                     {key: {never: 1}, name: 'instant', expireAfterSeconds: 0.0, hidden: true}]}
             PLAIN | {shardCollection: '@db.@new', key: {k: 'hashed'}} | @fill | {dropIndexes: '@new', index: 'k_hashed'}
@@ -120,7 +120,9 @@ final class MixedDdl {
 
     private static final Pattern FOR_ADMIN = Pattern.compile(
             "\\{(\\w+Collection(ShardKey)?|enableSharding|movePrimary|configureCollectionBalancing|updateZoneKeyRange|setAllowMigrations):.*");
-    private static final Pattern NEEDS_VERSION_8 = Pattern.compile("unshardCollection|moveCollection");
+    /** A 7.0 server aborts in {@code movePrimary} if a capped collection holds more than its cap. */
+    private static final Pattern NEEDS_VERSION_8 = Pattern.compile("unshardCollection|moveCollection|cappedMax: 4}");
+
     private static final int TRIES = 6;
     private static final int FILL = 40;
     private static final int HUGE_DOCUMENT_BYTES = 6 << 20;

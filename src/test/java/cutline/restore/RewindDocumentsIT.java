@@ -58,6 +58,18 @@ final class RewindDocumentsIT {
     }
 
     @Test
+    void bringsBackADuplicateThatAnIndexWouldNowRefuse() {
+        Rewinding shop = Rewinding.in(sandbox, "duplicates");
+        shop.insert("orders", 3, i -> "{_id: %d, code: 1}".formatted(i));
+        shop.run("{createIndexes: 'orders', indexes: [{key: {code: 1}, name: 'code'}]}");
+        shop.run("{collMod: 'orders', index: {name: 'code', prepareUnique: true}}");
+        Snapshot good = shop.remember();
+        shop.delete("orders", "{_id: 0}");
+
+        assertThat(shop.rewindTo(good)).contains("loaded 1 collection anew");
+    }
+
+    @Test
     void followsRangesThatMoved() {
         Rewinding shop = Rewinding.in(sandbox, "moved");
         shop.shardByK("orders");
