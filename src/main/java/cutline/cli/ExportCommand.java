@@ -9,6 +9,8 @@ import cutline.inspect.Export;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.ViewAt;
+import cutline.restore.plan.Name;
+import cutline.restore.plan.Scope;
 import cutline.store.ObjectStore;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -54,6 +56,9 @@ final class ExportCommand implements Runnable {
             throw new WrongUsage("give --time or --backup, not both");
         }
         try (ObjectStore opened = store.open()) {
+            if (time != null) {
+                Past.awaitIfRecent(new Archive(opened), time);
+            }
             export(new Archive(opened).view());
         }
     }
@@ -116,6 +121,6 @@ final class ExportCommand implements Runnable {
     }
 
     private static boolean covers(String scope, String db, String name) {
-        return scope.strip().equals(db) || scope.strip().equals(db + "." + name);
+        return Scope.matches(RestoreScope.name("--only", scope), new Name(db, name));
     }
 }

@@ -1,6 +1,7 @@
 package cutline.cli;
 
 import com.mongodb.MongoNamespace;
+import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.base.ClusterTime;
 import cutline.inspect.Lookup;
@@ -53,6 +54,9 @@ final class GetCommand implements Runnable {
         MongoNamespace name = document.name();
         TypedId id = document.id();
         try (ObjectStore opened = store.open()) {
+            if (time != null) {
+                Past.awaitIfRecent(new Archive(opened), time);
+            }
             BsonDocument found = Past.read(opened, view -> find(view, name, id));
             output.result(found.toJson(DocumentOption.CANONICAL), found.toJson(READABLE));
         }

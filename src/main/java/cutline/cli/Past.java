@@ -5,15 +5,21 @@ import cutline.archive.ArchiveView;
 import cutline.archive.LedgerState;
 import cutline.archive.Outcome;
 import cutline.archive.Span;
+import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
+import cutline.base.SystemClock;
 import cutline.store.MissingObject;
 import cutline.store.ObjectStore;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 
 /** What the commands that look into the past share. */
 final class Past {
+    private static final Duration LOG_LAG = Duration.ofSeconds(10);
+    private static final Duration POLL = Duration.ofMillis(100);
+
     private Past() {}
 
     /** These commands pin nothing, so compaction may replace an object under them. A fresh view then names its heir. */
@@ -22,6 +28,20 @@ final class Past {
             return reading.apply(new Archive(store).view());
         } catch (MissingObject replaced) {
             return reading.apply(new Archive(store).view());
+        }
+    }
+
+    /** A second that has only just passed will be in the store in a moment, so it is waited for rather than refused. */
+    static void awaitIfRecent(Archive source, ClusterTime time) {
+        Clock clock = new SystemClock();
+        if (Duration.between(time.instant(), clock.now()).compareTo(LOG_LAG) > 0
+                || time.instant().isAfter(clock.now())) {
+            return;
+        }
+        Duration start = clock.uptime();
+        while (endsBefore(source.view().window().spans(), time)
+                && clock.since(start).compareTo(LOG_LAG) < 0) {
+            clock.sleep(POLL);
         }
     }
 
@@ -42,5 +62,9 @@ final class Past {
             throw new Refused("backup " + id + " failed: " + backup.reason());
         }
         return time;
+    }
+
+    private static boolean endsBefore(List<Span> spans, ClusterTime time) {
+        return !spans.isEmpty() && spans.getLast().to().isBefore(time);
     }
 }

@@ -141,7 +141,7 @@ final class RestoreCommand implements Callable<Integer> {
     private Request request(Restores restores, Scope scope, @Nullable StoreAddress from) {
         Archive source = restores.source(from);
         ClusterTime time = time(source);
-        restores.awaitIfRecent(source, time);
+        Past.awaitIfRecent(source, time);
         List<BsonDocument> ids = part.ids(source, time);
         Request.Method route = method == Method.REWIND ? Request.Method.REWIND : Request.Method.LOAD;
         return new Request(

@@ -93,7 +93,7 @@ final class RestoreScope {
     }
 
     /** {@code DB.*} is how other tools spell a whole database. */
-    private static String name(String option, String typed) {
+    static String name(String option, String typed) {
         String entry = typed.strip().replaceFirst("^([^.]*)\\.\\*$", "$1");
         String db = Scope.db(entry);
         try {

@@ -1,9 +1,7 @@
 package cutline.restore;
 
 import cutline.archive.Archive;
-import cutline.archive.Span;
 import cutline.base.Clock;
-import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Records;
 import cutline.control.Control;
@@ -39,22 +37,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What commands and agents do about restores without holding a lease. {@code archives} opens a store and keeps it open. */
 public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives, Clock clock) {
-    private static final Duration LOG_LAG = Duration.ofSeconds(10);
     private static final Duration AGENT_PATIENCE = Duration.ofSeconds(30);
     private static final Duration POLL = Duration.ofMillis(100);
-
-    /** A second that has only just passed will be in the store in a moment, so it is waited for rather than refused. */
-    public void awaitIfRecent(Archive source, ClusterTime time) {
-        if (Duration.between(time.instant(), clock.now()).compareTo(LOG_LAG) > 0
-                || time.instant().isAfter(clock.now())) {
-            return;
-        }
-        Duration start = clock.uptime();
-        while (endsBefore(source.view().window().spans(), time)
-                && clock.since(start).compareTo(LOG_LAG) < 0) {
-            clock.sleep(POLL);
-        }
-    }
 
     /** Refuses what the leader would refuse, and changes nothing. The result is what the target would hold. */
     public Blueprint check(Request request) {
@@ -145,10 +129,6 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
             Rewindable.check(request, source(request.from()), blueprint);
         }
         return blueprint;
-    }
-
-    private static boolean endsBefore(List<Span> spans, ClusterTime time) {
-        return !spans.isEmpty() && spans.getLast().to().isBefore(time);
     }
 
     private Optional<Dirty> dirty() {

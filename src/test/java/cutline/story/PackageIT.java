@@ -14,6 +14,8 @@ import cutline.lab.sandbox.Sandbox;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +72,9 @@ class PackageIT {
             cutline.json("restore", "--backup", backup, "--method", method, "--yes");
             assertThat(cutline.run("lab", "compare", good).succeeded().out()).contains("Equal");
         }
+        String justNow = Instant.now().truncatedTo(ChronoUnit.SECONDS).toString();
+        assertThat(cutline.json("get", "tollmere.depots", "--id", "1", "--time", justNow))
+                .containsEntry("_id", 1);
         assertThat(sandbox.cli().run("list").err()).contains("this store is encrypted");
     }
 
