@@ -2,6 +2,8 @@ package cutline.cli;
 
 import com.mongodb.ConnectionString;
 import cutline.agent.Agent;
+import cutline.cli.input.MongoUris;
+import cutline.cli.input.WrongUsage;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

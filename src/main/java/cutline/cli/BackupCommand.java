@@ -2,6 +2,8 @@ package cutline.cli;
 
 import cutline.backup.BackupRequest;
 import cutline.backup.Backups;
+import cutline.cli.input.Converters;
+import cutline.cli.output.Output;
 import cutline.control.Control;
 import cutline.control.Operation;
 import cutline.mongo.Cluster;

@@ -3,6 +3,7 @@ package cutline.cli;
 import cutline.backup.Backups;
 import cutline.base.Refused;
 import cutline.base.SystemClock;
+import cutline.cli.output.Output;
 import cutline.control.Control;
 import cutline.control.Operation;
 import cutline.control.Result;

@@ -1,6 +1,8 @@
 package cutline.cli;
 
 import com.mongodb.ConnectionString;
+import cutline.cli.input.MongoUris;
+import cutline.cli.input.WrongUsage;
 import cutline.mongo.Cluster;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;

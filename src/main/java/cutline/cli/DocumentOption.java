@@ -1,6 +1,7 @@
 package cutline.cli;
 
 import com.mongodb.MongoNamespace;
+import cutline.cli.input.WrongUsage;
 import cutline.inspect.TypedId;
 import cutline.oplog.Namespaces;
 import java.util.Collection;

@@ -1,5 +1,9 @@
 package cutline.cli;
 
+import cutline.cli.input.WrongUsage;
+import cutline.cli.output.Columns;
+import cutline.cli.output.Json;
+import cutline.cli.output.Output;
 import cutline.control.Event;
 import cutline.mongo.Cluster;
 import java.util.List;

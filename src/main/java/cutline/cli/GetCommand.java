@@ -4,6 +4,8 @@ import com.mongodb.MongoNamespace;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.base.ClusterTime;
+import cutline.cli.input.WrongUsage;
+import cutline.cli.output.Output;
 import cutline.inspect.Lookup;
 import cutline.inspect.Lookup.Found;
 import cutline.inspect.TypedId;

@@ -4,6 +4,8 @@ import com.google.common.base.Ascii;
 import cutline.archive.Archive;
 import cutline.backup.BackupRequest;
 import cutline.base.Refused;
+import cutline.cli.input.WrongUsage;
+import cutline.cli.output.Output;
 import cutline.control.Control;
 import cutline.control.Row;
 import cutline.control.Rows;

@@ -1,5 +1,8 @@
 package cutline.cli;
 
+import cutline.cli.input.WrongUsage;
+import cutline.cli.output.Json;
+import cutline.cli.output.Output;
 import cutline.store.KeyFile;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;

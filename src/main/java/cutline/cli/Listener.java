@@ -6,6 +6,8 @@ import com.google.common.net.HostAndPort;
 import cutline.agent.Agent;
 import cutline.agent.AgentState;
 import cutline.base.Failure;
+import cutline.cli.input.WrongUsage;
+import cutline.cli.output.Json;
 import cutline.job.Site;
 import cutline.monitor.Metrics;
 import cutline.monitor.MonitorServer;

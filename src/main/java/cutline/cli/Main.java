@@ -1,5 +1,8 @@
 package cutline.cli;
 
+import cutline.cli.input.Converters;
+import cutline.cli.output.Output;
+import cutline.cli.output.StandardOut;
 import cutline.lab.LabCommand;
 import cutline.lab.SandboxCommand;
 import cutline.lab.server.StoreCommand;

@@ -3,6 +3,8 @@ package cutline.cli;
 import cutline.archive.Archive;
 import cutline.base.ClusterTime;
 import cutline.base.SystemClock;
+import cutline.cli.input.WrongUsage;
+import cutline.cli.output.Output;
 import cutline.control.Operation;
 import cutline.mongo.Cluster;
 import cutline.restore.Restores;

@@ -4,6 +4,7 @@ import com.mongodb.MongoNamespace;
 import cutline.archive.Archive;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
+import cutline.cli.input.WrongUsage;
 import cutline.inspect.Lookup;
 import cutline.inspect.Lookup.Found;
 import cutline.oplog.Namespaces;

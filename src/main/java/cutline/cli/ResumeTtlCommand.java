@@ -1,6 +1,8 @@
 package cutline.cli;
 
 import cutline.base.SystemClock;
+import cutline.cli.output.Json;
+import cutline.cli.output.Output;
 import cutline.mongo.Cluster;
 import cutline.restore.Restores;
 import cutline.restore.plan.Name;

@@ -5,6 +5,8 @@ import com.mongodb.MongoCredential;
 import com.mongodb.MongoException;
 import cutline.archive.Group;
 import cutline.base.Failure;
+import cutline.cli.input.WrongUsage;
+import cutline.cli.output.Output;
 import cutline.mongo.Access;
 import cutline.mongo.Cluster;
 import cutline.mongo.Connector;

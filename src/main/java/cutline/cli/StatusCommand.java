@@ -1,6 +1,7 @@
 package cutline.cli;
 
 import cutline.base.SystemClock;
+import cutline.cli.output.Output;
 import cutline.mongo.Cluster;
 import cutline.monitor.Status;
 import cutline.monitor.StatusReader;

@@ -3,6 +3,7 @@ package cutline.cli;
 import cutline.archive.Outcome;
 import cutline.archive.Span;
 import cutline.backup.Ending;
+import cutline.cli.output.Json;
 import cutline.control.Holder;
 import cutline.control.Operation;
 import cutline.control.Settings;

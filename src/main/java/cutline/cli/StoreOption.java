@@ -1,5 +1,6 @@
 package cutline.cli;
 
+import cutline.cli.input.WrongUsage;
 import cutline.mongo.Cluster;
 import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;

@@ -6,6 +6,7 @@ import cutline.backup.Ending;
 import cutline.base.Clock;
 import cutline.base.Failure;
 import cutline.base.SystemClock;
+import cutline.cli.output.Output;
 import cutline.mongo.Cluster;
 import cutline.store.ObjectStore;
 import java.time.Duration;

@@ -5,6 +5,7 @@ import cutline.archive.Archive;
 import cutline.backup.Ending;
 import cutline.base.Clock;
 import cutline.base.Failure;
+import cutline.cli.output.Progress;
 import cutline.control.Control;
 import cutline.control.Operation;
 import cutline.control.Result;

@@ -1,10 +1,10 @@
 package cutline.lab;
 
-import cutline.cli.Converters;
 import cutline.cli.ExitStatus;
-import cutline.cli.Json;
-import cutline.cli.Output;
-import cutline.cli.WrongUsage;
+import cutline.cli.input.Converters;
+import cutline.cli.input.WrongUsage;
+import cutline.cli.output.Json;
+import cutline.cli.output.Output;
 import cutline.lab.bench.Contender;
 import cutline.lab.bench.CutlineContender;
 import cutline.lab.bench.DumpContender;

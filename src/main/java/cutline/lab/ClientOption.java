@@ -2,8 +2,8 @@ package cutline.lab;
 
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
-import cutline.cli.MongoUris;
-import cutline.cli.WrongUsage;
+import cutline.cli.input.MongoUris;
+import cutline.cli.input.WrongUsage;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

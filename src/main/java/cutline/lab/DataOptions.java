@@ -1,6 +1,6 @@
 package cutline.lab;
 
-import cutline.cli.Converters;
+import cutline.cli.input.Converters;
 import cutline.lab.bench.Shape;
 import cutline.lab.load.Tollmere;
 import picocli.CommandLine.Option;

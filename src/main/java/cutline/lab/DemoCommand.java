@@ -5,7 +5,7 @@ import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Updates;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
-import cutline.cli.Output;
+import cutline.cli.output.Output;
 import cutline.lab.judge.Judge;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.load.Seeder;

@@ -2,8 +2,8 @@ package cutline.lab;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.client.MongoClient;
-import cutline.cli.Json;
-import cutline.cli.Output;
+import cutline.cli.output.Json;
+import cutline.cli.output.Output;
 import cutline.lab.load.Seeder;
 import cutline.lab.load.Tollmere;
 import cutline.lab.load.Traffic;

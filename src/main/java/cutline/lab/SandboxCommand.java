@@ -1,7 +1,7 @@
 package cutline.lab;
 
-import cutline.cli.Json;
-import cutline.cli.Output;
+import cutline.cli.output.Json;
+import cutline.cli.output.Output;
 import cutline.lab.sandbox.Checkout;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.DetachedSandbox;

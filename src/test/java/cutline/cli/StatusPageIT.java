@@ -3,6 +3,7 @@ package cutline.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import cutline.cli.output.Json;
 import cutline.kit.Lab;
 import cutline.lab.sandbox.Cli;
 import cutline.monitor.BigCluster;

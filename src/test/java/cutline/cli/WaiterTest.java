@@ -9,6 +9,7 @@ import cutline.archive.Archive;
 import cutline.archive.Outcome;
 import cutline.base.Clock;
 import cutline.base.Failure;
+import cutline.cli.output.Progress;
 import cutline.control.Control;
 import cutline.control.ManualClock;
 import cutline.control.MemoryTable;

@@ -2,8 +2,8 @@ package cutline.lab.fleet;
 
 import com.mongodb.client.model.Filters;
 import cutline.cli.ClusterOption;
-import cutline.cli.Json;
-import cutline.cli.Output;
+import cutline.cli.output.Json;
+import cutline.cli.output.Output;
 import cutline.mongo.Cluster;
 import java.util.List;
 import java.util.stream.Collectors;

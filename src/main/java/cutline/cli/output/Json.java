@@ -1,4 +1,4 @@
-package cutline.cli;
+package cutline.cli.output;
 
 import com.google.common.base.Ascii;
 import cutline.base.ClusterTime;
@@ -34,7 +34,7 @@ public final class Json {
         return value.toJson(PLAIN);
     }
 
-    static String label(Enum<?> value) {
+    public static String label(Enum<?> value) {
         return Ascii.toLowerCase(value.name());
     }
 }

@@ -1,4 +1,4 @@
-package cutline.cli;
+package cutline.cli.input;
 
 import cutline.base.ClusterTime;
 import java.time.Duration;
@@ -12,13 +12,13 @@ import picocli.CommandLine.TypeConversionException;
 public final class Converters {
     private Converters() {}
 
-    static void register(CommandLine command) {
+    public static void register(CommandLine command) {
         command.registerConverter(ClusterTime.class, text -> read(text, t -> Times.parse(t, ZoneId.systemDefault())));
         command.registerConverter(Duration.class, text -> read(text, Amounts::duration));
     }
 
     /** Picocli prints a {@link TypeConversionException}'s message as it is, and anything else with its class. */
-    static <T> T read(String text, Function<String, T> parser) {
+    public static <T> T read(String text, Function<String, T> parser) {
         try {
             return parser.apply(text.strip());
         } catch (WrongUsage | IllegalArgumentException wrong) {

@@ -1,4 +1,4 @@
-package cutline.cli;
+package cutline.cli.input;
 
 import com.google.common.base.Ascii;
 import java.math.BigDecimal;
@@ -8,7 +8,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Reads sizes, rates and durations. */
-final class Amounts {
+public final class Amounts {
     private static final String NUMBER = "(\\d+(?:\\.\\d+)?|\\.\\d+)";
     private static final Pattern SIZE =
             Pattern.compile(NUMBER + " *(?:([kmgt])(i)?)?(?:b|bytes?)? *(?:/ *s(?:ec(?:ond)?)?)?");
@@ -23,7 +23,7 @@ final class Amounts {
     private Amounts() {}
 
     /** {@code 20MB} is 20,000,000 and {@code 20MiB} is 20,971,520. A trailing {@code /s} changes nothing. */
-    static long bytes(String text) {
+    public static long bytes(String text) {
         String lower =
                 THOUSANDS_SEPARATOR.matcher(Ascii.toLowerCase(text.strip())).replaceAll("");
         if (BITS.matcher(lower).matches()) {
@@ -39,7 +39,7 @@ final class Amounts {
     }
 
     /** {@code 7d}, {@code 1h30m}, {@code 2 weeks} or {@code PT90M}. */
-    static Duration duration(String text) {
+    public static Duration duration(String text) {
         String lower = Ascii.toLowerCase(text.strip());
         BigDecimal millis = lower.startsWith("p") ? isoMillis(text, lower) : spokenMillis(text, lower);
         return Duration.ofMillis(positive(text, millis));

@@ -1,4 +1,4 @@
-package cutline.cli;
+package cutline.cli.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

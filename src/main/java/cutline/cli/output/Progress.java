@@ -1,4 +1,4 @@
-package cutline.cli;
+package cutline.cli.output;
 
 import com.google.common.base.Ascii;
 import cutline.base.Clock;
@@ -24,7 +24,7 @@ public final class Progress implements AutoCloseable {
 
     private record Sample(Duration at, long bytes) {}
 
-    Progress(PrintWriter err, boolean terminal, Clock clock) {
+    public Progress(PrintWriter err, boolean terminal, Clock clock) {
         this.err = err;
         this.terminal = terminal;
         this.clock = clock;

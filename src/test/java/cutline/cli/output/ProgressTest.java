@@ -1,4 +1,4 @@
-package cutline.cli;
+package cutline.cli.output;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

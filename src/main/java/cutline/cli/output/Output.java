@@ -1,4 +1,4 @@
-package cutline.cli;
+package cutline.cli.output;
 
 import cutline.base.SystemClock;
 import java.io.PrintWriter;
@@ -50,7 +50,7 @@ public final class Output {
         return new Progress(err(), Terminal.isStandardError(), new SystemClock());
     }
 
-    PrintWriter err() {
+    public PrintWriter err() {
         return command.root().commandLine().getErr();
     }
 

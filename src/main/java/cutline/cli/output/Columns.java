@@ -1,4 +1,4 @@
-package cutline.cli;
+package cutline.cli.output;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
@@ -9,18 +9,18 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Rows of text, printed so that their cells line up. */
-final class Columns {
+public final class Columns {
     static final String GAP = "  ";
     private static final String NOTHING = "-";
 
     private final List<List<String>> rows = new ArrayList<>();
 
     /** Names come from the database, and must not be able to send commands to the terminal. */
-    static String printable(String text) {
+    public static String printable(String text) {
         return CharMatcher.javaIsoControl().replaceFrom(text, '?');
     }
 
-    Columns row(@Nullable Object... cells) {
+    public Columns row(@Nullable Object... cells) {
         rows.add(Arrays.stream(cells)
                 .map(cell -> cell == null ? NOTHING : printable(cell.toString()))
                 .toList());
@@ -28,7 +28,7 @@ final class Columns {
     }
 
     /** Each row, with every cell padded to the width of its column. */
-    List<String> lines() {
+    public List<String> lines() {
         int[] widths = new int[rows.stream().mapToInt(List::size).max().orElse(0)];
         for (List<String> row : rows) {
             for (int i = 0; i < row.size(); i++) {

@@ -1,4 +1,4 @@
-package cutline.cli;
+package cutline.cli.input;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
@@ -19,7 +19,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Reads a time to restore to. It never guesses: a wrong guess would restore the wrong data. */
-final class Times {
+public final class Times {
     private static final Pattern CLUSTER_TIME =
             Pattern.compile("(?:TIMESTAMP ?\\()?[ {]*(?:T: ?)?(\\d+) ?, ?(?:I: ?)?(\\d+)[ }]*\\)?");
     private static final Pattern CALENDAR_TIME = Pattern.compile(
@@ -30,7 +30,7 @@ final class Times {
     private Times() {}
 
     /** {@code localZone} only serves to show what a time with no zone might mean. */
-    static ClusterTime parse(String text, ZoneId localZone) {
+    public static ClusterTime parse(String text, ZoneId localZone) {
         String upper = Ascii.toUpperCase(text.strip());
         Matcher cluster = CLUSTER_TIME.matcher(upper);
         if (cluster.matches()) {
@@ -48,13 +48,13 @@ final class Times {
     }
 
     /** The first and last seconds that {@link #parse} reads as times inside {@code span}, so either can be pasted. */
-    static String wholeSeconds(Span span) {
+    public static String wholeSeconds(Span span) {
         Instant first = span.from().instant();
         Instant last = span.to().next().instant().minusSeconds(1);
         return last.isBefore(first) ? "part of " + first : first + " to " + last;
     }
 
-    static String wholeSeconds(List<Span> spans) {
+    public static String wholeSeconds(List<Span> spans) {
         return spans.isEmpty()
                 ? "nothing"
                 : spans.stream().map(Times::wholeSeconds).collect(Collectors.joining("; "));

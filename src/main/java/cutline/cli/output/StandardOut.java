@@ -1,24 +1,24 @@
-package cutline.cli;
+package cutline.cli.output;
 
 import java.io.PrintWriter;
 import java.util.List;
 
 /** Standard output, which under {@code --json} takes exactly one value however the command ends. */
-final class StandardOut extends PrintWriter {
+public final class StandardOut extends PrintWriter {
     private final boolean json;
     private boolean valuePrinted;
 
     /** It looks at the raw arguments, as a script needs its JSON even when they cannot be parsed. */
-    StandardOut(PrintWriter out, String... args) {
+    public StandardOut(PrintWriter out, String... args) {
         super(out, true);
         json = List.of(args).contains(Output.JSON_OPTION);
     }
 
-    boolean json() {
+    public boolean json() {
         return json;
     }
 
-    void printOnlyValue(String value) {
+    public void printOnlyValue(String value) {
         if (json && !valuePrinted) {
             valuePrinted = true;
             println(value);

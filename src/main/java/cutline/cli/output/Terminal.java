@@ -1,19 +1,19 @@
-package cutline.cli;
+package cutline.cli.output;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Whether a person is watching. */
-final class Terminal {
+public final class Terminal {
     private Terminal() {}
 
     /** {@link System#console} looks only at standard input and output, and either may be redirected on its own. */
-    static boolean isStandardError() {
+    public static boolean isStandardError() {
         return isTerminal("/proc/self/fd/2") && !"dumb".equals(System.getenv("TERM"));
     }
 
-    static boolean isStandardInput() {
+    public static boolean isStandardInput() {
         return isTerminal("/proc/self/fd/0");
     }
 

@@ -1,4 +1,4 @@
-package cutline.cli;
+package cutline.cli.input;
 
 import com.google.common.base.Ascii;
 import com.mongodb.ConnectionString;
