@@ -1,9 +1,6 @@
 package cutline.image;
 
-import cutline.bson.Field;
-import cutline.bson.RawDocument;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
+import cutline.bson.Ids;
 import java.util.Arrays;
 import java.util.List;
 import org.bson.BsonDocument;
@@ -28,18 +25,6 @@ final class IdWalk implements Walk {
     /** The fields of a {@code find} in index order. */
     static BsonDocument byId() {
         return new BsonDocument("hint", new BsonDocument("_id", ONE));
-    }
-
-    /** The BSON of {@code {_id: value}}, with the value's bytes untouched. */
-    static byte[] boundAt(byte[] document) {
-        Field id = RawDocument.of(document).require("_id");
-        int fieldBytes = id.end() - id.start();
-        int length = Integer.BYTES + fieldBytes + 1;
-        return ByteBuffer.allocate(length)
-                .order(ByteOrder.LITTLE_ENDIAN)
-                .putInt(length)
-                .put(document, id.start(), fieldBytes)
-                .array();
     }
 
     IdRange left() {
@@ -69,14 +54,14 @@ final class IdWalk implements Walk {
     @Override
     public List<byte[]> advance(List<byte[]> batch, BsonDocument reply, boolean cursorHasMore) {
         if (seekingLast) {
-            left = batch.isEmpty() ? left.asCopied() : left.within(left.from(), boundAt(batch.getFirst()));
+            left = batch.isEmpty() ? left.asCopied() : left.within(left.from(), Ids.only(batch.getFirst()));
             return batch;
         }
-        boolean repeats = startsAtCopied && !batch.isEmpty() && Arrays.equals(boundAt(batch.getFirst()), left.from());
+        boolean repeats = startsAtCopied && !batch.isEmpty() && Arrays.equals(Ids.only(batch.getFirst()), left.from());
         if (!cursorHasMore) {
             left = left.asCopied();
         } else if (!batch.isEmpty()) {
-            left = left.within(boundAt(batch.getLast()), left.to());
+            left = left.within(Ids.only(batch.getLast()), left.to());
             startsAtCopied = true;
         }
         return repeats ? batch.subList(1, batch.size()) : batch;

@@ -140,7 +140,7 @@ public final class ImageCopy {
         List<RunRef> runs = committed.runs();
         String manifest = writer.put(Manifest.encode(runs));
         ImageState state = writer.state();
-        long storedBytes = runs.stream().mapToLong(RunRef::storedBytes).sum();
+        long storedBytes = RunRef.storedBytes(runs);
         Base base = new Base(group, state.epoch(), state.from(), time, manifest, committed.rawBytes(), storedBytes);
         writer.commit(
                 new ImageState(state.epoch(), state.from(), state.firstLink(), base), List.of(), List.of(manifest));

@@ -1,6 +1,7 @@
 package cutline.image;
 
 import cutline.base.ClusterTime;
+import cutline.bson.Ids;
 import cutline.bson.RawDocument;
 import cutline.bson.SortKey;
 import cutline.mongo.RawCursor;
@@ -64,7 +65,7 @@ record UntimedScan(Scanner scanner, Source source) {
     private Optional<Dated> readAlone(byte[] document) {
         Key key = keyOf(document);
         while (true) {
-            Reading reading = read(new BsonDocument("filter", new RawBsonDocument(IdWalk.boundAt(document))));
+            Reading reading = read(new BsonDocument("filter", new RawBsonDocument(Ids.only(document))));
             if (!reading.updated().test(key)) {
                 return reading.batch().stream()
                         .filter(found -> keyOf(found).equals(key))

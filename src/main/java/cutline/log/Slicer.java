@@ -98,11 +98,8 @@ final class Slicer implements AutoCloseable {
         heldBytes = 0;
         Epoch longer = new Epoch(
                 epoch.number(), epoch.start(), settled(), shards == null ? List.of() : shards.members(), null);
-        LogState state = chain.state()
-                .with(
-                        longer,
-                        positionOf(lastEntry, decoder.replayFrom()),
-                        runs.stream().mapToLong(RunRef::storedBytes).sum());
+        LogState state =
+                chain.state().with(longer, positionOf(lastEntry, decoder.replayFrom()), RunRef.storedBytes(runs));
         chain.commit(state, runs, runs.stream().map(RunRef::object).toList());
         hold.progressed();
     }

@@ -45,6 +45,12 @@ public final class Server {
         return new BsonDocument("level", new BsonString("snapshot")).append("atClusterTime", time.bson());
     }
 
+    /** {@code dbStats} is a reply of that command. */
+    public static long freeDiskBytes(BsonDocument dbStats) {
+        return dbStats.getNumber("fsTotalSize").longValue()
+                - dbStats.getNumber("fsUsedSize").longValue();
+    }
+
     public RawBsonDocument run(String database, BsonDocument command) {
         return inSession(session -> run(session, database, command));
     }

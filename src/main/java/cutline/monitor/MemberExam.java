@@ -31,8 +31,7 @@ sealed interface MemberExam {
                 return new Denied(host, "lacks " + String.join(" ", lacking));
             }
             BsonDocument disk = member.run(Server.ADMIN, Server.command("dbStats"));
-            long free = disk.getNumber("fsTotalSize").longValue()
-                    - disk.getNumber("fsUsedSize").longValue();
+            long free = Server.freeDiskBytes(disk);
             return new Seen(host, group, version, OplogSize.of(member), dataBytes(member), free);
         } catch (MongoSecurityException e) {
             return new Denied(host, "cannot log in");

@@ -66,8 +66,7 @@ public final class Throttle {
             return;
         }
         BsonDocument stats = group.run(Server.ADMIN, Server.command("dbStats"));
-        long free = stats.getNumber("fsTotalSize").longValue()
-                - stats.getNumber("fsUsedSize").longValue();
+        long free = Server.freeDiskBytes(stats);
         if (free < DISK_RESERVE_BYTES) {
             throw new Failure("the primary has only " + Units.bytes(free) + " of disk left, and a load needs room for"
                     + " a second copy; free some, or restore a part at a time with --only");

@@ -4,6 +4,7 @@ import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
 import cutline.base.ClusterTime;
+import cutline.bson.Ids;
 import cutline.restore.rewind.Change.Left;
 import cutline.run.Cursor;
 import cutline.run.Key;

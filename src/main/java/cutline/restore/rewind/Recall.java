@@ -1,6 +1,7 @@
 package cutline.restore.rewind;
 
 import cutline.base.Failure;
+import cutline.bson.Ids;
 import cutline.fold.Folded;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt.Part;

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import cutline.base.Clock;
 import cutline.base.InFlight;
 import cutline.base.Parallel;
+import cutline.bson.Ids;
 import cutline.restore.load.Throttle;
 import cutline.restore.steps.Shift;
 import cutline.restore.target.Assignment;

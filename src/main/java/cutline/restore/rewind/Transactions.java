@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.mongodb.MongoException;
 import com.mongodb.client.ClientSession;
 import cutline.bson.Fields;
+import cutline.bson.Ids;
 import cutline.job.Hold;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Server;
