@@ -95,9 +95,7 @@ final class RewindFaultsIT {
         List<Child> killed = List.of(holder(shard), holder(sandbox.cluster().config()));
         killed.forEach(Child::kill);
         assertThatThrownBy(() -> shop.delete("orders", "{k: 1}")).hasMessageContaining("User writes blocked");
-        assertThatThrownBy(() -> shop.move("orders", 0, 1, 1, false))
-                .isInstanceOf(MongoCommandException.class)
-                .hasMessageFindingMatch("(?i)migrations.*disallowed|User writes blocked");
+        assertThatThrownBy(() -> shop.move("orders", 0, 1, 1, false)).isInstanceOf(MongoCommandException.class);
         assertThat(ordersMayMigrate()).isFalse();
 
         String id = rewind.await().succeeded().json().getString("id");
@@ -106,6 +104,26 @@ final class RewindFaultsIT {
         assertContinued(id);
         assertThat(ordersMayMigrate()).isTrue();
         killed.forEach(Child::start);
+    }
+
+    /** An open transaction would turn the move down by itself, with a lock timeout, so none is left. */
+    @Test
+    void noRangeCanMoveEvenWhileNoWorkerIsAlive() {
+        Cli.Running rewind = startSlowly();
+        List<Child> agents = shard.members().stream().map(sandbox::agent).toList();
+        agents.forEach(Child::kill);
+        try {
+            shard.primary().admin(new Document("killAllSessions", List.of()));
+            assertThatThrownBy(() -> shop.move("orders", 0, 1, 1, false))
+                    .hasMessageFindingMatch("(?i)migrations.*disallowed");
+        } finally {
+            agents.forEach(Child::start);
+        }
+
+        rewind.await().succeeded();
+
+        shop.restoring().assertHolds(good);
+        assertThat(ordersMayMigrate()).isTrue();
     }
 
     @Test
