@@ -52,6 +52,9 @@ public final class CutlineContender implements Contender {
                     .formatted(
                             backup.get("bytesStored", Number.class).longValue(),
                             backup.get("bytesRead", Number.class).longValue()));
+            if (job.steps().size() == 1) {
+                return;
+            }
             Snapshot written = trial.write();
             trial.time(Step.HOURLY, () -> cli.json("backup"));
             sandbox.awaitRestorable(ClusterTime.of(written.time()));
