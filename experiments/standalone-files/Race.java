@@ -36,9 +36,9 @@ public final class Race {
         this.hosts = new Hosts(sandbox, cores);
         this.client = sandbox.cluster().client();
         this.judge = new Judge(client);
-        sandbox.init();
         Seeder.seed(client, data);
         this.seeded = judge.now();
+        sandbox.init();
         this.backupTime = Sandbox.time(sandbox.cli().json("backup", "--full"), "time");
         TrafficSpec spec = TrafficSpec.atRate(1, TrafficSpec.FLAT_OUT).withThreads(8).withBatch(200);
         try (Traffic traffic = Traffic.start(client, data, spec)) {

@@ -38,8 +38,9 @@ public final class CutlineContender implements Contender {
     @Override
     public void run(Job job, Path folder, Scoreboard board) {
         try (Sandbox sandbox = Sandbox.start(job.cluster(), folder)) {
-            sandbox.init();
             Trial trial = new Trial(NAME, job, sandbox.cluster(), board);
+            // After the seeding, or the first backup would pay for logging and compacting all of that.
+            sandbox.init();
             trial.account(sandbox.agents(), List.of(sandbox.store().process()));
             Cli cli = sandbox.cli().limitedTo(Trial.NO_HURRY);
 
