@@ -123,7 +123,7 @@ public final class Builder {
             throw new IllegalStateException("the base is newer than the files");
         }
         TreeSet<Key> changed = new TreeSet<>();
-        try (Cursor<Version> log = new RunReader(view.store()).scan(sources.logRuns(), KeyRange.of(part.uuid()))) {
+        try (Cursor<Version> log = new RunReader(view.store()).scan(sources.log().all(), KeyRange.of(part.uuid()))) {
             log.forEachRemaining(version -> changed.add(version.key()));
         }
         System.out.println(collection.namespace() + ": " + changed.size() + " changed documents");

@@ -46,7 +46,7 @@ class HugeDocumentsIT {
                 "merges",
                 List.of(
                         java,
-                        "-Xmx320m",
+                        "-Xmx288m",
                         "-XX:+UseSerialGC",
                         "-XX:+ExitOnOutOfMemoryError",
                         "-cp",
