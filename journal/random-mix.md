@@ -1,0 +1,54 @@
+# A random mix of everything
+
+## The problem
+Each feature had a test of its own, on data made for it. A restore goes wrong where two meet: an odd index on a collection that is then
+renamed, written to and rewound. Nobody can list those pairs, so `RandomMixIT` draws them.
+
+## The design
+Three writers, a migration loop, the balancer, TTL and back-to-back backups run while one thread plays a shuffled deck of about 65 DDL
+cards, each on a random collection of a kind that it suits. The judge takes snapshots at random times. Each is then restored by rewind and
+by load, some also into a cluster of another shape, and compared with the snapshot and by `checkMetadataConsistency`.
+
+| Choice | Why |
+|---|---|
+| A deck, not independent draws | A run has time for about 65 DDL commands. Independent draws would leave out a third of the kinds. |
+| Refusals are tolerated but counted | Many random commands are illegal. The run fails unless every kind of write and two thirds of the cards were accepted. |
+| The judge looks only between cards | A router refuses a snapshot from before a drop or rename. Writes and migrations go on meanwhile. T is zero to two ticks before a writer's acknowledgement, which is where two shards' commit entries lie. |
+| Inside a card, the routes judge each other | Rewind and load must both succeed and agree, and the fold must work at 20 more such times per snapshot. They share the fold, so this is the weaker check; `ClusterAtIT` checks that DDL is whole or absent. |
+| One member a group | Elections are the fault tests' subject, and `UpheavalIT`'s. |
+
+The seed fixes each thread's choices but not their interleaving, so a failure may not recur. A run prints every card and carries on after
+a difference.
+
+## What it found
+Ten runs reached their restores (seeds 1 to 5 and 8, on 7.0.34, 8.0.23 and 8.3.7), with nine restores each. Two runs failed, on the first
+two findings below; the other eight passed, in 76 to 175 s on a busy shared machine. The deck grew between runs. The longer soak cases, with
+eight snapshots each, have not been run.
+
+| Finding | Kind | Outcome |
+|---|---|---|
+| A `prepareUnique` index refuses the duplicates that it already holds, so a rewind could not put one back. It went round five times, blamed a client and left the cluster dirty. | Failed restore | Such a collection is loaded if it was written to. The first fix reloaded it always, but an existing test rightly wanted an untouched one left alone. |
+| The proof that no client wrote took the restore's own TTL index on a time series for a client's. | Failed restore | It was ten minutes old, and had been fixed separately by the time the log was read. |
+| A load lost a collection's own chunk size and merge setting. | Silent loss of a setting | Found by reading while the judge was being taught about balancing. Both are restored now. |
+
+No restore that reported success differed from its snapshot in documents, indexes, options, views, zones or accounts.
+
+It also stopped MongoDB twice, and the workload now steps round both:
+- An 8.0.23 router aborted on an invariant while routing an update to a sharded collection. It has not since replacements lost their
+  empty field name.
+- A 7.0.34 shard aborted while cloning for `movePrimary`, apparently a capped collection left over its cap by `collMod`.
+
+## Wrong guesses
+- For the first finding I suspected an exotic `_id` that `$in` does not match. The agents' log named the index.
+- For the second I suspected the balancer, creating indexes on a new owner once migrations are allowed again. That may still be possible
+  if the recipient drops a stale index in those milliseconds; it would fail the restore, not falsify it. It has not been seen.
+
+## Refusing at backup
+Collections in `admin` and `config` were passed over in silence. Restoring them was rejected without being built: a restore swaps collections
+by rename, under a write block, and the block does not cover those databases. So every backup lists each group's catalog and refuses them
+by name. Telling a user's collection in `config` from the server's takes a list of names, checked against the three tested servers' programs.
+It errs towards the server's, because a wrong refusal would stop every backup and the operator could not drop the cause.
+
+## Not covered
+One `_id` on two shards stops migrations, so it stays in `OtherTargetsIT`. A transaction is prepared across the start of a backup only by
+chance. The data is about 15 MB.
