@@ -69,5 +69,5 @@ All were taken on a shared 32-core machine with a load average of 50-120, with 2
 | Setting the write block | usually under 1 s, but 74 s once |
 
 In that slow case the shards' logs show clients' transactions, one idle and others queued behind the block's barrier, until the
-server aborted them. It looks like a deadlock between cross-shard transactions and the barriers of two shards. It cost time and
-no data, and nothing was changed for it.
+server aborted them. It looks like a deadlock between cross-shard transactions and the barriers of two shards. So a block that
+has waited 2 s now aborts the idle transactions; `OpenTransactionIT` holds one open on purpose.

@@ -12,6 +12,7 @@ import com.mongodb.client.model.Updates;
 import cutline.archive.Group;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
+import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalCluster;
 import cutline.lab.sandbox.ReplicaSet;
@@ -105,8 +106,8 @@ class ClusterAtIT {
         AtomicBoolean done = new AtomicBoolean();
         CompletableFuture<Integer> writer = CompletableFuture.supplyAsync(() -> writeUntil(done));
         for (String to : List.of("shard0", "OTHER", "shard0", "OTHER")) {
-            run("admin {moveChunk: 'a.ranged', find: {n: 99}, to: '" + to + "', _waitForDelete: true}");
-            run("admin {moveChunk: 'a.hashed', find: {n: 1, _id: 1}, to: '" + to + "', _waitForDelete: true}");
+            migrate("admin {moveChunk: 'a.ranged', find: {n: 99}, to: '" + to + "', _waitForDelete: true}");
+            migrate("admin {moveChunk: 'a.hashed', find: {n: 1, _id: 1}, to: '" + to + "', _waitForDelete: true}");
         }
         done.set(true);
         assertThat(writer.join()).isPositive();
@@ -124,6 +125,14 @@ class ClusterAtIT {
             }
         }
         assertThat(withOrphans).isPositive();
+    }
+
+    /** The server may abort a migration under transactions. The times inside that one are compared too. */
+    private void migrate(String command) {
+        Await.until("a migration that commits", () -> {
+            run(command);
+            return true;
+        });
     }
 
     @Test

@@ -7,6 +7,7 @@ import cutline.mongo.ErrorCodes;
 import cutline.mongo.Server;
 import cutline.restore.target.Endpoint;
 import cutline.restore.target.Rejected;
+import cutline.restore.target.Sessions;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.bson.BsonDocument;
@@ -25,7 +26,8 @@ record Fence(Endpoint group, ClusterTime horizon, long token) {
 
     /** Once it has returned, no earlier worker's transaction can commit. */
     void seal() {
-        endOpenTransactions();
+        // A stalled worker's transaction would hold the seal up. Ending a live one only makes it try again.
+        Sessions.abortTransactions(group, Fields.of("appName", "cutline"));
         List<BsonDocument> claims =
                 IntStream.range(0, LANES).mapToObj(this::claim).toList();
         // A lane that a later worker holds does not match, and so the upsert meets its id.
@@ -53,20 +55,5 @@ record Fence(Endpoint group, ClusterTime horizon, long token) {
         BsonDocument change =
                 Fields.of("$set", Fields.of(HORIZON, horizon.bson(), TOKEN, token), "$inc", Fields.of("seals", 1L));
         return Fields.of("q", Fields.of("_id", lane, "$or", notLater), "u", change, "upsert", true);
-    }
-
-    /** A stalled worker's transaction would hold the seal up for a minute. Ending a live one only makes it try again. */
-    private void endOpenTransactions() {
-        List<BsonDocument> pipeline = List.of(
-                Fields.of("$currentOp", Fields.of("idleSessions", true)),
-                Fields.of("$match", Fields.of("appName", "cutline", "transaction.parameters.autocommit", false)));
-        List<BsonDocument> sessions =
-                group.all(Server.ADMIN, Fields.of("aggregate", 1, "pipeline", pipeline, "cursor", Fields.of())).stream()
-                        .map(operation ->
-                                Fields.of("id", operation.getDocument("lsid").getBinary("id")))
-                        .toList();
-        if (!sessions.isEmpty()) {
-            group.run(Server.ADMIN, Fields.of("killSessions", sessions));
-        }
     }
 }

@@ -8,6 +8,7 @@ import cutline.mongo.NoOp;
 import cutline.mongo.Server;
 import cutline.restore.plan.Name;
 import cutline.restore.steps.Target;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -17,9 +18,14 @@ import java.util.UUID;
 import java.util.function.Predicate;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The real {@link Target}. */
 public record MongoTarget(Hosts hosts) implements Target {
+    private static final Logger LOG = LoggerFactory.getLogger(MongoTarget.class);
+    private static final Duration TIME_TO_FINISH = Duration.ofSeconds(2);
+
     @Override
     public int parallelism() {
         return Hosts.SIDE_BY_SIDE;
@@ -34,7 +40,30 @@ public record MongoTarget(Hosts hosts) implements Target {
 
     @Override
     public void blockWrites(boolean blocked) {
-        hosts.router().send(Server.ADMIN, Fields.of("setUserWriteBlockMode", 1, "global", blocked));
+        Thread usher = Thread.startVirtualThread(blocked ? this::abortIdleTransactions : () -> {});
+        try {
+            hosts.router().send(Server.ADMIN, Fields.of("setUserWriteBlockMode", 1, "global", blocked));
+        } finally {
+            usher.interrupt();
+        }
+    }
+
+    /**
+     * The block waits for open transactions, and all other writes queue behind it. One that is idle on a shard may be in
+     * such a queue on another, and so never end.
+     */
+    private void abortIdleTransactions() {
+        try {
+            while (true) {
+                Thread.sleep(TIME_TO_FINISH);
+                Parallel.forEach(
+                        Hosts.SIDE_BY_SIDE,
+                        hosts.dataGroups(),
+                        group -> Sessions.abortTransactions(group, Fields.of("active", false)));
+            }
+        } catch (InterruptedException | RuntimeException e) {
+            LOG.debug("stopped ending transactions", e);
+        }
     }
 
     @Override
