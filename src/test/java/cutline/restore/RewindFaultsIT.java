@@ -115,7 +115,7 @@ final class RewindFaultsIT {
         try {
             shard.primary().admin(new Document("killAllSessions", List.of()));
             assertThatThrownBy(() -> shop.move("orders", 0, 1, 1, false))
-                    .hasMessageFindingMatch("(?i)migrations.*disallowed");
+                    .hasMessageContainingAll("error 117", "chunks cannot be moved");
         } finally {
             agents.forEach(Child::start);
         }
