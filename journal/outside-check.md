@@ -1,0 +1,65 @@
+# Checking the promises from outside
+
+## The problem
+
+Every other test was written by whoever wrote the code under it, and so shares that code's blind spots. The checker was
+written from the manual and the design's five promises alone. Its author read the sandbox, the judge and the store proxy, and
+none of the product until the checker had landed; then only the few lines that were broken on purpose.
+
+## Choices
+
+These were made by reasoning. No loser was built, so there are no numbers for them.
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| What is the truth at T? | The snapshot read; the clients' record | Both. The snapshot is exact, but cannot see a stale holder changing live data, since it would agree with the backup. The record can, but an operation time only bounds a write's time. |
+| How are unknown outcomes searched? | A general linearizability search; one writer for each key | One writer for each key. A key's allowed states at T are then a short list, and checking is linear. |
+| How is a time observed? | Restore to it; `export` and `get` | Mostly `export`: a few seconds against half a minute under faults, and it can run during anything else. Restores are checked as well. |
+| Do clients run during a restore? | All; none; one | One, inserting into its own collection. The rest can then be compared byte for byte, and its surviving inserts must be an unbroken tail. |
+| How is the fence seen? | Process ids at the proxy; the links' contents | Both. Compaction deletes links within seconds, so the proxy reads each object from disk just before it passes on the DELETE. |
+| When does a wiped member return? | At once; after a majority write without it | After. Otherwise it can elect a lagging peer, and MongoDB itself loses the write. |
+
+## Results
+
+All on one 32-core machine shared with other work, at a load average of about 60.
+
+| Seed | Commit | Steps | Faults | Operations checked | Violations |
+|---|---|---|---|---|---|
+| 1 | before ca557dc | The opening | 20 | 10,210 | 0 |
+| 2 | ca557dc | 8 minutes of all | 85 | 42,380 | 0 |
+| 3 | 22a9363 | 7 minutes of restores | 70 | 23,856 | 0 |
+| 1 | 30babf9 | The opening, as `PromisesIT` | 16 | not noted | 11, all from one lost write |
+| 5 | 30babf9 | 15 s on an existing sandbox, by address | 0 | 7,664 | 0 |
+
+**The lost write.** A two-shard transaction was committing when one shard's primary was killed and wiped, during a full backup. Its
+commit timestamp was 1799163671,211, and it was acknowledged five seconds later, after the election. The backup was marked done at
+1799163678,183 without the transaction's update on that shard, and later times lacked it too. The snapshot read, the clients'
+record and `cutline verify` all disagreed with the store. An export from just before that backup's time, which uses the older
+image, was right. So the log had the write, and the new image hid it: it was copied from a secondary on which the transaction sat
+prepared. The same seed had passed before, so one clean run proves little.
+
+## Broken builds
+
+Each break is one line in a scratch copy, run through `CUTLINE_LAUNCHER` with seed 1. The first four shared a build and a run.
+
+| Break | Reported as |
+|---|---|
+| A takeover plugs no slots | `FENCE`, 11 times |
+| Retention keeps a quarter of `--retain` | `KEPT`, 28 times |
+| A prepared transaction takes effect three ticks late | `HISTORY`, once |
+| A rewind skips one insert in each batch | `COMPLETES`: the rewind's own proof found it, and it failed as dirty |
+| Deletes in one collection are not logged | `EXACT_TIME` 18 times, `RESTORE` once, `VERIFY` twice |
+| A second operation takes the lock | No verdict. Four rivals were accepted, but the run was stopped while it waited out its six minutes for a displaced backup to end. |
+
+## Wrong guesses
+
+- I expected the late transaction to show in an export. None did: a snapshot seldom falls inside three ticks. Only the check of
+  `history` against each write's request and reply times caught it, so that check matters more than it looks.
+- I expected the broken rewind to report success. It refused to, which left writes blocked, and the checker's own DDL client then
+  hung until it gave up. The checker now repairs a dirty cluster with a second restore; that path has not been run since.
+- I expected false alarms on the first run, and there were none. That is why the broken builds matter.
+
+## Seen, and not violations
+
+- `status`, `list` and `get` through the cluster exit 1 now and then during a config failover, with a message that names the cause.
+- With lost upload replies, three agents took one group's compaction about ten times in 16 s, each plugging the same slots again.
