@@ -115,7 +115,8 @@ class FailedRestoreIT {
         }
 
         assertThat(result.done()).isFalse();
-        assertThat(result.reason()).contains("/slots/", "No live data was changed");
+        assertThat(result.reason())
+                .contains("cannot read stored object", "/slots/", "checksum", "No live data was changed");
         restores.awaitWritable();
         restores.requireExact(restores.start(method));
     }

@@ -158,6 +158,8 @@ class PartialRestoreIT {
         run("staff", "{createRole: 'intruder', privileges: [], roles: []}");
         run("staff", "{createUser: 'eve', pwd: 'third', roles: ['intruder']}");
         String changed = accounts();
+        assertThat(accounts).contains("staff.ada", "staff.reader", "storedKey").doesNotContain("staff.eve");
+        assertThat(changed).contains("staff.eve", "staff.intruder").doesNotContain("staff.reader");
 
         cluster.restore(good, "--only", "staff");
         assertThat(accounts()).isEqualTo(changed);
