@@ -1,11 +1,14 @@
 package cutline.image;
 
 import com.mongodb.MongoCommandException;
+import cutline.bson.Ids;
 import cutline.bson.RawDocument;
+import cutline.bson.SortKey;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.RawCursor;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.bson.BsonArray;
@@ -19,6 +22,7 @@ import org.bson.RawBsonDocument;
 /** Samples a collection's {@code _id}s, to cut it into ranges and to see whether reading those would be fast. */
 final class IdOrder {
     private static final int SAMPLES_PER_RANGE = 8;
+    private static final int STOPS_PER_RANGE = 2;
     private static final int MOST_SAMPLES = 16_384;
     /** The server reads the whole collection for a sample of more than a twentieth. */
     private static final int LEAST_DOCUMENTS_PER_SAMPLE = 25;
@@ -44,8 +48,9 @@ final class IdOrder {
         this.source = source;
         this.size = size;
         this.wantedRanges = Math.clamp(Math.ceilDiv(size.bytes(), rangeBytes), 1, MOST_SAMPLES / SAMPLES_PER_RANGE);
-        this.sample =
-                sample(Math.clamp(size.documents() / LEAST_DOCUMENTS_PER_SAMPLE, 1, wantedRanges * SAMPLES_PER_RANGE));
+        this.sample = source.clustered() || source.collated()
+                ? sample(Math.clamp(size.documents() / LEAST_DOCUMENTS_PER_SAMPLE, 1, wantedRanges * SAMPLES_PER_RANGE))
+                : spreadOverStorage(wantedRanges * STOPS_PER_RANGE);
     }
 
     /** Whether jumping about in storage would cost an index scan less than its documents do. */
@@ -94,6 +99,20 @@ final class IdOrder {
             points.add(sample.get(i));
         }
         return points;
+    }
+
+    /**
+     * The ids at evenly spaced record ids, in index order. {@code $sample} walks down the storage tree at random, and
+     * appends leave that so lopsided that one range could get half of the collection.
+     */
+    private List<byte[]> spreadOverStorage(int count) {
+        return RecordRange.of(scanner, source).stream()
+                .flatMap(all -> IntStream.rangeClosed(1, count)
+                        .mapToObj(i -> new RecordRange(all.first() + (all.width() - 1) * i / count, all.last())))
+                .flatMap(rest -> scanner.peek(source, RecordRange.idsOnly(new RecordWalk(rest).query()), 1).stream())
+                .map(Ids::only)
+                .sorted(Comparator.comparing((byte[] id) -> SortKey.ofId(id), Arrays::compareUnsigned))
+                .toList();
     }
 
     /** Bounds in index order. Only a name can be sampled, so a renamed collection gives none. */
