@@ -78,7 +78,7 @@ public final class ImageCopy {
 
     private void storeCatalog() {
         hold.note("reading the catalog");
-        Snapshots snapshots = new Snapshots(member.server(), request.notBefore());
+        Snapshots snapshots = new Snapshots(member.server(), request.notBefore(), clock);
         Chunk catalog = retries.get(() -> uploadCatalog(snapshots));
         writer.commit(
                 new ImageState(request.epoch(), catalog.time(), writer.tail().index() + 1, null),
@@ -87,8 +87,6 @@ public final class ImageCopy {
     }
 
     private Chunk uploadCatalog(Snapshots snapshots) {
-        // No chunk may be read before the catalog, so this is the only chance to get behind a stuck transaction.
-        snapshots.stepBackFromPrepared();
         try (Sorter sorter = new Sorter(CATALOG_RUN_BYTES)) {
             ClusterTime from = snapshots.listCatalog((entry, time) -> {
                 Unsupported.refuse(entry);
@@ -106,7 +104,7 @@ public final class ImageCopy {
 
     /** Returns the time of the last read. */
     private ClusterTime copyCollections(Committed committed, Release release) {
-        Snapshots snapshots = new Snapshots(member.server(), committed.time());
+        Snapshots snapshots = new Snapshots(member.server(), committed.time(), clock);
         Pace pace = new Pace(request.bytesPerSecond(), clock, retries.lag()::measure);
         Copying copying = new Copying(
                 new Scanner(snapshots, retries, release, clock), pace, new Committer(writer, committed), reader);

@@ -1,11 +1,9 @@
 package cutline.image;
 
 import com.mongodb.MongoCommandException;
-import com.mongodb.MongoException;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.bson.RawDocument;
-import cutline.mongo.ErrorCodes;
 import cutline.mongo.RawCursor;
 import cutline.mongo.Release;
 import java.time.Duration;
@@ -60,20 +58,7 @@ record Scanner(Snapshots snapshots, Retries retries, Release release, Clock cloc
 
     /** Empty if the collection has been dropped. */
     <T> Optional<T> attempt(Source source, Supplier<T> read) {
-        return retries.getUnless(() -> snapshots.isDropped(source), () -> chooseTimeAfterFailure(read));
-    }
-
-    private <T> T chooseTimeAfterFailure(Supplier<T> read) {
-        try {
-            return read.get();
-        } catch (MongoException e) {
-            if (e.getCode() == ErrorCodes.TIME_LIMIT) {
-                snapshots.stepBackFromPrepared();
-            } else {
-                snapshots.readAtMajorityPoint();
-            }
-            throw e;
-        }
+        return retries.getUnless(() -> snapshots.isDropped(source), read);
     }
 
     private List<byte[]> peekTimed(Source source, BsonDocument query) {

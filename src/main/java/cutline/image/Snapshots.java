@@ -1,6 +1,7 @@
 package cutline.image;
 
 import com.mongodb.MongoException;
+import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.fold.CatalogEntry;
 import cutline.mongo.ErrorCodes;
@@ -8,6 +9,7 @@ import cutline.mongo.OpenTransactions;
 import cutline.mongo.RawCursor;
 import cutline.mongo.Server;
 import cutline.oplog.Namespaces;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.UUID;
@@ -30,13 +32,19 @@ final class Snapshots {
     private static final BsonArray LIST_CATALOG = BsonArray.parse("[{$listCatalog: {}}]");
     private static final String AT_CLUSTER_TIME = "atClusterTime";
 
+    private static final Duration SETTLED_TIME_LASTS = Duration.ofMillis(500);
+    private static final Duration WAIT_FOR_DECISION = Duration.ofMillis(50);
+
     private final Server server;
+    private final Clock clock;
     private final ClusterTime floor;
     private final AtomicReference<ClusterTime> newest;
     private @Nullable Set<UUID> lastListed;
-    private volatile @Nullable ClusterTime steppedBackTo;
+    private @Nullable ClusterTime settled;
+    private Duration settledAt = Duration.ZERO;
 
-    Snapshots(Server server, ClusterTime floor) {
+    Snapshots(Server server, ClusterTime floor, Clock clock) {
+        this.clock = clock;
         this.server = server;
         this.floor = floor;
         this.newest = new AtomicReference<>(floor);
@@ -61,19 +69,25 @@ final class Snapshots {
     }
 
     /**
-     * Makes later reads take a time before every transaction that is now prepared, if the floor allows. A read at a later
-     * time waits for the decision, which a lagging shard can hold up on all the others.
+     * A recent majority point at which no transaction is prepared and undecided. Every document is read at such a time,
+     * because the server makes only a cursor's first batch wait for a decision: a {@code getMore} returns the old
+     * document, which would then hide the transaction's change from the fold. It also keeps one lagging shard's
+     * transactions from holding up the copies of the others.
      */
-    void stepBackFromPrepared() {
-        ClusterTime majorityPoint = now();
-        steppedBackTo = OpenTransactions.oldestPrepare(server)
-                .map(ClusterTime::previous)
-                .filter(time -> !time.isBefore(floor) && time.isBefore(majorityPoint))
-                .orElse(null);
-    }
-
-    void readAtMajorityPoint() {
-        steppedBackTo = null;
+    synchronized ClusterTime settled() {
+        if (settled == null || clock.since(settledAt).compareTo(SETTLED_TIME_LASTS) > 0) {
+            ClusterTime majorityPoint = now();
+            ClusterTime time = OpenTransactions.oldestPrepare(server)
+                    .map(prepare -> prepare.previous().min(majorityPoint))
+                    .orElse(majorityPoint);
+            if (time.isBefore(floor)) {
+                clock.sleep(WAIT_FOR_DECISION);
+                throw new MongoException(ErrorCodes.TIME_LIMIT, "a prepared transaction is undecided");
+            }
+            settled = time;
+            settledAt = clock.uptime();
+        }
+        return settled;
     }
 
     /** Opens {@code query} on the collection, under whatever name it has now. Ask {@link #timeOf} before using it. */
@@ -141,9 +155,7 @@ final class Snapshots {
     }
 
     private BsonDocument atSnapshot(BsonDocument command) {
-        ClusterTime time = steppedBackTo;
-        BsonDocument bounded = bounded(command, "snapshot");
-        return time == null ? bounded : bounded.append("readConcern", Server.snapshotAt(time));
+        return command.append("maxTimeMS", MAX_TIME_MS).append("readConcern", Server.snapshotAt(settled()));
     }
 
     private BsonDocument bounded(BsonDocument command, String level) {

@@ -6,15 +6,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoCollection;
+import com.mongodb.client.model.Filters;
+import com.mongodb.client.model.Updates;
 import cutline.control.Holder;
 import cutline.control.Lease;
 import cutline.kit.Lab;
+import cutline.lab.load.Tollmere;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Node;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.bson.BsonValue;
 import org.bson.Document;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -50,6 +54,41 @@ class PreparedTransactionIT {
         drill.requireExact(backup);
         assertThat(payments.countDocuments()).isEqualTo(PAYMENTS);
         assertThat(drill.cli().run("events").out()).doesNotContain("gap");
+    }
+
+    /** MongoDB makes only a cursor's first batch wait for a prepared transaction. Later ones read past it. */
+    @Test
+    void oneThatStaysUndecidedWhileItsDocumentsAreCopiedIsInTheBackup() throws Exception {
+        Drill drill = Drill.start(LAB);
+        MongoCollection<Document> shipments =
+                drill.client().getDatabase(Tollmere.DATABASE).getCollection(Tollmere.SHIPMENTS);
+        List<BsonValue> scattered = IntStream.range(1, PAYMENTS)
+                .mapToObj(i -> Drill.DATA.shipmentId((long) i * Drill.DATA.shipments() / PAYMENTS - 1))
+                .toList();
+        String backup = drill.startSlowBackup();
+        drill.awaitHalfCopied(backup, SHARD);
+        List<Node> primaries =
+                List.of(drill.cluster.shard(0).primary(), drill.cluster.shard(1).primary());
+        primaries.forEach(primary -> holdDecisions(primary, "alwaysOn"));
+        CompletableFuture<Void> transaction = CompletableFuture.runAsync(() -> {
+            try (ClientSession session = drill.client().startSession()) {
+                session.withTransaction(
+                        () -> shipments.updateMany(session, Filters.in("_id", scattered), Updates.set("paid", true)));
+            }
+        });
+
+        for (String group : List.of(SHARD, OTHER_SHARD)) {
+            Await.until(
+                    "the copy of " + group,
+                    () -> drill.lease(backup, group)
+                            .filter(lease -> lease.state() == Lease.State.DONE)
+                            .isPresent());
+        }
+        primaries.forEach(primary -> holdDecisions(primary, "off"));
+        transaction.join();
+
+        drill.requireExact(backup);
+        assertThat(shipments.countDocuments(Filters.eq("paid", true))).isEqualTo(scattered.size());
     }
 
     private static void pay(Drill drill, MongoCollection<Document> payments) {

@@ -15,6 +15,8 @@ import org.bson.RawBsonDocument;
 
 /** Reads with one read concern, and hands over each document as the bytes that the server sent. */
 record Reader(MongoClient client, BsonDocument readConcern) {
+    private static final BsonDocument MATCHES_NOTHING = BsonDocument.parse("{'no such field': {$type: 'minKey'}}");
+
     static Reader at(MongoClient client, BsonTimestamp time) {
         return new Reader(client, BsonDocument.parse("{level: 'snapshot'}").append("atClusterTime", time));
     }
@@ -32,6 +34,8 @@ record Reader(MongoClient client, BsonDocument readConcern) {
     void scan(String database, String collection, Consumer<RawBsonDocument> each) {
         BsonDocument find = new BsonDocument("find", new BsonString(collection))
                 .append("hint", new BsonDocument("$natural", new BsonInt32(1)));
+        // Only a cursor's first batch waits for prepared transactions, so first pass every document in one.
+        read(database, find.clone().append("filter", MATCHES_NOTHING), _ -> {});
         read(database, find, each);
     }
 
