@@ -9,12 +9,13 @@ import cutline.archive.ArchiveView;
 import cutline.archive.Sources;
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
+import cutline.bson.Fields;
 import cutline.fold.Folded;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Part;
-import cutline.restore.target.Fields;
 import cutline.restore.target.Indexes;
+import cutline.restore.target.InsertOptions;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
@@ -146,7 +147,7 @@ public final class Builder {
     private void insert(List<Folded> batch) {
         List<RawBsonDocument> documents = Lists.transform(batch, document -> new RawBsonDocument(document.bytes()));
         BsonDocument insert = Fields.of("insert", collection.name(), "documents", documents, "ordered", false);
-        insert.putAll(Fields.asTheyWere(collection));
+        insert.putAll(InsertOptions.asTheyWere(collection));
         run(insert);
     }
 
