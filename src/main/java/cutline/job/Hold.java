@@ -30,6 +30,7 @@ public final class Hold {
     private final AtomicInteger waiters = new AtomicInteger();
     private volatile Row<Lease> row;
     private volatile Duration lastProgress;
+    private volatile Duration lastRenewal;
     private volatile long bytesDone;
     private volatile long bytesTotal;
     private volatile String note = "";
@@ -41,6 +42,7 @@ public final class Hold {
         this.claim = claimed.value();
         this.row = claimed;
         this.lastProgress = clock.uptime();
+        this.lastRenewal = lastProgress;
         this.bytesRead = new AtomicLong(claim.progress().bytesRead());
         this.bytesDone = claim.progress().bytesDone();
         this.bytesTotal = claim.progress().bytesTotal();
@@ -157,6 +159,10 @@ public final class Hold {
         control.bulletin().ring("released " + claim.job());
     }
 
+    Duration sinceRenewal() {
+        return clock.since(lastRenewal);
+    }
+
     Duration sinceProgress() {
         return waiters.get() > 0 ? Duration.ZERO : clock.since(lastProgress);
     }
@@ -168,6 +174,8 @@ public final class Hold {
 
     void write(UnaryOperator<Lease> change) {
         Progress progress = new Progress(bytesDone, bytesTotal, bytesRead.get(), note);
+        Duration sent = clock.uptime();
         row = control.leases().change(row, lease -> change.apply(lease.with(progress)));
+        lastRenewal = sent;
     }
 }

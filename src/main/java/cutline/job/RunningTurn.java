@@ -3,6 +3,7 @@ package cutline.job;
 import cutline.base.Clock;
 import cutline.base.Fenced;
 import cutline.control.Lease;
+import cutline.control.Leases;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -70,9 +71,11 @@ public final class RunningTurn {
         stop(reason, UnaryOperator.identity());
     }
 
-    /** Stops a turn whose job has ended, so that there is nothing to hand over. */
+    /** Stops a turn whose job has ended. That is worth an event only if it ended while this holder was away. */
     public void abandon() {
-        hold().lose(new Fenced("the job has ended", hold().token()));
+        if (hold().sinceRenewal().compareTo(Leases.TERM) < 0) {
+            hold().lose(new Fenced("the job has ended", hold().token()));
+        }
         stop("the job has ended");
     }
 
