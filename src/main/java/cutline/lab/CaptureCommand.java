@@ -33,7 +33,7 @@ final class CaptureCommand implements Runnable {
 
     @Override
     public void run() {
-        try (MongoClient client = cluster.connect()) {
+        try (MongoClient client = cluster.connectToOneRouter()) {
             Judge judge = new Judge(client);
             Snapshot snapshot = time == null ? judge.now() : judge.at(time.bson());
             snapshot.save(file);

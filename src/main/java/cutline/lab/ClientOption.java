@@ -1,9 +1,12 @@
 package cutline.lab;
 
+import com.mongodb.ConnectionString;
+import com.mongodb.MongoClientSettings;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
 import cutline.cli.input.MongoUris;
 import cutline.cli.input.WrongUsage;
+import cutline.mongo.SameServer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -18,9 +21,21 @@ final class ClientOption {
     String uri;
 
     MongoClient connect() {
+        return MongoClients.create(parsed());
+    }
+
+    /** For the judge, which drives its cursors by hand. */
+    MongoClient connectToOneRouter() {
+        return MongoClients.create(MongoClientSettings.builder()
+                .applyConnectionString(parsed())
+                .applyToClusterSettings(cluster -> cluster.serverSelector(new SameServer()))
+                .build());
+    }
+
+    private ConnectionString parsed() {
         if (uri == null || uri.isBlank()) {
             throw new WrongUsage("name the cluster with --cluster URI or CUTLINE_CLUSTER");
         }
-        return MongoClients.create(MongoUris.parse("--cluster", uri));
+        return MongoUris.parse("--cluster", uri);
     }
 }

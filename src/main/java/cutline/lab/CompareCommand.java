@@ -32,7 +32,7 @@ final class CompareCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         Snapshot expected = load();
-        try (MongoClient client = cluster.connect()) {
+        try (MongoClient client = cluster.connectToOneRouter()) {
             List<String> differences = new Judge(client).compare(expected);
             output.result(
                     Json.object("equal", differences.isEmpty(), "differences", differences),

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps to one router for as long as it answers. The driver would choose afresh for each command, and a
  * {@link RawCursor}'s {@code getMore} is a command that only the router which opened the cursor can serve.
  */
-final class SameServer implements ServerSelector {
+public final class SameServer implements ServerSelector {
     private @Nullable ServerAddress chosen;
 
     @Override
