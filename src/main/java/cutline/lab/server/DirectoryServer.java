@@ -66,6 +66,8 @@ public final class DirectoryServer implements AutoCloseable {
         HttpConfiguration http = new HttpConfiguration();
         http.setSendServerVersion(false);
         http.setInputBufferSize(INPUT_BUFFER_BYTES);
+        // The cache takes 100 KB a connection, and a restore of 48 shards opens over 4,000.
+        http.setHeaderCacheSize(0);
         // Signatures cover headers as they were sent, and S3Request does its own decoding of keys such as "100%".
         http.setHeaderCacheCaseSensitive(true);
         http.setUriCompliance(UriCompliance.DEFAULT.with("S3", UriCompliance.Violation.AMBIGUOUS_PATH_ENCODING));
