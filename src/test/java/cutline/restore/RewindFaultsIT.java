@@ -3,7 +3,6 @@ package cutline.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoCommandException;
 import cutline.control.Control;
@@ -19,8 +18,6 @@ import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.ReplicaSet;
 import cutline.lab.sandbox.Sandbox;
 import cutline.mongo.Cluster;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import org.bson.BsonBoolean;
@@ -38,7 +35,6 @@ final class RewindFaultsIT {
     static final Lab LAB = new Lab();
 
     private static final int DOCUMENTS = 24_000;
-    private static final Duration TIME_TO_DO_HARM = Duration.ofSeconds(4);
     private static final String SLOW_INSERTS = "failCommands: ['insert'], blockConnection: true, blockTimeMS: 700";
 
     private static Sandbox sandbox;
@@ -78,7 +74,6 @@ final class RewindFaultsIT {
     @Test
     void aPausedWorkerIsReplacedAndWritesNothingOnWaking() {
         Cli.Running rewind = startSlowly();
-        String host = lease(shard).orElseThrow().claimed().host();
         Child stale = holder(shard);
         stale.pause();
 
@@ -88,13 +83,8 @@ final class RewindFaultsIT {
 
         shop.update("orders", "{}", "{$set: {afterwards: 1}}");
         Snapshot afterwards = shop.remember();
-        Instant woken = Instant.now();
         stale.resume();
-        // A worker that first learns of the restore's end stops without an event, so its agent's heartbeat is awaited.
-        Await.until(
-                "the stale agent to run",
-                () -> control.agents().get(host).orElseThrow().writtenAt().isAfter(woken));
-        Uninterruptibles.sleepUninterruptibly(TIME_TO_DO_HARM);
+        Await.until("the stale worker to stop", () -> events(id).contains("token 1 stopped"));
         shop.remember();
         shop.restoring().assertHolds(afterwards);
     }
