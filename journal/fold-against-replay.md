@@ -16,7 +16,7 @@ documents, one shard of three on 8 busy cores, single runs.
 | The same at w:1 | 590 | 6.4 hours |
 | 1,000 a command, one connection | 4,700 | 48 minutes |
 | 1,000 a command, four connections | 7,600 | 30 minutes |
-| Fold outside the database, and insert each document once | See [the fold's own figures](../docs/performance.md) | About a minute of one core |
+| Fold outside the database, from merged layers (measured later, in the product) | 240,000 or more | Under a minute |
 
 ## Choice
 

@@ -52,3 +52,6 @@ It errs towards the server's, because a wrong refusal would stop every backup an
 ## Not covered
 One `_id` on two shards stops migrations, so it stays in `OtherTargetsIT`. A transaction is prepared across the start of a backup only by
 chance. The data is about 15 MB.
+
+MongoDB itself crashed three times in these runs: an 8.0 router, an 8.0 shard with a reshard left waiting, and a 7.0 `movePrimary`.
+The tests now avoid those cases.

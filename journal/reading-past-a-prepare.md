@@ -9,7 +9,7 @@ on the member that was being copied.
 We had relied on a measured fact: a snapshot read waits for a transaction prepared at or before its time. That holds for
 a `find`. A `getMore` on the same cursor does not wait, and returns the document as it was. The chunk was dated after the
 transaction's commit timestamp, so the fold took the old document as the newer fact. No test had met this, because a healthy
-transaction is prepared for milliseconds, and the small collections that the test load's transactions touch fit in one batch.
+transaction is prepared for milliseconds, and the test load's transactions touch only small collections.
 
 `PreparedTransactionIT` now holds a decision back while the copy passes its documents. It failed before the change.
 
