@@ -36,6 +36,7 @@ No restore that reported success differed from its snapshot in documents, indexe
 It also stopped MongoDB twice, and the workload now steps round both:
 - An 8.0.23 router aborted on an invariant while routing an update to a sharded collection. It has not since replacements lost their
   empty field name.
+- MongoDB 8.0.23 crashed once with a reshard left waiting.
 - A 7.0.34 shard aborted while cloning for `movePrimary`, apparently a capped collection left over its cap by `collMod`.
 
 ## Wrong guesses
@@ -52,6 +53,3 @@ It errs towards the server's, because a wrong refusal would stop every backup an
 ## Not covered
 One `_id` on two shards stops migrations, so it stays in `OtherTargetsIT`. A transaction is prepared across the start of a backup only by
 chance. The data is about 15 MB.
-
-MongoDB itself crashed three times in these runs: an 8.0 router, an 8.0 shard with a reshard left waiting, and a 7.0 `movePrimary`.
-The tests now avoid those cases.
