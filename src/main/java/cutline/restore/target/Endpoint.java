@@ -7,6 +7,8 @@ import com.mongodb.ReadConcern;
 import com.mongodb.TransactionOptions;
 import com.mongodb.WriteConcern;
 import com.mongodb.client.ClientSession;
+import com.mongodb.connection.ServerDescription;
+import com.mongodb.connection.TopologyVersion;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
@@ -25,9 +27,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;
+import org.bson.types.ObjectId;
 
 /**
  * A router or a group's primary, as a restore talks to it. Commands must be safe to repeat: passing errors are retried
@@ -167,19 +172,18 @@ public final class Endpoint {
     /** A frozen process would hold a call with no time limit for ever, so the call ends when another one takes its place. */
     private <T> T watched(Supplier<T> call) {
         pulse.run();
+        // Noted before the call: by the first probe, a successor may already be the one that answers.
+        Set<ObjectId> addressees = likelyAddressees();
         FutureTask<T> task = new FutureTask<>(call::get);
         Thread.startVirtualThread(task);
         try {
-            BsonValue addressee = null;
             while (true) {
                 try {
                     return task.get(WATCH_EVERY.toMillis(), TimeUnit.MILLISECONDS);
                 } catch (TimeoutException stillRunning) {
-                    BsonValue answering = process();
-                    if (addressee != null && !addressee.equals(answering)) {
+                    if (!addressees.contains(process())) {
                         throw new MongoException("another server has taken the place of the one that was asked");
                     }
-                    addressee = answering;
                     pulse.run();
                 }
             }
@@ -192,10 +196,21 @@ public final class Endpoint {
         }
     }
 
-    private BsonValue process() {
+    /** Taken from what the driver knows where it can be, which costs no round trip. */
+    private Set<ObjectId> likelyAddressees() {
+        Set<ObjectId> known = server.client().getClusterDescription().getServerDescriptions().stream()
+                .filter(ServerDescription::isPrimary)
+                .flatMap(primary -> Stream.ofNullable(primary.getTopologyVersion()))
+                .map(TopologyVersion::getProcessId)
+                .collect(Collectors.toSet());
+        return known.isEmpty() ? Set.of(process()) : known;
+    }
+
+    private ObjectId process() {
         return server.run(Server.ADMIN, Server.command("hello"), HELLO_LIMIT)
                 .getDocument("topologyVersion")
-                .getObjectId("processId");
+                .getObjectId("processId")
+                .getValue();
     }
 
     private boolean isAnonymous() {
