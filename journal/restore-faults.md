@@ -71,3 +71,8 @@ All were taken on a shared 32-core machine with a load average of 50-120, with 2
 In that slow case the shards' logs show clients' transactions, one idle and others queued behind the block's barrier, until the
 server aborted them. It looks like a deadlock between cross-shard transactions and the barriers of two shards. So a block that
 has waited 2 s now aborts the idle transactions; `OpenTransactionIT` holds one open on purpose.
+
+One later run of the frozen-primary test never ended. A long call is watched by asking who the primary is each second, and the
+first answer was taken for the server that had been called. When the driver learned of the election just after sending, that was
+already the successor, so the change was never seen. The server is now noted before the call. The restore then ended 31 and 34 s
+after the freeze.
