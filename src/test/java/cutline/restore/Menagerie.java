@@ -105,6 +105,7 @@ final class Menagerie {
         insert("ranged", 200, i -> "{_id: %d, k: %d, j: 1}".formatted(i, i - 20));
 
         run("{create: 'french', collation: {locale: 'fr', strength: 2}}");
+        run("{createIndexes: 'french', indexes: [{key: {legacy: 1}, name: 'legacy', v: 1}]}");
         admin("{shardCollection: 'zoo.french', key: {k: 1}, unique: true, collation: {locale: 'simple'}}");
         run("{createIndexes: 'french', indexes: [{key: {w: 1}, name: 'fr'},"
                 + " {key: {w: -1}, name: 'bytes', collation: {locale: 'simple'}}]}");

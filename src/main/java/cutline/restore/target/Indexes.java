@@ -112,11 +112,12 @@ public record Indexes(Endpoint group, Name name, UUID uuid) {
         return portable(stored, source.options().containsKey(COLLATION));
     }
 
-    /** A stored index with no collation compares bytes, but a new one would take its collection's. */
+    /** A stored index with no collation compares bytes, but a new one would take its collection's, unless it is version 1. */
     private static BsonDocument portable(BsonDocument stored, boolean collectionHasCollation) {
         BsonDocument spec = withoutCollationVersion(stored);
         spec.remove("ns");
-        if (collectionHasCollation && !spec.containsKey(COLLATION)) {
+        boolean canHaveCollation = !spec.isNumber("v") || spec.getNumber("v").intValue() > 1;
+        if (collectionHasCollation && canHaveCollation && !spec.containsKey(COLLATION)) {
             spec.put(COLLATION, Fields.of("locale", "simple"));
         }
         return spec;
