@@ -76,3 +76,8 @@ One later run of the frozen-primary test never ended. A long call is watched by 
 first answer was taken for the server that had been called. When the driver learned of the election just after sending, that was
 already the successor, so the change was never seen. The server is now noted before the call. The restore then ended 31 and 34 s
 after the freeze.
+
+The next run failed differently, and cleanly: the log did not reach the present. A client's two-phase commit had spent 138 s waiting
+for an acknowledgement from the frozen process, so its transaction stayed prepared on the new primary. Cutline cannot decide another
+client's transaction, and the test was wrong to require success then. It now wakes the primary if the restore has finished filling
+and a transaction has been prepared for 40 s, and still requires an exact result.

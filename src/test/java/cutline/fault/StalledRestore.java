@@ -2,6 +2,7 @@ package cutline.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.mongodb.client.model.Filters;
 import cutline.control.Holder;
 import cutline.fault.FailPoints.Trap;
 import cutline.kit.Lab;
@@ -12,6 +13,8 @@ import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.ReplicaSet;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import org.bson.conversions.Bson;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -85,15 +88,20 @@ abstract class StalledRestore {
         restores.wreck();
         ReplicaSet shard = drill.cluster.group(Drill.SHARD);
         Node primary = shard.primary();
+        List<Node> survivors = drill.cluster.members().stream()
+                .filter(member -> !member.equals(primary))
+                .toList();
         Trap write = FailPoints.delayNext(primary, workersWrite, TIME_TO_DO_HARM);
         String restore = restores.start(method);
         write.awaitHit();
         primary.pause();
         Instant frozen = Instant.now();
         try {
-            restores.awaitEnd(restore);
+            Await.until(
+                    "the end of " + restore, () -> drill.hasEnded(restore) || waitsOnlyForMongoDb(restore, survivors));
             Drill.report(
-                    "ended after ms", Duration.between(frozen, Instant.now()).toMillis());
+                    drill.hasEnded(restore) ? "ended after ms" : "held up by a prepared transaction after ms",
+                    Duration.between(frozen, Instant.now()).toMillis());
         } finally {
             primary.resume();
         }
@@ -101,6 +109,25 @@ abstract class StalledRestore {
         shard.awaitHealthy();
 
         restores.requireExact(restore);
+    }
+
+    /**
+     * MongoDB may send a client's commit to the frozen process and wait for it for ever. That transaction stays prepared,
+     * so no later time exists to switch at. The restore must still have done all of its filling without the frozen primary.
+     */
+    private static boolean waitsOnlyForMongoDb(String restore, List<Node> survivors) {
+        Bson stuck = Filters.and(
+                Filters.eq("state", "prepared"),
+                Filters.lt("lastWriteDate", Instant.now().minus(STALL)));
+        return drill.lease(restore, Drill.CONFIG)
+                        .filter(leader -> leader.progress().note().contains("waiting for the log"))
+                        .isPresent()
+                && survivors.stream()
+                        .anyMatch(member -> member.client()
+                                        .getDatabase("config")
+                                        .getCollection("transactions")
+                                        .countDocuments(stuck)
+                                > 0);
     }
 
     private void wakeAfterTheEnd(String group, Node server, String lateCommand) {
