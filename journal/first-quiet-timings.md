@@ -1,6 +1,6 @@
 # What the first quiet timings found
 
-Until these, every time came from a busy shared machine. The [figures](../docs/performance.md) are single runs on an idle one.
+Until these, every time came from a busy shared machine. These were single runs on an idle one; the [manual](../docs/performance.md) has the repeated ones.
 
 ## One worker copied alone
 

@@ -74,17 +74,24 @@ public final class RunningTurn {
     /** Stops a turn whose job has ended. That is worth an event only if it ended while this holder was away. */
     public void abandon() {
         if (hold().sinceRenewal().compareTo(Leases.TERM) < 0) {
-            hold().lose(new Fenced("the job has ended", hold().token()));
+            end(hold().lose(new Fenced("the job has ended", hold().token())));
+        } else {
+            stop("the job has ended");
         }
-        stop("the job has ended");
     }
 
     private void stop(String reason, UnaryOperator<Lease> lastChange) {
         if (!hasEnded()) {
-            turn.giveUp(reason, lastChange);
-            worker.interrupt();
-            finished.complete(false);
+            end(turn.giveUp(reason, lastChange));
         }
+    }
+
+    /** A worker that has already given up is left to release its lease and say why. */
+    private void end(boolean stillWorking) {
+        if (stillWorking) {
+            worker.interrupt();
+        }
+        finished.complete(false);
     }
 
     private void keep() {

@@ -29,9 +29,10 @@ public record Turn(Job job, Hold hold) {
         return false;
     }
 
-    void giveUp(String reason, UnaryOperator<Lease> lastChange) {
+    /** False if another thread has given up already. */
+    boolean giveUp(String reason, UnaryOperator<Lease> lastChange) {
         if (!hold.lose(new Fenced(reason, hold.token()))) {
-            return;
+            return false;
         }
         try {
             hold.release(lastChange);
@@ -39,6 +40,7 @@ public record Turn(Job job, Hold hold) {
             LOG.debug("the lease was not released", e);
         }
         hold.post("token " + hold.token() + " stopped: " + reason);
+        return true;
     }
 
     private void runOrFail() {

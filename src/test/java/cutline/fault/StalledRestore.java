@@ -113,14 +113,14 @@ abstract class StalledRestore {
 
     /**
      * MongoDB may send a client's commit to the frozen process and wait for it for ever. That transaction stays prepared,
-     * so no later time exists to switch at. The restore must still have done all of its filling without the frozen primary.
+     * so no later time exists to switch at. A load must still have done all of its filling without the frozen primary.
      */
     private static boolean waitsOnlyForMongoDb(String restore, List<Node> survivors) {
         Bson stuck = Filters.and(
                 Filters.eq("state", "prepared"),
                 Filters.lt("lastWriteDate", Instant.now().minus(STALL)));
         return drill.lease(restore, Drill.CONFIG)
-                        .filter(leader -> leader.progress().note().contains("waiting for the log"))
+                        .filter(leader -> leader.progress().note().contains("reach the present"))
                         .isPresent()
                 && survivors.stream()
                         .anyMatch(member -> member.client()
