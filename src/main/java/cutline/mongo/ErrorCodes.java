@@ -8,6 +8,7 @@ public final class ErrorCodes {
     public static final int CURSOR_NOT_FOUND = 43;
     public static final int NAMESPACE_EXISTS = 48;
     public static final int TIME_LIMIT = 50;
+    public static final int INVALID_OPTIONS = 72;
     public static final int COMMAND_NOT_FOUND = 59;
     public static final int NO_REPLICATION_ENABLED = 76;
     public static final int CAPPED_POSITION_LOST = 136;

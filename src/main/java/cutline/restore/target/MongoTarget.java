@@ -115,6 +115,17 @@ public record MongoTarget(Hosts hosts) implements Target {
         boolean byView = name.holdsBuckets()
                 && !hosts.config("collections", Fields.of("_id", name)).isEmpty();
         BsonDocument drop = Fields.of("drop", (byView ? name.visible() : name).collection(), "collectionUUID", uuid);
+        if (!name.holdsBuckets()) {
+            dropIfPresent(name, drop);
+        } else if (!Rejected.unless(() -> dropIfPresent(name, drop), ErrorCodes.INVALID_OPTIONS)
+                && uuid.equals(collections(name.db()::equals).get(name))) {
+            // A 7.0 member takes no UUID for a time series, so there it can only be checked beforehand.
+            drop.remove("collectionUUID");
+            dropIfPresent(name, drop);
+        }
+    }
+
+    private void dropIfPresent(Name name, BsonDocument drop) {
         Rejected.unless(
                 () -> ddlEndpoint(name).change(name.db(), drop),
                 ErrorCodes.UUID_MISMATCH,
