@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
@@ -102,9 +103,10 @@ public final class LiveComparison {
                     return;
                 }
                 refreshLater();
-                if (find(cluster, name)
-                        .map(CollectionAt::uuid)
-                        .equals(find(recent, name).map(CollectionAt::uuid))) {
+                Optional<UUID> compared = find(cluster, name).map(CollectionAt::uuid);
+                // A drop in flight is whole in the store and not yet in the cluster, so an absence has to last.
+                boolean settled = compared.isPresent() || attempt == TRIES - 1;
+                if (settled && compared.equals(find(recent, name).map(CollectionAt::uuid))) {
                     differences.add(difference.get());
                     return;
                 }
