@@ -2,7 +2,7 @@ package cutline.restore.load;
 
 import cutline.base.Clock;
 import cutline.restore.load.FillProgress.Open;
-import cutline.restore.steps.Shift;
+import cutline.restore.steps.Notebook;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -15,7 +15,7 @@ import java.util.TreeMap;
 final class FillTracker {
     private static final Duration SAVE_EVERY = Duration.ofSeconds(1);
 
-    private final Shift shift;
+    private final Notebook notebook;
     private final Clock clock;
     private final int collections;
     private final Map<Integer, Open> open = new TreeMap<>();
@@ -28,9 +28,9 @@ final class FillTracker {
     private Duration lastSaved;
     private boolean savedAsInserted;
 
-    FillTracker(Shift shift, Clock clock, int collections) {
-        FillProgress saved = shift.saved(FillProgress.class).orElse(FillProgress.START);
-        this.shift = shift;
+    FillTracker(Notebook notebook, Clock clock, int collections) {
+        FillProgress saved = notebook.saved(FillProgress.class).orElse(FillProgress.START);
+        this.notebook = notebook;
         this.clock = clock;
         this.collections = collections;
         this.inherited = new ArrayDeque<>(saved.open());
@@ -79,7 +79,7 @@ final class FillTracker {
     synchronized void save() {
         savedAsInserted = allInserted();
         report();
-        shift.save(
+        notebook.save(
                 new FillProgress(next, List.copyOf(open.values()), savedAsInserted, counted, verified, verifiedBytes));
         lastSaved = clock.uptime();
     }
@@ -96,7 +96,7 @@ final class FillTracker {
                 + open.values().stream()
                         .mapToLong(position -> position.fingerprint().bytes())
                         .sum();
-        shift.hold().report(done, allInserted() ? done : Math.max(done, expectedBytes));
+        notebook.hold().report(done, allInserted() ? done : Math.max(done, expectedBytes));
     }
 
     private boolean allInserted() {

@@ -8,9 +8,11 @@ import cutline.restore.plan.Name;
 import cutline.restore.plan.Planned;
 import cutline.restore.steps.Crew;
 import cutline.restore.steps.Ending;
+import cutline.restore.steps.Notebook;
 import cutline.restore.steps.Shift;
 import cutline.restore.steps.Swap;
 import cutline.restore.target.Assignment;
+import cutline.restore.target.Endpoint;
 import cutline.restore.target.Hosts;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +60,12 @@ public record Staging(Assignment job, String task, List<Planned> collections) {
 
     /** For every group's holder, when it is given {@link #task}. */
     public void fill(Shift shift) {
-        new Filler(job, collections, shift).run();
+        fill(new Endpoint(job.site().place().primary(), job.hold()::progressed), shift);
+    }
+
+    /** Puts the group's share into {@code server}, and leaves a {@link FillProgress} in {@code notebook}. */
+    public void fill(Endpoint server, Notebook notebook) {
+        new Filler(job, collections, notebook).run(server);
     }
 
     private Swap.Staged staged(Planned collection, Map<Name, UUID> live) {
