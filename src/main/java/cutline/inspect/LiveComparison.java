@@ -3,6 +3,7 @@ package cutline.inspect;
 import com.google.common.collect.Iterables;
 import com.mongodb.MongoCommandException;
 import com.mongodb.MongoNamespace;
+import com.mongodb.MongoSocketReadTimeoutException;
 import com.mongodb.client.model.Filters;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
@@ -25,7 +26,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.UUID;
 import java.util.function.Consumer;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
@@ -92,36 +92,47 @@ public final class LiveComparison {
         return namespaces;
     }
 
-    /** DDL makes the server refuse older snapshots, and one in flight shows half done, so those get a newer time. */
+    /** DDL makes the server refuse older snapshots, or answer them from the wrong shards, so those get a newer time. */
     private void compareWithRetries(MongoNamespace name, IdRange range) {
-        String obstacle = "it kept being dropped or renamed";
-        for (int attempt = 0; attempt < TRIES; attempt++) {
-            try {
-                ClusterAt cluster = recent();
-                Optional<String> difference = compare(cluster, name, range);
-                if (difference.isEmpty()) {
-                    return;
-                }
-                refreshLater();
-                Optional<UUID> compared = find(cluster, name).map(CollectionAt::uuid);
-                // A drop in flight is whole in the store and not yet in the cluster, so an absence has to last.
-                boolean settled = compared.isPresent() || attempt == TRIES - 1;
-                if (settled && compared.equals(find(recent, name).map(CollectionAt::uuid))) {
-                    differences.add(difference.get());
-                    return;
-                }
-            } catch (MongoCommandException e) {
-                if (e.getCode() == ErrorCodes.UNAUTHORIZED) {
-                    throw e;
-                }
-                obstacle = e.getErrorMessage();
-                refreshLater();
-            } catch (MissingObject e) { // Compaction has replaced it.
-                obstacle = String.valueOf(e.getMessage());
-                refreshLater();
-            }
+        Optional<String> obstacle = compareOnce(name, range);
+        for (int attempt = 1; attempt < TRIES && obstacle.isPresent(); attempt++) {
+            refreshLater();
+            obstacle = compareOnce(name, range);
         }
-        skipped.add(name + range.describe() + ": " + obstacle);
+        obstacle.ifPresent(reason -> skipped.add(name + range.describe() + ": " + reason));
+    }
+
+    /** Returns what kept it from an answer, if anything did. */
+    private Optional<String> compareOnce(MongoNamespace name, IdRange range) {
+        try {
+            ClusterAt cluster = recent();
+            Optional<String> difference = compare(cluster, name, range);
+            Optional<String> ddl = difference.flatMap(_ -> ddlSince(cluster, name));
+            if (ddl.isEmpty()) {
+                difference.ifPresent(differences::add);
+            }
+            return ddl;
+        } catch (MongoCommandException e) {
+            if (e.getCode() == ErrorCodes.UNAUTHORIZED) {
+                throw e;
+            }
+            return Optional.of(e.getErrorMessage());
+        } catch (MongoSocketReadTimeoutException e) { // A DDL command holds reads back while it commits.
+            return Optional.of("the cluster did not answer in time");
+        } catch (MissingObject e) { // Compaction has replaced it.
+            return Optional.of(String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** The store shows a DDL command as whole or absent, and a router may show it half done. Ask after the read. */
+    private Optional<String> ddlSince(ClusterAt cluster, MongoNamespace name) {
+        Optional<String> command = cluster.ddlInFlight(name.getDatabaseName(), name.getCollectionName());
+        if (command.isPresent()) {
+            return command.map(operation -> "it was in the middle of " + operation);
+        }
+        return cluster.isSharded() && Route.hasChangedSince(cluster.time(), router, name)
+                ? Optional.of("it has been dropped, renamed, sharded or moved since the newest restorable time")
+                : Optional.empty();
     }
 
     private Optional<String> compare(ClusterAt cluster, MongoNamespace name, IdRange range) {

@@ -141,6 +141,11 @@ public final class ClusterAt {
                         .map(named -> assembly.describe(named, home, ids)));
     }
 
+    /** The DDL command that the name was inside, if any. The servers themselves may show such a name half changed. */
+    public Optional<String> ddlInFlight(String db, String name) {
+        return primaryShard(db).map(this::home).flatMap(home -> home.ddlInFlight(db, name));
+    }
+
     /** Without the views of time series, which come and go with their buckets. */
     public List<ViewAt> views() {
         return Parallel.map(GROUPS_AT_ONCE, databases(), database -> views(database.name())).stream()

@@ -1,11 +1,14 @@
 package cutline.past;
 
+import cutline.oplog.Namespaces;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
 
@@ -22,6 +25,7 @@ final class DdlInFlight {
     private final Map<String, UUID> heirs = new HashMap<>();
     private final Map<String, String> dataShards = new HashMap<>();
     private final Map<String, BsonDocument> droppedDatabases = new HashMap<>();
+    private final Map<String, String> commands = new HashMap<>();
 
     DdlInFlight(GroupCatalog primary) {
         for (BsonDocument coordinator :
@@ -30,6 +34,11 @@ final class DdlInFlight {
             String operation = id.getString("operationType").getValue(); // Such as dropCollection_V2.
             String namespace = id.getString("namespace").getValue();
             String phase = coordinator.getString("phase", new BsonString("")).getValue();
+            String command = operation.replaceFirst("_V\\d+$", "");
+            commands.put(namespace, command);
+            if (coordinator.isString("to")) {
+                commands.put(coordinator.getString("to").getValue(), command);
+            }
             if (operation.startsWith("dropCollection") && coordinator.isDocument("collInfo")) {
                 dropping.add(Routing.uuid(coordinator.getDocument("collInfo")));
             } else if (operation.startsWith("dropDatabase") && phase.equals("drop")) {
@@ -40,6 +49,14 @@ final class DdlInFlight {
                 dataShards.put(namespace, coordinator.getString("dataShard").getValue());
             }
         }
+    }
+
+    /** The command, of whatever kind, that had hold of a collection or of its database. */
+    Optional<String> commandOn(String db, String collection) {
+        String visible = db + "." + collection.replaceFirst("^" + Pattern.quote(Namespaces.BUCKETS_PREFIX), "");
+        return Stream.of(db + "." + collection, visible, db)
+                .flatMap(name -> Stream.ofNullable(commands.get(name)))
+                .findFirst();
     }
 
     /** Whether a local collection that the config group does not list is the remains of a sharded one. */

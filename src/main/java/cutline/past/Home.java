@@ -71,6 +71,10 @@ final class Home {
         return home;
     }
 
+    Optional<String> ddlInFlight(String db, String collection) {
+        return inFlight.commandOn(db, collection);
+    }
+
     Set<String> databases() {
         return databases;
     }

@@ -59,8 +59,8 @@ final class FreshViews implements Route {
     }
 
     @Override
-    public void prove(Crew crew) {
-        run(current -> current.prove(crew));
+    public void prove(Crew crew, ClusterTime blockedAt) {
+        run(current -> current.prove(crew, blockedAt));
     }
 
     @Override

@@ -91,7 +91,7 @@ record FakeRoute(World world, FakeTarget target, Orders orders, int shard, boole
     public void finish(Crew crew, ClusterTime blockedAt) {}
 
     @Override
-    public void prove(Crew crew) {
+    public void prove(Crew crew, ClusterTime blockedAt) {
         if (rewinds) {
             Switch.requireNoWrites(target, orders.require(SURVEY + round(crew)).horizon(), Set.copyOf(kept()));
         }

@@ -9,6 +9,7 @@ import cutline.restore.steps.Route;
 import cutline.restore.steps.Shift;
 import cutline.restore.steps.Swap;
 import cutline.restore.target.Assignment;
+import cutline.restore.target.FinalCheck;
 import cutline.restore.target.Furnishing;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +55,13 @@ public final class LoadRoute implements Route {
     @Override
     public void finish(Crew crew, ClusterTime blockedAt) {
         furnishing.furnish(crew);
+    }
+
+    @Override
+    public void prove(Crew crew, ClusterTime blockedAt) {
+        if (blocksWrites()) {
+            new FinalCheck(job).run(blockedAt);
+        }
     }
 
     @Override

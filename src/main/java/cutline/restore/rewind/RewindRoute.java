@@ -16,6 +16,7 @@ import cutline.restore.steps.Shift;
 import cutline.restore.steps.Swap;
 import cutline.restore.steps.Switch;
 import cutline.restore.target.Assignment;
+import cutline.restore.target.FinalCheck;
 import cutline.restore.target.Furnishing;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -111,9 +112,11 @@ public final class RewindRoute implements Route {
     }
 
     @Override
-    public void prove(Crew crew) {
+    public void prove(Crew crew, ClusterTime blockedAt) {
         if (blocksWrites()) {
-            Switch.requireNoWrites(job.target(), rounds(crew).provedAt(), Set.copyOf(kept()));
+            ClusterTime provedAt = rounds(crew).provedAt();
+            Switch.requireNoWrites(job.target(), provedAt, Set.copyOf(kept()));
+            new FinalCheck(job).run(provedAt);
         }
     }
 

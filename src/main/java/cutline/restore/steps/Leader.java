@@ -146,7 +146,7 @@ public final class Leader {
         swaps.perform();
         route.finish(crew, blockedAt());
         ClusterTime cleanAt = target.now();
-        route.prove(crew);
+        route.prove(crew, blockedAt());
         if (route.blocksWrites()) {
             swaps.requireNames();
             swaps.requireNoWrites(frozen);

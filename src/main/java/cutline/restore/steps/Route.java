@@ -28,7 +28,7 @@ public interface Route {
     void finish(Crew crew, ClusterTime blockedAt);
 
     /** The route's own proof. It runs after the moment for which success is claimed, so that it covers that moment. */
-    default void prove(Crew crew) {}
+    default void prove(Crew crew, ClusterTime blockedAt) {}
 
     /** Sentences for the operator, once the restore has succeeded. */
     List<String> remarks();

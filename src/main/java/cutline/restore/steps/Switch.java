@@ -51,9 +51,13 @@ public record Switch(Target target, Scope scope, List<Swap> swaps) {
     /** The block does not stop a client that logs in as {@code root}, and a stale leader may have lifted it. */
     public static void requireNoWrites(Target target, ClusterTime since, Set<UUID> collections) {
         target.writeSince(since, collections).ifPresent(write -> {
-            throw new Failure("a client got past the write block (" + write
-                    + "); stop the clients that log in with the root or restore role");
+            throw pastTheBlock(write);
         });
+    }
+
+    public static Failure pastTheBlock(String change) {
+        return new Failure("a client got past the write block (" + change
+                + "); stop the clients that log in with the root or restore role");
     }
 
     static <T> void each(Target target, List<T> items, Consumer<T> command) {

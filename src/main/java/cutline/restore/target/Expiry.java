@@ -15,15 +15,22 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
+import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
+import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps restored documents from expiring: TTL indexes are built with a time of 68 years, and get their own at the end. */
 public final class Expiry {
     public static final String SECONDS = "expireAfterSeconds";
     private static final BsonInt32 NEVER = new BsonInt32(Integer.MAX_VALUE);
+
+    /** Stands for the collection itself, as no index can have this name. */
+    private static final String WHOLE = "";
 
     private final Hosts hosts;
     private final Rows<Paused> paused;
@@ -67,6 +74,33 @@ public final class Expiry {
     static BsonDocument held(BsonDocument indexSpec) {
         indexSpec.replace(SECONDS, NEVER);
         return indexSpec;
+    }
+
+    /** Whether a logged {@code collMod} or index build does nothing but what {@link #settle} asks for. */
+    static boolean settles(BsonDocument command, CollectionAt collection, boolean keepPaused) {
+        Map<String, Long> wanted = new HashMap<>();
+        for (Rule rule : rulesOf(collection)) {
+            boolean absent = keepPaused && (rule.index() == null || rule.spec() != null);
+            if (!absent) {
+                wanted.put(Objects.toString(rule.index(), WHOLE), keepPaused ? NEVER.longValue() : rule.seconds());
+            }
+        }
+        Predicate<BsonDocument> isWanted =
+                spec -> Objects.equals(seconds(spec), wanted.get(CatalogEntry.indexName(spec)));
+        if (!command.containsKey("collMod")) {
+            return command.getArray("indexes", new BsonArray(List.of(command.getDocument("spec", command)))).stream()
+                    .map(BsonValue::asDocument)
+                    .allMatch(spec -> spec.containsKey(SECONDS) && isWanted.test(spec));
+        }
+        BsonDocument index = command.getDocument("index", new BsonDocument());
+        return Set.of("collMod", "index", SECONDS).containsAll(command.keySet())
+                && Set.of("name", SECONDS).containsAll(index.keySet())
+                && (!command.containsKey(SECONDS) || Objects.equals(seconds(command), wanted.get(WHOLE)))
+                && (!index.containsKey(SECONDS) || isWanted.test(index));
+    }
+
+    private static @Nullable Long seconds(BsonDocument definition) {
+        return definition.isNumber(SECONDS) ? definition.getNumber(SECONDS).longValue() : null;
     }
 
     /** Stops a live collection's documents from expiring, until it is settled. */

@@ -101,12 +101,20 @@ public final class Furnishing {
     }
 
     private void restoreScripts(Crew crew) {
-        blueprint
-                .scripts()
-                .forEach((name, source) -> new SmallTable(hosts.homeOf(name.db()), name, crew::check)
-                        .set(blueprint.past().documents(source, source.parts().getFirst()).toList().stream()
-                                .map(script -> RawDocument.of(script.bytes()).decode())
-                                .toList()));
+        for (Name name : blueprint.scripts().keySet()) {
+            new SmallTable(hosts.homeOf(name.db()), name, crew::check).set(scripts(blueprint, name));
+        }
+    }
+
+    /** What one database's {@code system.js} must hold. */
+    static List<BsonDocument> scripts(Blueprint blueprint, Name name) {
+        CollectionAt source = blueprint.scripts().get(name);
+        if (source == null) {
+            return List.of();
+        }
+        return blueprint.past().documents(source, source.parts().getFirst()).toList().stream()
+                .map(script -> RawDocument.of(script.bytes()).decode())
+                .toList();
     }
 
     /** Even an empty one would keep a database that did not exist in the list of databases. */

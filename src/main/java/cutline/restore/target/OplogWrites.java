@@ -4,6 +4,7 @@ import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.bson.Fields;
 import cutline.oplog.Namespaces;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -16,7 +17,8 @@ import org.bson.BsonRegularExpression;
 final class OplogWrites {
     private static final String LOCAL = "local";
     private static final String OPLOG = "oplog.rs";
-    private static final List<String> INDEX_COMMANDS = List.of("createIndexes", "startIndexBuild", "dropIndexes");
+    private static final List<String> INDEX_COMMANDS =
+            List.of("createIndexes", "startIndexBuild", "commitIndexBuild", "dropIndexes");
 
     private OplogWrites() {}
 
@@ -45,6 +47,20 @@ final class OplogWrites {
         return found.map(entry -> "a write to " + namespace(entry) + " at " + timeOf(entry));
     }
 
+    /** The commands that {@link #first} passes over, because the restore sends their like: it is for the caller to judge them. */
+    static List<BsonDocument> optionChanges(Endpoint group, ClusterTime time, Set<UUID> collections) {
+        List<BsonDocument> kinds = new ArrayList<>(builtLast());
+        kinds.add(Fields.of("o.collMod", Fields.of("$exists", true)));
+        BsonDocument filter = Fields.of(
+                "ts", Fields.of("$gt", time.bson()),
+                "op", "c",
+                "ui", Fields.of("$in", collections),
+                "fromMigrate", Fields.of("$ne", true),
+                "$or", kinds);
+        return group.all(
+                LOCAL, Fields.of("find", OPLOG, "filter", filter, "projection", Fields.of("ts", 1, "ui", 1, "o", 1)));
+    }
+
     /** The one kind of index that the restore itself builds during the switch; see {@link Expiry#isBuiltLast}. */
     private static List<BsonDocument> builtLast() {
         BsonRegularExpression buckets = new BsonRegularExpression("^" + Pattern.quote(Namespaces.BUCKETS_PREFIX));
@@ -52,7 +68,8 @@ final class OplogWrites {
         return List.of(
                 Fields.of("o.createIndexes", buckets, "o." + Expiry.SECONDS, present),
                 Fields.of("o.createIndexes", buckets, "o.spec." + Expiry.SECONDS, present),
-                Fields.of("o.startIndexBuild", buckets, "o.indexes." + Expiry.SECONDS, present));
+                Fields.of("o.startIndexBuild", buckets, "o.indexes." + Expiry.SECONDS, present),
+                Fields.of("o.commitIndexBuild", buckets, "o.indexes." + Expiry.SECONDS, present));
     }
 
     private static Optional<BsonDocument> oldest(Endpoint group, BsonDocument filter, BsonDocument projection) {

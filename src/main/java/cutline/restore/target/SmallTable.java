@@ -14,6 +14,10 @@ record SmallTable(Endpoint group, Name name, Runnable stillLeading) {
         return group.find(name.db(), name.collection(), new BsonDocument());
     }
 
+    boolean holds(List<BsonDocument> wanted) {
+        return Set.copyOf(read()).equals(Set.copyOf(wanted));
+    }
+
     /** Makes {@code wanted} its only documents. */
     void set(List<BsonDocument> wanted) {
         List<BsonDocument> present = read();

@@ -1,5 +1,6 @@
 package cutline.restore.target;
 
+import com.google.common.collect.Sets;
 import cutline.bson.Fields;
 import cutline.mongo.Server;
 import cutline.restore.plan.Blueprint;
@@ -9,8 +10,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.bson.BsonDocument;
+import org.bson.BsonNull;
 import org.bson.BsonString;
 
 /**
@@ -51,6 +54,28 @@ record Views(Hosts hosts, Blueprint blueprint, String operation, Runnable stillL
                 moveTimeSeriesView(staging, definition, collection.name(), present);
             }
         }
+    }
+
+    /** After {@link #define}: a view that is missing, surplus or defined otherwise. */
+    Optional<Name> firstWrong(Catalog live) {
+        Set<Name> present = Sets.filter(live.views().keySet(), blueprint.scope()::covers);
+        return Sets.symmetricDifference(present, wantedNames()).stream()
+                .findFirst()
+                .or(() -> blueprint.views().entrySet().stream()
+                        .filter(view -> !meaning(view.getValue().options())
+                                .equals(meaning(live.views().getOrDefault(view.getKey(), new BsonDocument()))))
+                        .map(Map.Entry::getKey)
+                        .findFirst());
+    }
+
+    /** As text, because the order of a pipeline's fields counts. */
+    private static String meaning(BsonDocument options) {
+        BsonDocument portable = Indexes.withoutCollationVersion(options);
+        BsonDocument meaning = new BsonDocument();
+        for (String field : List.of("viewOn", "pipeline", "collation")) {
+            meaning.put(field, portable.get(field, BsonNull.VALUE));
+        }
+        return meaning.toJson();
     }
 
     Set<Name> wantedNames() {

@@ -1,0 +1,126 @@
+package cutline.inspect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.mongodb.ConnectionString;
+import com.mongodb.client.MongoClient;
+import cutline.archive.Archive;
+import cutline.base.ClusterTime;
+import cutline.base.SystemClock;
+import cutline.kit.Lab;
+import cutline.lab.judge.Judge;
+import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.Child;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Node;
+import cutline.lab.sandbox.Sandbox;
+import cutline.mongo.Cluster;
+import cutline.store.ObjectStore;
+import cutline.store.StoreAddress;
+import cutline.store.Stores;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.bson.Document;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A DDL command makes a router's snapshot differ from the store. However long it lasts, that is no fault of the store. */
+class VerifyDuringDdlIT {
+    @RegisterExtension
+    static final Lab LAB = new Lab();
+
+    private static final int DOCUMENTS = 100;
+
+    private static Sandbox sandbox;
+    private static MongoClient client;
+
+    @BeforeAll
+    static void start() {
+        sandbox = LAB.sandbox(ClusterSpec.sharded(2).members(1).testCommands());
+        client = sandbox.cluster().client();
+        fill("lasting", "orders");
+        sandbox.init();
+        sandbox.cli().json("backup");
+    }
+
+    @Test
+    void aDropThatIsStalledIsNotADifference() {
+        fill("doomed", "first");
+        fill("doomed", "second");
+        Node primary = sandbox.cluster().shard(0).primary();
+        primary.admin(Document.parse("{configureFailPoint: 'failCommand', mode: 'alwaysOn', data: {errorCode: 6,"
+                + " failCommands: ['_shardsvrParticipantBlock'], failInternalCommands: true}}"));
+        CompletableFuture<Void> drop = CompletableFuture.runAsync(client.getDatabase("doomed")::drop);
+        Document live;
+        try {
+            Await.until(
+                    "the drop to pass its point of no return",
+                    () -> primary.client()
+                                    .getDatabase("config")
+                                    .getCollection("system.sharding_ddl_coordinators")
+                                    .countDocuments(new Document("phase", "drop"))
+                            > 0);
+            awaitLog();
+            live = sandbox.cli().json("verify").get("live", Document.class);
+            assertThat(drop).isNotDone();
+        } finally {
+            primary.admin(Document.parse("{configureFailPoint: 'failCommand', mode: 'off'}"));
+            drop.join();
+        }
+
+        assertThat(live.getList("differences", String.class)).isEmpty();
+        assertThat(live.getList("skipped", String.class))
+                .isNotEmpty()
+                .allMatch(line -> line.startsWith("doomed."))
+                .anyMatch(line -> line.contains("dropDatabase"));
+        assertThat(live.getInteger("documents")).isGreaterThanOrEqualTo(DOCUMENTS);
+    }
+
+    /** The router then reads only what the primary shard held of it. */
+    @Test
+    void aDropThatTheLogHasNotReachedIsNotADifference() {
+        fill("lasting", "brief");
+        awaitLog();
+        sandbox.agents().forEach(Child::pause);
+        try (ObjectStore store = open();
+                Cluster cluster =
+                        Cluster.connect(new ConnectionString(sandbox.cluster().uri()))) {
+            client.getDatabase("lasting").getCollection("brief").drop();
+
+            LiveComparison.Result result = new LiveComparison(
+                            new Archive(store),
+                            cluster.router(cluster.connector().hosts()),
+                            new SystemClock(),
+                            LiveComparison.PIECE_BYTES)
+                    .run(_ -> {});
+
+            assertThat(result.differences()).isEmpty();
+            assertThat(result.skipped()).singleElement().asString().startsWith("lasting.brief");
+        } finally {
+            sandbox.agents().forEach(Child::resume);
+        }
+    }
+
+    private static void fill(String db, String name) {
+        sandbox.cluster()
+                .admin(new Document("enableSharding", db)
+                        .append("primaryShard", sandbox.cluster().shard(0).name()));
+        sandbox.cluster()
+                .admin(new Document("shardCollection", db + "." + name).append("key", new Document("_id", "hashed")));
+        client.getDatabase(db)
+                .getCollection(name)
+                .insertMany(IntStream.range(0, DOCUMENTS)
+                        .mapToObj(id -> new Document("_id", id))
+                        .toList());
+    }
+
+    private static void awaitLog() {
+        sandbox.awaitRestorable(ClusterTime.of(new Judge(client).time()));
+    }
+
+    private static ObjectStore open() {
+        return Stores.open(
+                StoreAddress.parse(sandbox.store().url(), sandbox.store().endpoint()));
+    }
+}
