@@ -2,6 +2,7 @@ package cutline.restore;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Streams;
 import com.mongodb.MongoException;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoCollection;
@@ -169,6 +170,9 @@ final class MixedDdl {
     private Played playOn(Place place, List<String> templates) {
         String fresh = "n" + names++;
         List<String> commands = filledIn(templates, place, fresh);
+        if (wouldHangTheServer(place, commands)) {
+            return new Played(false, place.namespace() + " " + commands + " was left out");
+        }
         try {
             for (String command : commands) {
                 switch (command) {
@@ -186,6 +190,14 @@ final class MixedDdl {
         } catch (MongoException e) {
             return new Played(false, place.namespace() + " " + commands + " was refused with error " + e.getCode());
         }
+    }
+
+    /** A rename across databases copies, and for ever retries the duplicates that a {@code prepareUnique} index holds. */
+    private boolean wouldHangTheServer(Place place, List<String> commands) {
+        return commands.stream().anyMatch(command -> command.contains("to: 'spare."))
+                && Streams.stream(Menagerie.collection(cluster.client(), place.db(), place.name())
+                                .listIndexes(BsonDocument.class))
+                        .anyMatch(index -> index.containsKey("prepareUnique"));
     }
 
     private List<String> filledIn(List<String> templates, Place place, String fresh) {

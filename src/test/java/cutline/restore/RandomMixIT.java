@@ -28,6 +28,7 @@ import org.bson.Document;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -52,6 +53,14 @@ class RandomMixIT {
     @CsvSource({"2, 8.3.7", "3, 7.0.34", "4, 8.0.23", "5, 8.3.7", "6, 7.0.34", "7, 8.0.23"})
     void moreSeedsAndVersions(int seed, String version) {
         mix(seed, version, 8);
+    }
+
+    /** For seeds beyond those above: {@code -Dmix.seed=40 -Dmix.version=8.3.7}. */
+    @Tag("soak")
+    @Test
+    @EnabledIfSystemProperty(named = "mix.seed", matches = ".+")
+    void aChosenSeed() {
+        mix(Integer.getInteger("mix.seed"), System.getProperty("mix.version", ClusterSpec.DEFAULT_VERSION), 8);
     }
 
     void mix(int seed, String version, int count) {
