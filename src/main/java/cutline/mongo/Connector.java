@@ -10,12 +10,14 @@ import com.mongodb.WriteConcern;
 import com.mongodb.client.MongoClients;
 import com.mongodb.connection.ClusterConnectionMode;
 import com.mongodb.connection.ClusterSettings;
+import com.mongodb.connection.ConnectionPoolSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.bson.UuidRepresentation;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,9 @@ public final class Connector implements AutoCloseable {
     public static final Duration REPLY_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration IDLE_CONNECTION = Duration.ofMinutes(1);
+
+    /** With it the driver puts a time limit on every {@code getMore}, which the server refuses. No setting undoes it. */
+    private static final Pattern TIMEOUT_OPTION = Pattern.compile("(?i)(?<=[?&;])timeoutMS=[^&;]*[&;]?");
 
     private final ConnectionString uri;
     private final @Nullable MongoCredential credential;
@@ -37,7 +42,10 @@ public final class Connector implements AutoCloseable {
 
     /** Logs in with {@code credential} rather than as the URI says. */
     public Connector(ConnectionString uri, @Nullable MongoCredential credential) {
-        this.uri = uri;
+        this.uri = uri.getTimeout() == null
+                ? uri
+                : new ConnectionString(
+                        TIMEOUT_OPTION.matcher(uri.getConnectionString()).replaceAll(""));
         this.credential = credential;
         this.tls = Tls.of(uri);
     }
@@ -100,8 +108,9 @@ public final class Connector implements AutoCloseable {
                 .applyToSocketSettings(
                         socket -> socket.connectTimeout(CONNECT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                                 .readTimeout(REPLY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS))
-                .applyToConnectionPoolSettings(
-                        pool -> pool.maxConnectionIdleTime(IDLE_CONNECTION.toMillis(), TimeUnit.MILLISECONDS))
+                .applyToConnectionPoolSettings(pool -> pool.applySettings(ConnectionPoolSettings.builder()
+                        .maxConnectionIdleTime(IDLE_CONNECTION.toMillis(), TimeUnit.MILLISECONDS)
+                        .build()))
                 .applyToClusterSettings(cluster -> {
                     target.accept(cluster);
                     cluster.serverSelectionTimeout(CONNECT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);

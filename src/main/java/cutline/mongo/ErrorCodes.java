@@ -11,14 +11,15 @@ public final class ErrorCodes {
     public static final int INVALID_OPTIONS = 72;
     public static final int COMMAND_NOT_FOUND = 59;
     public static final int NO_REPLICATION_ENABLED = 76;
+    public static final int LOCK_FAILED = 107;
     public static final int CAPPED_POSITION_LOST = 136;
+    public static final int ZONE_STILL_IN_USE = 163;
     public static final int NOW_A_VIEW = 166;
-    public static final int ZONE_STILL_IN_USE = 171;
     public static final int QUERY_PLAN_KILLED = 175;
     public static final int SNAPSHOT_TOO_OLD = 239;
     public static final int SNAPSHOT_UNAVAILABLE = 246;
     public static final int UUID_MISMATCH = 361;
-    public static final int CANNOT_DROP_SHARD_KEY_INDEX = 366;
+    public static final int CANNOT_DROP_SHARD_KEY_INDEX = 370;
     public static final int TOO_LARGE_FOR_CACHE = 388;
     public static final int MIXED_SCHEMA = 408;
     public static final int DUPLICATE_KEY = 11000;

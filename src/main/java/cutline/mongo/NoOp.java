@@ -1,6 +1,9 @@
 package cutline.mongo;
 
+import com.mongodb.MongoCommandException;
 import cutline.base.ClusterTime;
+import dev.failsafe.Failsafe;
+import dev.failsafe.RetryPolicy;
 import java.time.Duration;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
@@ -10,6 +13,14 @@ import org.bson.BsonString;
 public final class NoOp {
     private static final Duration LIMIT = Duration.ofSeconds(3);
 
+    /** The server gives this command a millisecond to get its lock, so a busy one often turns it away. */
+    private static final RetryPolicy<Object> WHILE_LOCKED = RetryPolicy.builder()
+            .handleIf(thrown -> thrown instanceof MongoCommandException e && e.getCode() == ErrorCodes.LOCK_FAILED)
+            .withBackoff(Duration.ofMillis(2), Duration.ofMillis(100))
+            .withMaxAttempts(-1)
+            .withMaxDuration(Duration.ofSeconds(2))
+            .build();
+
     private NoOp() {}
 
     /**
@@ -18,7 +29,8 @@ public final class NoOp {
      */
     public static ClusterTime write(Server primary) {
         BsonDocument note = command().append("writeConcern", new BsonDocument("w", new BsonInt32(1)));
-        return ClusterTime.of(primary.run(Server.ADMIN, note, LIMIT).getTimestamp("operationTime"));
+        BsonDocument reply = Failsafe.with(WHILE_LOCKED).get(() -> primary.run(Server.ADMIN, note, LIMIT));
+        return ClusterTime.of(reply.getTimestamp("operationTime"));
     }
 
     /** It names no write concern. */

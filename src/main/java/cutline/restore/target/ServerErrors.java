@@ -11,12 +11,19 @@ import org.bson.BsonValue;
 
 /** Tells the errors that pass from those that stay. */
 public final class ServerErrors {
-    private static final Set<Integer> UNREACHABLE = Set.of(6, 7, 89, 133, 202, 384, 402, 9001);
+    private static final Set<Integer> UNREACHABLE = Set.of(6, 7, 89, 133, 202, 317, 384, 407, 9001, 56846, 91331);
     private static final Set<Integer> CHANGING_PRIMARY =
-            Set.of(64, 91, 134, 189, 211, 10107, 11600, 11602, 13435, 13436);
-    private static final Set<Integer> INTERRUPTED = Set.of(43, 50, 175, 237, 251, 262, 279, 11601);
-    private static final Set<Integer> STALE_ROUTING = Set.of(63, 150, 249, 272, 13388);
-    private static final Set<Integer> BUSY = Set.of(24, 46, 112, 117, 246, 285, 319, 365, 12586, 12587);
+            Set.of(64, 90, 91, 134, 189, 211, 10107, 11600, 11602, 13435, 13436);
+    private static final Set<Integer> INTERRUPTED =
+            Set.of(43, 50, 175, 237, 251, 262, 279, 290, 355, 453, 11601, 46841, 10045600);
+    private static final Set<Integer> STALE_ROUTING = Set.of(63, 150, 249, 250, 272, 343, 13388);
+    private static final Set<Integer> BUSY =
+            Set.of(24, 46, 107, 112, 117, 215, 246, 267, 285, 319, 365, 406, 412, 414, 12586, 12587);
+    private static final Set<Integer> OVERLOADED = Set.of(402, 433, 449, 450, 462);
+
+    /** The server's own word that an error passes, which also covers codes that are newer than the lists above. */
+    private static final Set<String> PASSING_LABELS =
+            Set.of("RetryableError", "RetryableWriteError", "SystemOverloadedError", "TransientTransactionError");
 
     private ServerErrors() {}
 
@@ -51,7 +58,11 @@ public final class ServerErrors {
                 || CHANGING_PRIMARY.contains(code)
                 || INTERRUPTED.contains(code)
                 || STALE_ROUTING.contains(code)
-                || BUSY.contains(code);
+                || BUSY.contains(code)
+                || OVERLOADED.contains(code)
+                || error.getArray("errorLabels", new BsonArray()).stream()
+                        .anyMatch(label ->
+                                PASSING_LABELS.contains(label.asString().getValue()));
         return passing
                 ? new MongoException(code, what + " was cut short: " + message(error))
                 : new Rejected("the target refused " + what + ": " + message(error) + " (" + code + ")", code);
