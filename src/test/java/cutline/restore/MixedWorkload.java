@@ -157,7 +157,7 @@ final class MixedWorkload {
             return times.isEmpty() ? Optional.empty() : Optional.of(judge.at(new RandomValues(random).oneOf(times)));
         });
         System.out.println("captured " + data);
-        return new Moment(data, judge.accounts());
+        return new Moment(data.withoutPartialIndexes(), judge.accounts());
     }
 
     private void migrate(RandomValues values) {

@@ -140,7 +140,7 @@ final class Catalog {
         for (Map<String, String> facts : byShard) {
             facts.forEach((name, value) -> {
                 boolean everywhere = byShard.stream().allMatch(other -> value.equals(other.get(name)));
-                agreed.put(name, everywhere ? value : "not the same on all shards");
+                agreed.put(name, everywhere ? value : Snapshot.DISPUTED);
             });
         }
         return agreed;
@@ -158,7 +158,7 @@ final class Catalog {
         for (BsonValue index : copy.getDocument("md").getArray("indexes")) {
             if (flag(index.asDocument(), "ready")) {
                 BsonDocument spec = index.asDocument().getDocument("spec");
-                facts.put("index " + text(spec, "name"), canonical(spec));
+                facts.put(Snapshot.INDEX + text(spec, "name"), canonical(spec));
             }
         }
         return facts;

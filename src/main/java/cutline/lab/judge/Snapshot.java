@@ -20,6 +20,8 @@ public record Snapshot(BsonTimestamp time, Map<String, Contents> namespaces) {
     static final String ZONES = "zones";
     static final String MIGRATIONS = "migrations";
     static final String BALANCING = "balancing";
+    static final String INDEX = "index ";
+    static final String DISPUTED = "not the same on all shards";
 
     private static final Set<String> SHARDING = Set.of(SHARD_KEY, ZONES, MIGRATIONS, BALANCING);
 
@@ -41,12 +43,22 @@ public record Snapshot(BsonTimestamp time, Map<String, Contents> namespaces) {
 
     /** For comparing a sharded cluster with a plain replica set. */
     public Snapshot withoutShardKeys() {
+        return keeping(fact -> !SHARDING.contains(fact.getKey()));
+    }
+
+    /** What a restore should give: it leaves out an index that some of the owning shards lacked. */
+    public Snapshot withoutPartialIndexes() {
+        return keeping(
+                fact -> !(fact.getKey().startsWith(INDEX) && fact.getValue().equals(DISPUTED)));
+    }
+
+    private Snapshot keeping(Predicate<Map.Entry<String, String>> fact) {
         return new Snapshot(
                 time,
                 Map.copyOf(Maps.transformValues(
                         namespaces,
                         contents -> new Contents(
-                                Maps.filterKeys(contents.facts(), name -> !SHARDING.contains(name)),
+                                Maps.filterEntries(contents.facts(), fact::test),
                                 contents.count(),
                                 contents.bytes(),
                                 contents.digest(),
