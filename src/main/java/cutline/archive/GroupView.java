@@ -36,10 +36,9 @@ public final class GroupView {
                 .filter(base -> base.group().equals(group.id()))
                 .sorted(Comparator.comparing(Base::time))
                 .toList();
-        this.unmergedSlices =
-                Suppliers.memoize(() -> archive.log(group.id()).between(layers.nextLogLink(), logTail).stream()
-                        .flatMap(link -> link.entries().stream())
-                        .toList());
+        this.unmergedSlices = Suppliers.memoize(() -> Slice.after(layers, archive.log(group.id()), logTail).stream()
+                .flatMap(slice -> slice.runs().stream())
+                .toList());
     }
 
     public Group group() {

@@ -1,9 +1,12 @@
 package cutline.chain;
 
+import cutline.base.Damaged;
 import cutline.base.Fenced;
 import cutline.store.MissingObject;
 import cutline.store.ObjectStore;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
@@ -52,13 +55,38 @@ public final class Chain<S extends Record, E extends Record> {
             found.add(last);
         }
         for (int i = 1; i < found.size(); i++) {
-            Link<S, E> link = found.get(i);
-            // A stale successor can leave its seal where a deleted link used to be.
-            if (found.get(i - 1).appends() != link.appends() - (link.seal() ? 0 : 1)) {
-                throw new MissingObject(links.key(link.index() - 1));
+            if (!leadsTo(found.get(i - 1), found.get(i))) {
+                throw new MissingObject(links.key(found.get(i).index() - 1));
             }
         }
         return found;
+    }
+
+    /** As {@link #between}, but it leaves out the links that are missing or damaged. */
+    public List<Link<S, E>> readableBetween(long from, Link<S, E> last) {
+        Deque<Link<S, E>> found = new ArrayDeque<>(last.index() >= from ? List.of(last) : List.of());
+        store.each(LongStream.range(from, last.index()).boxed().toList(), this::readableLink).reversed().stream()
+                .flatMap(Optional::stream)
+                .forEachOrdered(link -> {
+                    Link<S, E> next = found.getFirst();
+                    if (link.index() == next.index() - 1 ? leadsTo(link, next) : !link.seal()) {
+                        found.addFirst(link);
+                    }
+                });
+        return List.copyOf(found);
+    }
+
+    public Optional<Link<S, E>> readableLink(long index) {
+        try {
+            return links.get(index);
+        } catch (Damaged damaged) {
+            return Optional.empty();
+        }
+    }
+
+    /** A stale successor can leave its seal where a deleted link used to be. */
+    private static boolean leadsTo(Link<?, ?> link, Link<?, ?> next) {
+        return link.appends() == next.appends() - (next.seal() ? 0 : 1);
     }
 
     public Link<S, E> link(long index) {
@@ -82,12 +110,16 @@ public final class Chain<S extends Record, E extends Record> {
     /** The one field that can be read from a link of any chain. */
     public record LinkKind(boolean seal) {}
 
-    /** False if there is no such link any more. */
+    /** False if there is no such link any more. A damaged one may have been a seal, and so counts as one. */
     public static boolean isSeal(ObjectStore store, String linkKey) {
-        return StoredForm.of(LinkKind.class)
-                .get(store, linkKey)
-                .filter(LinkKind::seal)
-                .isPresent();
+        try {
+            return StoredForm.of(LinkKind.class)
+                    .get(store, linkKey)
+                    .filter(LinkKind::seal)
+                    .isPresent();
+        } catch (Damaged damaged) {
+            return true;
+        }
     }
 
     public String folder() {

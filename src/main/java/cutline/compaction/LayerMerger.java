@@ -2,9 +2,11 @@ package cutline.compaction;
 
 import cutline.archive.Archive;
 import cutline.archive.Layer;
+import cutline.archive.Layers;
 import cutline.archive.LogState;
 import cutline.archive.Manifest;
 import cutline.archive.RunSet;
+import cutline.archive.Slice;
 import cutline.base.ClusterTime;
 import cutline.base.Damaged;
 import cutline.chain.Chain;
@@ -22,6 +24,7 @@ import cutline.store.ObjectStore;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,20 +57,23 @@ public final class LayerMerger {
 
     /** Merges the oldest unmerged slices into one layer. True if more are waiting. */
     private boolean absorbSlices(Tiers tiers) {
-        long first = writer.state().nextLogLink();
+        Layers merged = writer.state();
         Link<LogState, RunRef> tail = log.tail();
-        if (tail.index() < first) {
+        if (tail.index() < merged.nextLogLink()) {
             return false;
         }
-        long last = first + MAX_LINKS_IN_A_LAYER - 1;
-        List<Link<LogState, RunRef>> waiting = log.between(first, tail.index() <= last ? tail : log.link(last));
-        long endSecond =
-                waiting.getFirst().state().settled().seconds() + tiers.medium().toSeconds();
-        List<Link<LogState, RunRef>> links = waiting.stream()
-                .takeWhile(link -> link.state().settled().seconds() <= endSecond)
+        Link<LogState, RunRef> last = LongStream.range(merged.nextLogLink() + MAX_LINKS_IN_A_LAYER - 1, tail.index())
+                .mapToObj(log::readableLink)
+                .flatMap(Optional::stream)
+                .findFirst()
+                .orElse(tail);
+        List<Slice> waiting = Slice.after(merged, log, last);
+        long endSecond = waiting.getFirst().settled().seconds() + tiers.medium().toSeconds();
+        List<Slice> slices = waiting.stream()
+                .takeWhile(slice -> slice.settled().seconds() <= endSecond)
                 .toList();
-        absorb(links.stream().flatMap(link -> link.entries().stream()).toList(), links.getLast());
-        return links.getLast().index() < tail.index();
+        absorb(slices.stream().flatMap(slice -> slice.runs().stream()).toList(), slices.getLast());
+        return slices.getLast().link() < tail.index();
     }
 
     /** Writes one piece of the merge that is due. False if none is. */
@@ -93,9 +99,9 @@ public final class LayerMerger {
         return due.isPresent();
     }
 
-    private void absorb(List<RunRef> slices, Link<LogState, RunRef> last) {
-        long next = last.index() + 1;
-        ClusterTime settled = last.state().settled();
+    private void absorb(List<RunRef> slices, Slice last) {
+        long next = last.link() + 1;
+        ClusterTime settled = last.settled();
         if (slices.isEmpty()) {
             writer.commit(state -> state.absorbing(next, settled, List.of()), List.of());
             return;

@@ -128,7 +128,7 @@ public final class ObjectCheck {
                 log.addAll(read(
                         name, needing(layer.oldest(), layer.newest()), damage, () -> group.runsOf(layer.manifest())));
             }
-            log.addAll(read(name, needing(ClusterTime.MIN, ClusterTime.MAX), damage, group::unmergedSlices));
+            log.addAll(group.unmergedSlices());
             log.forEach(run -> needed.add(new Needed(run, name, needing(run.oldest(), run.newest()))));
             needed.removeIf(each -> each.times().isEmpty());
             return needed;

@@ -1,5 +1,6 @@
 package cutline.inspect;
 
+import cutline.chain.Chain;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -13,7 +14,7 @@ final class SlotSet {
     }
 
     synchronized boolean contains(String key) {
-        return chainOf(key).get(numberOf(key));
+        return key.contains(Chain.SLOTS) && chainOf(key).get(numberOf(key));
     }
 
     synchronized long size() {

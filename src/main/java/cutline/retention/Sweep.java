@@ -7,9 +7,11 @@ import cutline.archive.Group;
 import cutline.archive.GroupView;
 import cutline.archive.Layers;
 import cutline.archive.LedgerState;
+import cutline.archive.LogState;
 import cutline.archive.Manifest;
 import cutline.archive.Outcome;
 import cutline.chain.Chain;
+import cutline.run.RunRef;
 import cutline.store.ObjectStore;
 import cutline.store.ObjectStore.Listed;
 import java.util.ArrayList;
@@ -104,7 +106,7 @@ public final class Sweep {
     }
 
     private void dropNamed(NavigableMap<String, Listed> objects, GroupView view, Layers layers, LedgerState ledger) {
-        Chain<?, ?> log = archive.log(group.id());
+        Chain<LogState, RunRef> log = archive.log(group.id());
         // Links are numbered downwards, so those from nextLogLink on come first.
         objects.subMap(log.folder() + Chain.LINKS, true, log.linkKey(layers.nextLogLink()), true)
                 .clear();
@@ -112,7 +114,9 @@ public final class Sweep {
         view.layersTail()
                 .reserved()
                 .forEach(slot -> objects.remove(archive.layers(group.id()).slotKey(slot)));
-        view.unmergedSlices().forEach(run -> objects.remove(run.object()));
+        // Not the view's own list, which passes over a link that cannot be read.
+        log.between(layers.nextLogLink(), view.logTail())
+                .forEach(link -> link.entries().forEach(run -> objects.remove(run.object())));
 
         List<String> manifests = new ArrayList<>(layers.manifests());
         ledger.backups().stream()

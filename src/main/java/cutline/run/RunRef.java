@@ -3,6 +3,7 @@ package cutline.run;
 import cutline.base.ClusterTime;
 import java.util.Collection;
 import java.util.List;
+import java.util.UUID;
 
 /**
  * Names a stored run, and says enough of it to plan a read without opening it.
@@ -23,6 +24,15 @@ public record RunRef(
         Key lastKey,
         ClusterTime oldest,
         ClusterTime newest) {
+    /**
+     * Stands for runs that are unknown, because {@code record}, which named them, cannot be read. They may hold any key,
+     * and every read of it fails with that name.
+     */
+    public static RunRef lostWith(String record, ClusterTime oldest, ClusterTime newest) {
+        Key afterAll = Key.of(new UUID(-1, -1), new byte[] {-1});
+        return new RunRef(record, 1, 0, 1, 1, 1, Key.first(Key.CATALOG), afterAll, oldest, newest);
+    }
+
     public static long storedBytes(Collection<RunRef> runs) {
         return runs.stream().mapToLong(RunRef::storedBytes).sum();
     }

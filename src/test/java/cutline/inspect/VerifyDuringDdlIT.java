@@ -77,16 +77,16 @@ class VerifyDuringDdlIT {
         assertThat(live.getInteger("documents")).isGreaterThanOrEqualTo(DOCUMENTS);
     }
 
-    /** The router then reads only what the primary shard held of it. */
+    /** The router then answers, even for a snapshot from before the drop, that there are no documents. */
     @Test
     void aDropThatTheLogHasNotReachedIsNotADifference() {
-        fill("lasting", "brief");
+        fill("brief", "orders");
         awaitLog();
         sandbox.agents().forEach(Child::pause);
         try (ObjectStore store = open();
                 Cluster cluster =
                         Cluster.connect(new ConnectionString(sandbox.cluster().uri()))) {
-            client.getDatabase("lasting").getCollection("brief").drop();
+            client.getDatabase("brief").drop();
 
             LiveComparison.Result result = new LiveComparison(
                             new Archive(store),
@@ -96,7 +96,7 @@ class VerifyDuringDdlIT {
                     .run(_ -> {});
 
             assertThat(result.differences()).isEmpty();
-            assertThat(result.skipped()).singleElement().asString().startsWith("lasting.brief");
+            assertThat(result.skipped()).singleElement().asString().contains("brief.orders", "has been dropped");
         } finally {
             sandbox.agents().forEach(Child::resume);
         }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import cutline.archive.Archive;
+import cutline.archive.ArchiveView;
 import cutline.archive.Base;
 import cutline.archive.Group;
 import cutline.archive.GroupView;
@@ -12,19 +13,26 @@ import cutline.archive.Layers;
 import cutline.archive.Membership;
 import cutline.archive.Outcome;
 import cutline.archive.Sources;
+import cutline.archive.Span;
 import cutline.base.ClusterTime;
 import cutline.base.Damaged;
+import cutline.base.Failure;
 import cutline.base.Fenced;
 import cutline.base.Refused;
 import cutline.chain.ChainWriter;
 import cutline.compaction.Compactor;
 import cutline.compaction.ModelGroup;
+import cutline.inspect.ObjectCheck;
+import cutline.inspect.ObjectCheck.Damage;
 import cutline.run.RunRef;
 import cutline.store.MemoryStore;
 import cutline.store.ObjectStore.Listed;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RetentionTest {
     private static final int DAY = 86_400;
@@ -143,6 +151,51 @@ class RetentionTest {
                     .isInstanceOf(Damaged.class)
                     .hasMessageContaining(slice.object());
         }
+    }
+
+    /** After 29 slices, it is the last of the links that compaction reads in its first step. */
+    @ParameterizedTest
+    @CsvSource({"0, true", "0, false", "29, true", "29, false"})
+    void anUnreadableLinkSpoilsOnlyTheTimesThatNeedIt(int slicesBefore, boolean missing) {
+        group.done("before", group.copy("before", 1));
+        IntStream.range(0, slicesBefore).forEach(_ -> group.advance(1, 3));
+        ClusterTime before = group.now();
+        group.advance(10, 10);
+        ClusterTime spoiled = group.now();
+        String link = archive.log("g").linkKey(archive.log("g").tail().index());
+        group.advance(10, 10);
+        group.done("after", group.copy("after", 1));
+        ClusterTime after = group.now();
+        group.advance(10, 10);
+        if (missing) {
+            store.delete(link);
+        } else {
+            store.overwrite(link, new byte[100]);
+        }
+        Runnable onlyThoseTimesFail = () -> {
+            List.of(before, after, after.next(), group.now()).forEach(time -> group.assertExact(group.sourcesAt(time)));
+            for (ClusterTime time : List.of(before.next(), spoiled, after.previous())) {
+                assertThatThrownBy(() -> group.assertExact(group.sourcesAt(time)))
+                        .isInstanceOf(Failure.class)
+                        .hasMessageContaining(link);
+            }
+            ArchiveView view = archive.view();
+            assertThat(new ObjectCheck((_, _) -> {}).check(view, view.window().spans()))
+                    .singleElement()
+                    .returns(link, Damage::object)
+                    .returns(List.of(new Span(before.next(), after.previous())), Damage::times);
+        };
+
+        onlyThoseTimesFail.run();
+        assertThatThrownBy(compactor::settle).hasMessageContaining(link);
+        compactor.settle();
+        assertThat(archive.view().groups().getFirst().unmergedSlices()).isEmpty();
+        onlyThoseTimesFail.run();
+
+        passDays(20);
+        group.done("later");
+        compactor.settle();
+        assertThat(slotBytes(Archive.imageFolder("before", "g"))).isZero();
     }
 
     @Test

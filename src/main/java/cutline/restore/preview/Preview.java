@@ -3,6 +3,7 @@ package cutline.restore.preview;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import cutline.archive.ArchiveView;
+import cutline.base.Damaged;
 import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.base.Units;
@@ -14,6 +15,7 @@ import cutline.restore.rewind.Kept;
 import cutline.restore.rewind.Present;
 import cutline.restore.target.Catalog;
 import cutline.restore.target.Hosts;
+import cutline.store.MissingObject;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -66,6 +68,8 @@ public final class Preview {
             rewind = rewind();
         } catch (Refused refused) {
             return load.because(String.valueOf(refused.getMessage()));
+        } catch (Damaged | MissingObject unreadable) {
+            return load.because("a rewind needs the log since that time, and " + unreadable.getMessage());
         }
         Forecast inPlace = rewind.forecast();
         if (inPlace.duration().compareTo(load.duration()) >= 0) {
