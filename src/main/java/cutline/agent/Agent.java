@@ -11,6 +11,7 @@ import cutline.base.SystemClock;
 import cutline.mongo.Connector;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Member;
+import cutline.restore.files.MemberService;
 import cutline.store.StoreAddress;
 import cutline.store.Stores;
 import java.nio.file.Path;
@@ -34,6 +35,7 @@ public final class Agent implements AutoCloseable {
     private final ConnectionString node;
     private final Path stateDir;
     private final String version;
+    private final Optional<MemberService> service;
     private final Clock clock = new SystemClock();
     private final Map<StoreAddress, Archive> archives = new ConcurrentHashMap<>();
     private final CountDownLatch stopped = new CountDownLatch(1);
@@ -41,7 +43,8 @@ public final class Agent implements AutoCloseable {
     private volatile @Nullable Posting posting;
     private String waitingFor = "";
 
-    public Agent(ConnectionString node, Path stateDir, String version) {
+    public Agent(ConnectionString node, Path stateDir, String version, Optional<MemberService> service) {
+        this.service = service;
         this.node = node;
         this.stateDir = stateDir;
         this.version = version;
@@ -50,6 +53,7 @@ public final class Agent implements AutoCloseable {
     /** Returns once {@link #close} is called. */
     public void run() {
         thread = Thread.currentThread();
+        service.ifPresent(MemberService::watch);
         try (Connector connector = new Connector(node)) {
             while (true) {
                 Optional<Posting> found = findGroup(connector);
@@ -70,7 +74,7 @@ public final class Agent implements AutoCloseable {
         return Optional.ofNullable(posting).map(Posting::state);
     }
 
-    /** Releases every lease, so that peers take over at once. */
+    /** Releases every lease, so that peers take over at once, and puts back a member that is out of its group. */
     @Override
     public void close() {
         Thread running = thread;
@@ -79,13 +83,14 @@ public final class Agent implements AutoCloseable {
             if (!Uninterruptibles.awaitUninterruptibly(stopped, TIME_TO_HAND_OVER)) {
                 LOG.warn("could not hand over in time; the leases will expire instead");
             }
+            service.ifPresent(MemberService::recover);
         }
     }
 
     private void serve(Posting found) throws InterruptedException {
         posting = found;
         try (found) {
-            found.serve(version);
+            found.serve(version, service);
         } finally {
             posting = null;
         }

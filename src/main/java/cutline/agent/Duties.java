@@ -11,16 +11,19 @@ import cutline.control.Settings;
 import cutline.job.Job;
 import cutline.job.Site;
 import cutline.log.LogJob;
+import cutline.restore.MemberJob;
 import cutline.restore.RestoreJob;
+import cutline.restore.files.MemberService;
 import cutline.store.StoreAddress;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The jobs that a group should be running, given what the control tables say. */
-record Duties(Site site, BooleanSupplier inCluster) {
+record Duties(Site site, BooleanSupplier inCluster, Optional<MemberService> service) {
     /**
      * @param store a standing job starts afresh when this changes
      * @param readsMember whether the job must move to a peer when the agent's member is unfit
@@ -44,6 +47,11 @@ record Duties(Site site, BooleanSupplier inCluster) {
         }
         if (operation.kind() == Operation.Kind.RESTORE) {
             duties.put(new Duty(operation.id(), null, false), () -> new RestoreJob(site, operation));
+        }
+        if (service.isPresent() && !site.group().leads() && MemberJob.isNeededFor(operation)) {
+            duties.put(
+                    new Duty(Lease.ofMember(operation.id(), site.member().host()), null, false),
+                    () -> new MemberJob(site, service.get(), operation));
         }
         return duties;
     }

@@ -42,7 +42,8 @@ final class RestoreCommand implements Callable<Integer> {
     enum Method {
         AUTO,
         LOAD,
-        REWIND
+        REWIND,
+        FILES
     }
 
     private record Checked(Request request, Blueprint blueprint) {}
@@ -65,8 +66,9 @@ final class RestoreCommand implements Callable<Integer> {
 
     @Option(
             names = "--method",
-            paramLabel = "auto|load|rewind",
-            description = "Load everything anew, or rewind only what changed. Default: auto, the faster safe one.")
+            paramLabel = "auto|load|rewind|files",
+            description =
+                    "Load everything anew, rewind only what changed, or take the shards down and build their files. Default: auto, the faster safe one of the first two.")
     Method method = Method.AUTO;
 
     @Option(names = "--users", description = "Restore users and roles too. The agents' own stay as they are.")
@@ -145,7 +147,7 @@ final class RestoreCommand implements Callable<Integer> {
         ClusterTime time = time(source);
         Past.awaitIfRecent(source, time);
         List<BsonDocument> ids = part.ids(source, time);
-        Request.Method route = method == Method.REWIND ? Request.Method.REWIND : Request.Method.LOAD;
+        Request.Method route = method == Method.AUTO ? Request.Method.LOAD : Request.Method.valueOf(method.name());
         return new Request(
                 time,
                 from,

@@ -50,6 +50,9 @@ final class Changes {
             case "n" -> {}
             case "c" -> addCommand(entry);
             case "i", "u", "d" -> {
+                if (Unlogged.isAnnouncedBy(entry)) {
+                    throw new Unlogged();
+                }
                 if (Namespaces.isBackedUp(entry.namespace())) {
                     addWrite(entry);
                 }

@@ -13,6 +13,7 @@ import cutline.job.Site;
 import cutline.mongo.Access;
 import cutline.past.ClusterAt;
 import cutline.restore.documents.DocumentsRoute;
+import cutline.restore.files.FilesRoute;
 import cutline.restore.load.LoadRoute;
 import cutline.restore.plan.Blueprint;
 import cutline.restore.plan.Placement;
@@ -103,13 +104,23 @@ public final class RestoreJob implements Job {
         return restores.check(request, hosts, dirty).placement();
     }
 
-    private Route route(State state, Hosts hosts, History history, Hold hold) {
+    Assignment assignment(State state, Hold hold) {
+        return assignment(
+                state, new Hosts(site.cluster(), request.routers(), hold::progressed), restores.history(), hold);
+    }
+
+    private Assignment assignment(State state, Hosts hosts, History history, Hold hold) {
         ArchiveView view = restores.source(request.from()).view();
         Blueprint blueprint =
                 Blueprint.of(ClusterAt.of(view, request.time()), request.scope(), state.placement(), hosts.isSharded());
-        Assignment job = new Assignment(request, view, blueprint, hosts, history, site, hold);
+        return new Assignment(request, view, blueprint, hosts, history, site, hold);
+    }
+
+    private Route route(State state, Hosts hosts, History history, Hold hold) {
+        Assignment job = assignment(state, hosts, history, hold);
         Route route = switch (request.method()) {
             case LOAD -> new LoadRoute(job);
+            case FILES -> new FilesRoute(job);
             case DOCUMENTS -> new DocumentsRoute(job);
             case REWIND -> new RewindRoute(job);
         };

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class Child {
     private static final int LOG_TAIL_CHARS = 2_000;
     private static final Set<Process> ATTACHED = ConcurrentHashMap.newKeySet();
+    private static final Set<Child> SHARED = ConcurrentHashMap.newKeySet();
     private static boolean exiting;
 
     static {
@@ -66,27 +68,33 @@ public final class Child {
         builder.command(command);
     }
 
+    /** From now on, a process with the same arguments counts as this one, whoever started it. */
+    List<String> share() {
+        SHARED.add(this);
+        return List.copyOf(builder.command());
+    }
+
     public boolean isAlive() {
-        Process current = process;
-        return current != null && current.isAlive();
+        return running().isPresent();
     }
 
     public ProcessHandle handle() {
-        return started().toHandle();
+        return running().orElseGet(() -> started().toHandle());
     }
 
     /** SIGKILL, as in a crash. Returns once the process is gone. */
     public void kill() {
-        if (isAlive()) {
-            started().destroyForcibly();
+        running().ifPresent(running -> {
+            running.destroyForcibly();
             awaitExit();
-        }
+            Strays.kill(running);
+        });
     }
 
     /** SIGTERM. Returns once the process is gone. */
     public void stop() {
         if (isAlive()) {
-            started().destroy();
+            handle().destroy();
             resume();
             Await.until(name + " to stop", () -> !isAlive());
         }
@@ -132,6 +140,7 @@ public final class Child {
     /** Lets the process outlive this JVM. */
     public void detach() {
         ATTACHED.remove(started());
+        SHARED.remove(this);
     }
 
     /** Starts a process that is killed when this JVM ends. */
@@ -156,19 +165,33 @@ public final class Child {
             exiting = true;
             // Waiting for one that has ended would wait for whatever has its pid now.
             ATTACHED.removeIf(old -> !old.isAlive());
+            List<ProcessHandle> theirs =
+                    ATTACHED.stream().flatMap(Process::descendants).toList();
             ATTACHED.forEach(Process::destroyForcibly);
+            theirs.forEach(ProcessHandle::destroyForcibly);
             ATTACHED.forEach(process -> process.onExit().join());
+            SHARED.forEach(Child::kill);
         }
     }
 
     private void signal(String signal) {
         if (isAlive()) {
             // The shell's own kill, since small images have no kill program.
-            launch(new ProcessBuilder(
-                            "sh", "-c", "kill -" + signal + " " + started().pid()))
+            launch(new ProcessBuilder("sh", "-c", "kill -" + signal + " " + handle().pid()))
                     .onExit()
                     .join();
         }
+    }
+
+    private Optional<ProcessHandle> running() {
+        Process own = process;
+        if (own != null && own.isAlive()) {
+            return Optional.of(own.toHandle());
+        }
+        List<String> command = builder.command();
+        return SHARED.contains(this)
+                ? Strays.with(command.subList(1, command.size())::equals).findAny()
+                : Optional.empty();
     }
 
     private Process started() {

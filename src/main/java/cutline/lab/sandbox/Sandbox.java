@@ -85,6 +85,7 @@ public final class Sandbox implements AutoCloseable {
         command.addAll(List.of("--state-dir", stateFolder(member).toString()));
         command.addAll(spec.arguments());
         Map<String, String> environment = new HashMap<>(LocalStore.CREDENTIALS);
+        environment.putAll(ServiceScript.write(member, stateFolder(member)));
         environment.putAll(spec.environment());
         String name = "agent-" + member.name();
         Child agent = new Child(name, command, environment, logs().resolve(name + ".log"));
@@ -153,6 +154,7 @@ public final class Sandbox implements AutoCloseable {
     /** Loses the cluster and its agents for good. The store stays up. */
     public void destroyCluster() {
         agents.values().forEach(Child::kill);
+        Strays.killUnder(folder.resolve("agents"));
         cluster.close();
         Folders.delete(folder.resolve("agents"));
     }

@@ -30,6 +30,7 @@ public record Request(
     public enum Method {
         LOAD,
         REWIND,
+        FILES,
         DOCUMENTS
     }
 

@@ -46,7 +46,12 @@ public final class Preview {
     }
 
     public Forecast of(Method method) {
-        return (method == Method.REWIND ? rewind().forecast() : load()).because("you asked for it");
+        Forecast forecast = switch (method) {
+            case REWIND -> rewind().forecast();
+            case FILES -> load().byFiles();
+            default -> load();
+        };
+        return forecast.because("you asked for it");
     }
 
     /** For {@code --id}, which has one route and leaves the rest of its collection alone. */
