@@ -13,6 +13,7 @@ import cutline.lab.sandbox.Child;
 import cutline.lab.sandbox.Node;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -90,8 +91,9 @@ class BatteredFilesIT {
         Result result = files.restores.awaitEnd(restore);
         assertThat(result.reason()).contains("cancelled", "No live data was changed");
         drill.sandbox.agent(late).resume();
+        assertThat(before.differencesTo(Await.value("the judge", () -> Optional.of(drill.judge.now()))))
+                .isEmpty();
         files.restores.awaitWritable();
-        assertThat(before.differencesTo(drill.judge.now())).hasSize(1).allMatch(line -> line.contains("scans"));
         drill.resumeWrites();
         files.requireMembersAgree();
         drill.sandbox.awaitRestorable(ClusterTime.of(drill.judge.time()));

@@ -84,11 +84,12 @@ public final class Child {
 
     /** SIGKILL, as in a crash. Returns once the process is gone. */
     public void kill() {
-        running().ifPresent(running -> {
-            running.destroyForcibly();
+        Process own = process;
+        if (own != null && own.isAlive()) {
+            own.destroyForcibly();
             awaitExit();
-            Strays.kill(running);
-        });
+        }
+        running().ifPresent(Strays::kill);
     }
 
     /** SIGTERM. Returns once the process is gone. */

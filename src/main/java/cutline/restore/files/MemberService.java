@@ -1,5 +1,6 @@
 package cutline.restore.files;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.mongo.Connector;
@@ -21,6 +22,7 @@ import org.slf4j.LoggerFactory;
 /** Takes the agent's member out of its group by the operator's commands, and sees that it always comes back. */
 public final class MemberService {
     private static final Logger LOG = LoggerFactory.getLogger(MemberService.class);
+    private static final Duration POLL = Duration.ofMillis(10);
     private static final Duration RECOVER_EVERY = Duration.ofSeconds(10);
 
     private final String stopCommand;
@@ -121,7 +123,10 @@ public final class MemberService {
                     .redirectErrorStream(true)
                     .start();
             process.getOutputStream().close();
-            int status = process.onExit().join().exitValue();
+            while (process.isAlive()) {
+                Uninterruptibles.sleepUninterruptibly(POLL);
+            }
+            int status = process.exitValue();
             if (status != 0) {
                 throw new Failure("'" + command + "' exited with status " + status + "; its output is in " + output);
             }
