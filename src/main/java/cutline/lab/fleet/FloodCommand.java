@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.MongoException;
 import com.mongodb.WriteConcern;
+import com.mongodb.bulk.BulkWriteResult;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
 import com.mongodb.client.MongoCollection;
@@ -11,6 +12,7 @@ import com.mongodb.client.model.BulkWriteOptions;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.UpdateOneModel;
 import com.mongodb.client.model.Updates;
+import com.mongodb.client.model.WriteModel;
 import cutline.base.Parallel;
 import cutline.cli.ClusterOption;
 import cutline.cli.input.Converters;
@@ -19,11 +21,13 @@ import cutline.cli.output.Output;
 import cutline.lab.bench.Shape;
 import cutline.lab.load.Tollmere;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Random;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,7 +39,6 @@ import picocli.CommandLine.Option;
         description = "Updates the shipments of the reference data in batches, at a rate for each shard.")
 final class FloodCommand implements Runnable {
     private static final Duration PAUSE_AFTER_ERROR = Duration.ofMillis(100);
-    private static final int WRITERS_PER_SHARD = 4;
 
     @Mixin
     Output output;
@@ -61,42 +64,58 @@ final class FloodCommand implements Runnable {
     @Option(names = "--for", paramLabel = "DURATION", description = "Default: 30s.")
     Duration duration = Duration.ofSeconds(30);
 
+    @Option(names = "--writers", paramLabel = "N", description = "Threads for each shard. Default: 4.")
+    int writers = 4;
+
+    @Option(names = "--inserts", description = "Insert small documents into a collection of their own instead.")
+    boolean inserts;
+
     private final LongAdder errors = new LongAdder();
 
     @Override
     public void run() {
         try (MongoClient client = MongoClients.create(cluster.uri())) {
-            int shards =
-                    (int) client.getDatabase("config").getCollection("shards").countDocuments();
-            MongoCollection<BsonDocument> shipments = client.getDatabase(Tollmere.DATABASE)
-                    .getCollection(Tollmere.SHIPMENTS, BsonDocument.class)
+            List<String> names = client.getDatabase("config")
+                    .getCollection("shards")
+                    .distinct("_id", String.class)
+                    .into(new ArrayList<>());
+            int shards = names.size();
+            if (inserts) {
+                Pings.layOut(client, names);
+            }
+            MongoCollection<BsonDocument> collection = client.getDatabase(Tollmere.DATABASE)
+                    .getCollection(inserts ? Pings.COLLECTION : Tollmere.SHIPMENTS, BsonDocument.class)
                     .withWriteConcern(WriteConcern.MAJORITY);
             long began = System.nanoTime();
             List<Long> writes = Parallel.map(
-                    shards, IntStream.range(0, shards).boxed().toList(), shard -> flood(shipments, shard, shards));
+                    shards,
+                    IntStream.range(0, shards).boxed().toList(),
+                    shard -> flood(collection, shard, writesFor(shard, shards)));
             print(writes, (System.nanoTime() - began) / 1e9);
         }
     }
 
-    private long flood(MongoCollection<BsonDocument> shipments, int shard, int shards) {
+    private Supplier<WriteModel<BsonDocument>> writesFor(int shard, int shards) {
+        if (inserts) {
+            Pings pings = new Pings();
+            return () -> pings.insert(shard);
+        }
         Tollmere data = Shape.REFERENCE.data(1, bytes);
         long first = (long) data.shipments() * shard / shards;
         long end = (long) data.shipments() * (shard + 1) / shards;
+        return () -> update(data, ThreadLocalRandom.current().nextLong(first, end));
+    }
+
+    private long flood(MongoCollection<BsonDocument> collection, int shard, Supplier<WriteModel<BsonDocument>> next) {
         RateLimiter pace = RateLimiter.create(rate + Math.max(0, hotRate - rate) / (shard + 1.0));
         long deadline = System.nanoTime() + duration.toNanos();
         LongAdder writes = new LongAdder();
-        Parallel.forEach(
-                WRITERS_PER_SHARD, IntStream.range(0, WRITERS_PER_SHARD).boxed().toList(), _ -> {
-                    Random random = ThreadLocalRandom.current();
-                    while (pace.tryAcquire(batch, Duration.ofNanos(deadline - System.nanoTime()))
-                            && System.nanoTime() - deadline < 0) {
-                        writes.add(write(
-                                shipments,
-                                random.longs(batch, first, end)
-                                        .mapToObj(number -> update(data, number))
-                                        .toList()));
-                    }
-                });
+        Parallel.forEach(writers, IntStream.range(0, writers).boxed().toList(), _ -> {
+            while (pace.tryAcquire(batch, Duration.ofNanos(deadline - System.nanoTime()))
+                    && System.nanoTime() - deadline < 0) {
+                writes.add(write(collection, Stream.generate(next).limit(batch).toList()));
+            }
+        });
         return writes.sum();
     }
 
@@ -106,11 +125,10 @@ final class FloodCommand implements Runnable {
                 Updates.combine(Updates.inc("revision", 1), Updates.currentDate("seenAt")));
     }
 
-    private int write(MongoCollection<BsonDocument> shipments, List<UpdateOneModel<BsonDocument>> updates) {
+    private int write(MongoCollection<BsonDocument> collection, List<WriteModel<BsonDocument>> writes) {
         try {
-            return shipments
-                    .bulkWrite(updates, new BulkWriteOptions().ordered(false))
-                    .getModifiedCount();
+            BulkWriteResult result = collection.bulkWrite(writes, new BulkWriteOptions().ordered(false));
+            return result.getModifiedCount() + result.getInsertedCount();
         } catch (MongoException e) {
             errors.increment();
             Uninterruptibles.sleepUninterruptibly(PAUSE_AFTER_ERROR);

@@ -4,20 +4,26 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import com.google.common.math.Quantiles;
 import com.google.common.util.concurrent.RateLimiter;
+import com.mongodb.MongoException;
 import cutline.archive.Archive;
+import cutline.archive.ArchiveView;
+import cutline.archive.GroupView;
 import cutline.base.Clock;
+import cutline.base.ClusterTime;
 import cutline.base.SystemClock;
 import cutline.cli.ClusterOption;
 import cutline.cli.output.Json;
 import cutline.cli.output.Output;
 import cutline.mongo.Cluster;
+import cutline.mongo.Server;
 import cutline.store.ObjectStore;
 import cutline.store.Stores;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import org.bson.BsonDocument;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -27,6 +33,7 @@ import picocli.CommandLine.Option;
         description = "Measures how far the restorable time trails this host's clock, and the config primary's load.")
 final class WatchCommand implements Runnable {
     private static final double SAMPLES_PER_SECOND = 2.7;
+    private static final double WORTH_EXPLAINING_SECONDS = 4.5;
 
     @Mixin
     Output output;
@@ -48,14 +55,18 @@ final class WatchCommand implements Runnable {
             int agents = connected.control().agents().list().size();
             Archive archive = new Archive(store);
             // The first reading also loads classes and opens connections.
-            lagSeconds(archive);
+            archive.view();
             Multiset<String> before = primary.commands();
             Duration began = clock.uptime();
             RateLimiter pace = RateLimiter.create(SAMPLES_PER_SECOND);
             List<Double> lags = new ArrayList<>();
             while (clock.since(began).compareTo(duration) < 0) {
                 pace.acquire();
-                lags.add(lagSeconds(archive));
+                ArchiveView view = archive.view();
+                lags.add(lagSeconds(view));
+                if (lags.getLast() > WORTH_EXPLAINING_SECONDS) {
+                    output.note("%.1f s: %s".formatted(lags.getLast(), laggard(connected, view)));
+                }
             }
             Multiset<String> commands = Multisets.difference(primary.commands(), before);
             double seconds = clock.since(began).toMillis() / 1e3;
@@ -65,9 +76,38 @@ final class WatchCommand implements Runnable {
     }
 
     /** From the start of the newest restorable time's second to the end of the reading, so it errs on the long side. */
-    private double lagSeconds(Archive archive) {
-        Instant newest = archive.view().window().spans().getLast().to().instant();
-        return Duration.between(newest, clock.now()).toMillis() / 1e3;
+    private double lagSeconds(ArchiveView view) {
+        return age(view.window().spans().getLast().to());
+    }
+
+    /** Tells a slow log holder from a prepared transaction, and from a group whose own majority lags. */
+    private String laggard(Cluster cluster, ArchiveView view) {
+        GroupView last = Collections.min(
+                view.groups(), Comparator.comparing(group -> group.log().settled()));
+        String log = "%s is settled to %.1f s ago and read to %.1f s ago"
+                .formatted(
+                        last.group().name(),
+                        age(last.log().settled()),
+                        age(last.log().readThrough()));
+        try {
+            Server primary = cluster.shards().stream()
+                    .filter(shard -> shard.name().equals(last.group().shard()))
+                    .map(cluster::primaryOf)
+                    .findAny()
+                    .orElseGet(() -> ConfigPrimary.of(cluster).server());
+            BsonDocument majority = primary.run(Server.ADMIN, Server.command("hello"))
+                    .getDocument("lastWrite")
+                    .getDocument("majorityOpTime");
+            return log
+                    + "; its majority has reached %.1f s ago"
+                            .formatted(age(ClusterTime.of(majority.getTimestamp("ts"))));
+        } catch (MongoException e) {
+            return log + "; it has no primary";
+        }
+    }
+
+    private double age(ClusterTime time) {
+        return Duration.between(time.instant(), clock.now()).toMillis() / 1e3;
     }
 
     private void print(List<Double> lags, double commandsPerSecond, int agents) {
