@@ -2,6 +2,8 @@ package cutline.agent;
 
 import com.google.common.collect.Comparators;
 import cutline.base.Clock;
+import cutline.control.Holder;
+import cutline.control.Lease;
 import cutline.job.RunningTurn;
 import java.time.Duration;
 import java.util.Optional;
@@ -16,6 +18,7 @@ final class Seat {
     private volatile @Nullable RunningTurn turn;
     private @Nullable Duration freeSince;
     private @Nullable Duration gaveUpAt;
+    private @Nullable Holder gaveUpAs;
     private Duration backoff = Duration.ZERO;
 
     Seat(Clock clock) {
@@ -29,6 +32,11 @@ final class Seat {
     void begin(RunningTurn running) {
         turn = running;
         freeSince = null;
+    }
+
+    /** Whether {@code lease} is still held in the name of the turn that this agent last gave up. */
+    boolean hasLeftBehind(Lease lease) {
+        return lease.isHeld() && lease.claimed().equals(gaveUpAs);
     }
 
     void noteTaken() {
@@ -51,6 +59,7 @@ final class Seat {
         if (ended != null && ended.hasEnded()) {
             turn = null;
             gaveUpAt = ended.hasFinished() ? null : clock.uptime();
+            gaveUpAs = ended.hasFinished() ? null : ended.hold().holder();
             backoff = ended.age().compareTo(LONGEST_BACKOFF) > 0
                     ? FIRST_BACKOFF
                     : Comparators.min(LONGEST_BACKOFF, Comparators.max(FIRST_BACKOFF, backoff.multipliedBy(2)));

@@ -75,6 +75,10 @@ final class Seats {
             fitness.lastingProblem().filter(_ -> duty.readsMember()).ifPresent(turn.get()::stop);
             return false;
         }
+        reader.board()
+                .lease(duty.job())
+                .filter(row -> reader.isInContact() && seat.hasLeftBehind(row.value()))
+                .ifPresent(this::releaseLate);
         if (!isFree(reader.board(), duty) || fitness.problem().isPresent()) {
             seat.noteTaken();
             return false;
@@ -85,6 +89,13 @@ final class Seats {
         }
         claim(duty, seat, job.get());
         return false;
+    }
+
+    /** A turn that ended because the config group was away could not release its lease, and peers would sit out the grace. */
+    private void releaseLate(Row<Lease> row) {
+        reader.markStale();
+        site.control().leases().reopen(row);
+        site.control().bulletin().ring("released " + row.value().job());
     }
 
     private boolean isFree(Board board, Duty duty) {

@@ -8,8 +8,12 @@ import cutline.base.Refused;
 import cutline.chain.Sequence;
 import cutline.chain.StoredForm;
 import cutline.store.ObjectStore;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /** The one record that anyone may change, by creating its next version. Old versions are never deleted. */
@@ -39,6 +43,11 @@ public final class Ledger {
 
     /** Refuses the leading group of a second cluster. */
     public void register(Group group) {
+        register(group, List::of);
+    }
+
+    /** Adds with it the shards among {@code alsoStarting}, which would otherwise each need a version of their own. */
+    public void register(Group group, Supplier<List<Group>> alsoStarting) {
         update(state -> {
             Optional<Group> other =
                     state.leadingGroup().filter(owner -> !owner.id().equals(group.id()));
@@ -46,7 +55,12 @@ public final class Ledger {
                 throw new Refused("this store holds the backups of another cluster (replica set "
                         + other.get().name() + ", id " + other.get().id() + "); choose another prefix");
             }
-            return state.withGroups(plus(state.groups(), group));
+            if (state.groups().contains(group)) {
+                return state;
+            }
+            Set<Group> groups = new LinkedHashSet<>(plus(state.groups(), group));
+            alsoStarting.get().stream().filter(peer -> !peer.leads()).forEach(groups::add);
+            return state.withGroups(List.copyOf(groups));
         });
     }
 

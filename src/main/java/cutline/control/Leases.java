@@ -34,6 +34,13 @@ public final class Leases {
         return all().stream().filter(row -> row.value().job().equals(job)).toList();
     }
 
+    public List<Group> groupsHolding(String job) {
+        return of(job).stream()
+                .filter(row -> row.value().isHeld() && !hasExpired(row))
+                .map(row -> row.value().group())
+                .toList();
+    }
+
     public Optional<Row<Lease>> get(String job, Group group) {
         return rows.get(name(job, group));
     }
@@ -70,9 +77,9 @@ public final class Leases {
         }
     }
 
-    /** Has a finished part done again. It does nothing if the row has changed. */
-    public void reopen(Row<Lease> done) {
-        rows.replace(done, done.value().in(Lease.State.RELEASED));
+    /** Frees a lease that is finished, or whose holder has stopped. It does nothing if the row has changed. */
+    public void reopen(Row<Lease> seen) {
+        rows.replace(seen, seen.value().in(Lease.State.RELEASED));
     }
 
     public void delete(Row<Lease> row) {

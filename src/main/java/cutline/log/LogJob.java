@@ -9,6 +9,7 @@ import cutline.archive.LogState;
 import cutline.archive.Membership;
 import cutline.base.ClusterTime;
 import cutline.chain.ChainWriter;
+import cutline.control.Lease;
 import cutline.job.Hold;
 import cutline.job.Job;
 import cutline.job.Site;
@@ -43,7 +44,7 @@ public final class LogJob implements Job {
 
     @Override
     public void run(Hold hold) {
-        archive.ledger().register(site.group());
+        archive.ledger().register(site.group(), () -> site.control().leases().groupsHolding(Lease.LOG));
         ChainWriter<LogState, RunRef> chain =
                 hold.takeOver(archive.log(site.group().id()));
         while (true) {
