@@ -66,6 +66,11 @@ public record Archive(ObjectStore store) {
         return new ArchiveView(this, contents());
     }
 
+    /** For a reader that needs only a few of the groups, at a time that it knows to be restorable. */
+    public ArchiveView viewOnDemand() {
+        return ArchiveView.onDemand(this, contents());
+    }
+
     /** Its window also takes in the times at which a restore was changing the cluster. */
     public ArchiveView viewWithDirtySpans() {
         return new ArchiveView(this, contents().withDirty(List.of()));

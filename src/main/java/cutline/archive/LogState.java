@@ -15,6 +15,11 @@ import org.jspecify.annotations.Nullable;
 public record LogState(List<Epoch> epochs, @Nullable LogPosition position, long storedBytes) {
     public static final LogState EMPTY = new LogState(List.of(), null, 0);
 
+    /** Whether it is running, and not yet settled through {@code time}. */
+    public boolean isBehind(ClusterTime time) {
+        return openEpoch().filter(epoch -> epoch.settled().isBefore(time)).isPresent();
+    }
+
     public Optional<Epoch> openEpoch() {
         return epochs.stream().filter(Epoch::isOpen).findAny();
     }

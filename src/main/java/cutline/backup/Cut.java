@@ -95,7 +95,7 @@ final class Cut {
         Patience patience = new Patience(hold, job.clock());
         while (true) {
             List<Group> behind =
-                    groups.stream().filter(group -> isBehind(group, time)).toList();
+                    groups.stream().filter(group -> logOf(group).isBehind(time)).toList();
             if (behind.isEmpty()) {
                 return;
             }
@@ -118,13 +118,6 @@ final class Cut {
                 ? "waiting for a prepared transaction on "
                         + some(behind.stream().map(Group::name).toList())
                 : "waiting for the log of " + some(laggards);
-    }
-
-    private boolean isBehind(Group group, ClusterTime time) {
-        return logOf(group)
-                .openEpoch()
-                .filter(epoch -> epoch.settled().isBefore(time))
-                .isPresent();
     }
 
     /** The window as it will be once this backup's bases count. */

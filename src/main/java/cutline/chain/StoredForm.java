@@ -43,6 +43,18 @@ public final class StoredForm<T> {
         if (bson.length > MAX_BSON_BYTES) {
             throw new Failure("cannot store a document of " + bson.length + " bytes, as no reader would take it");
         }
+        return pack(bson);
+    }
+
+    /** Empty if it would take more than {@code limit} bytes. */
+    public Optional<byte[]> encodeWithin(int limit, T value) {
+        return Optional.of(Records.toBytes(value, codec))
+                .filter(bson -> bson.length <= MAX_BSON_BYTES)
+                .map(StoredForm::pack)
+                .filter(object -> object.length <= limit);
+    }
+
+    private static byte[] pack(byte[] bson) {
         byte[] compressed = Zstd.compress(bson, ZSTD_LEVEL);
         ByteBuffer object = ByteBuffer.allocate(HEADER_BYTES + compressed.length + CHECKSUM_BYTES)
                 .putInt(MAGIC)

@@ -27,17 +27,19 @@ import java.util.function.Supplier;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
 import org.bson.BsonValue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster as its users saw it at one time, from the store alone: no orphans, no temporary collections, and no DDL
  * half done. It reads only what it is asked for, and threads may share it.
  */
 public final class ClusterAt {
-    private static final int GROUPS_AT_ONCE = 8;
+    private static final int GROUPS_AT_ONCE = 16;
 
     private final ClusterTime time;
     private final Group leader;
     private final Map<String, Member> members = new LinkedHashMap<>();
+    private final @Nullable Outline outline;
     private final Supplier<Routing> routing;
     private final Cache<Sharding, Ownership> ownerships =
             CacheBuilder.newBuilder().weakKeys().build();
@@ -46,6 +48,11 @@ public final class ClusterAt {
 
     /** The leading group comes first. */
     ClusterAt(ClusterTime time, List<Group> groups, Function<Group, GroupAt> open) {
+        this(time, groups, open, null);
+    }
+
+    ClusterAt(ClusterTime time, List<Group> groups, Function<Group, GroupAt> open, @Nullable Outline outline) {
+        this.outline = outline;
         this.time = time;
         this.leader = groups.getFirst();
         this.routing = Suppliers.memoize(() -> new Routing(catalog(leader.shard())));
@@ -64,10 +71,16 @@ public final class ClusterAt {
     /** For a caller that looks at several times, so that they share {@code reader}'s cache. */
     public static ClusterAt of(ArchiveView view, ClusterTime time, RunReader reader) {
         return new ClusterAt(
-                time,
-                view.groupsAt(time).stream().map(GroupView::group).toList(),
-                group ->
-                        new GroupAt(reader, view.group(group.id()).orElseThrow().sourcesAt(time)));
+                time, view.groupsAt(time).stream().map(GroupView::group).toList(), opener(view, time, reader));
+    }
+
+    /** Takes {@code outline}'s word for what existed, and that its time can be restored. */
+    public static ClusterAt of(ArchiveView view, Outline outline, RunReader reader) {
+        return new ClusterAt(outline.time(), outline.groups(), opener(view, outline.time(), reader), outline);
+    }
+
+    private static Function<Group, GroupAt> opener(ArchiveView view, ClusterTime time, RunReader reader) {
+        return group -> new GroupAt(reader, view.group(group.id()).orElseThrow().sourcesAt(time));
     }
 
     public ClusterTime time() {
@@ -104,6 +117,9 @@ public final class ClusterAt {
     }
 
     public List<DatabaseAt> databases() {
+        if (outline != null) {
+            return outline.databases();
+        }
         List<String> shards = shards().stream().map(ShardAt::name).toList();
         Parallel.forEach(GROUPS_AT_ONCE, shards, this::home);
         return shards.stream()
@@ -114,6 +130,11 @@ public final class ClusterAt {
 
     /** In order of namespace. A time series is here as its buckets collection. */
     public List<CollectionAt> collections() {
+        if (outline != null) {
+            return outline.collections().stream()
+                    .map(entry -> entry.expand(routing.get()))
+                    .toList();
+        }
         Assembly assembly =
                 new Assembly(routing.get(), this::catalog, _ -> {}); // Listing the databases reads them all.
         return databases().stream()
@@ -148,6 +169,9 @@ public final class ClusterAt {
 
     /** Without the views of time series, which come and go with their buckets. */
     public List<ViewAt> views() {
+        if (outline != null) {
+            return outline.views();
+        }
         return Parallel.map(GROUPS_AT_ONCE, databases(), database -> views(database.name())).stream()
                 .flatMap(List::stream)
                 .toList();

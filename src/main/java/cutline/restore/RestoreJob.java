@@ -23,12 +23,14 @@ import cutline.restore.steps.Dirty;
 import cutline.restore.steps.Ending;
 import cutline.restore.steps.History;
 import cutline.restore.steps.Leader;
+import cutline.restore.steps.Outlines;
 import cutline.restore.steps.Route;
 import cutline.restore.steps.State;
 import cutline.restore.steps.Worker;
 import cutline.restore.target.Assignment;
 import cutline.restore.target.Hosts;
 import cutline.restore.target.MongoTarget;
+import cutline.run.RunReader;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -101,7 +103,13 @@ public final class RestoreJob implements Job {
             // The log catches up while the check runs.
             site.control().operations().publishCut(operation.id(), new MongoTarget(hosts).now());
         }
-        return restores.check(request, hosts, dirty).placement();
+        Blueprint blueprint = restores.check(request, hosts, dirty);
+        outlines().savePast(blueprint.past());
+        return blueprint.placement();
+    }
+
+    private Outlines outlines() {
+        return new Outlines(site.control(), operation.id());
     }
 
     Assignment assignment(State state, Hold hold) {
@@ -110,9 +118,12 @@ public final class RestoreJob implements Job {
     }
 
     private Assignment assignment(State state, Hosts hosts, History history, Hold hold) {
-        ArchiveView view = restores.source(request.from()).view();
-        Blueprint blueprint =
-                Blueprint.of(ClusterAt.of(view, request.time()), request.scope(), state.placement(), hosts.isSharded());
+        ArchiveView view = restores.source(request.from()).viewOnDemand();
+        ClusterAt past = outlines()
+                .past()
+                .map(outline -> ClusterAt.of(view, outline, new RunReader(view.store())))
+                .orElseGet(() -> ClusterAt.of(view, request.time()));
+        Blueprint blueprint = Blueprint.of(past, request.scope(), state.placement(), hosts.isSharded());
         return new Assignment(request, view, blueprint, hosts, history, site, hold);
     }
 

@@ -12,6 +12,7 @@ import com.mongodb.client.model.Updates;
 import cutline.archive.Group;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
+import cutline.base.Records;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalCluster;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.assertj.core.api.SoftAssertions;
 import org.bson.BsonDateTime;
@@ -294,10 +296,23 @@ class ClusterAtIT {
 
     private Map<String, String> pictureAt(ClusterTime time) {
         try {
+            requireSameFromOutline(at(time));
             return Picture.of(at(time));
         } catch (Failure failure) {
             return Map.of("failure", failure.getMessage());
         }
+    }
+
+    private void requireSameFromOutline(ClusterAt whole) {
+        Outline outline = Records.fromBytes(Records.toBytes(Outline.of(whole)), Outline.class);
+        Function<Group, GroupAt> leaderOnly = group -> {
+            assertThat(group.leads()).as("reads %s", group).isTrue();
+            return recordings.get(group).at(whole.time());
+        };
+        ClusterAt outlined = new ClusterAt(whole.time(), outline.groups(), leaderOnly, outline);
+        assertThat(outlined.collections()).isEqualTo(whole.collections());
+        assertThat(outlined.databases()).isEqualTo(whole.databases());
+        assertThat(outlined.views()).isEqualTo(whole.views());
     }
 
     private int writeUntil(AtomicBoolean done) {

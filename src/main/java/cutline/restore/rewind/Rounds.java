@@ -44,11 +44,10 @@ record Rounds(Assignment job, Crew crew, Orders orders, Outlook outlook) {
         }
     }
 
-    /** The leader reads the catalogs while the shards do. */
+    /** The leader looks first, so that the shards need not read each other's catalogs. */
     Damage survey(int round, Order order) {
-        crew.start(Task.SURVEY.in(round));
         outlook.present(order.horizon());
-        crew.awaitDone(Task.SURVEY.in(round));
+        crew.run(Task.SURVEY.in(round));
         return damage(round);
     }
 

@@ -149,6 +149,7 @@ public final class Ending {
     private void release(State state) {
         new FrozenPlans(control).discard(state.operation());
         new Orders(control, state.operation()).discard();
+        new Outlines(control, state.operation()).discard();
         history.unpin(state);
     }
 

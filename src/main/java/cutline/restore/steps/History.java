@@ -40,10 +40,9 @@ public record History(Control control, Optional<Archive> archive, Clock clock) {
             control.operations().publishCut(operation, time);
         }
         Duration start = clock.uptime();
-        for (Patience patience = new Patience(hold, clock);
-                ;
-                patience.pause("waiting for the log to reach the present")) {
-            ArchiveView view = hold.waiting(archive.get()::viewWithDirtySpans);
+        Patience patience = new Patience(hold, clock);
+        ArchiveView view = hold.waiting(archive.get()::viewWithDirtySpans);
+        while (true) {
             if (view.window().contains(time)) {
                 return Optional.of(view);
             }
@@ -55,6 +54,10 @@ public record History(Control control, Optional<Archive> archive, Clock clock) {
                         "the log has not reached the present in " + LOG_PATIENCE.toSeconds()
                                 + " s, so the restore could not be undone; see 'cutline status', or pass --method load --no-undo");
             }
+            patience.pause("waiting for the log to reach the present");
+            ArchiveView nearer = view.nearerTo(time);
+            hold.waiting(nearer::window);
+            view = nearer;
         }
     }
 

@@ -1,0 +1,63 @@
+package cutline.past;
+
+import cutline.archive.Group;
+import cutline.base.ClusterTime;
+import cutline.past.CollectionAt.Chunk;
+import cutline.past.CollectionAt.Part;
+import cutline.past.CollectionAt.Sharding;
+import java.util.List;
+import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What it takes every group's catalog to find out about one time. A reader that is given it needs only the leading group,
+ * for the chunks, and the groups whose documents it wants.
+ */
+public record Outline(
+        ClusterTime time, List<Group> groups, List<DatabaseAt> databases, List<Entry> collections, List<ViewAt> views) {
+    /**
+     * A {@link CollectionAt} without what grows with its chunks or shards.
+     *
+     * @param config its document in {@code config.collections}, if it has a shard key
+     */
+    public record Entry(
+            String db,
+            String name,
+            BsonDocument options,
+            List<BsonDocument> indexes,
+            @Nullable BsonDocument config,
+            Part first) {
+        static Entry of(CollectionAt collection) {
+            Sharding sharding = collection.sharding();
+            return new Entry(
+                    collection.db(),
+                    collection.name(),
+                    collection.options(),
+                    collection.indexes(),
+                    sharding == null ? null : sharding.config(),
+                    collection.parts().getFirst());
+        }
+
+        CollectionAt expand(Routing routing) {
+            if (config == null) {
+                return new CollectionAt(db, name, options, indexes, null, List.of(first));
+            }
+            Sharding sharding = new Sharding(config, routing.chunks(config), routing.zones(config));
+            List<Part> parts = sharding.chunks().stream()
+                    .map(Chunk::shard)
+                    .distinct()
+                    .map(shard -> new Part(shard, first.uuid()))
+                    .toList();
+            return new CollectionAt(db, name, options, indexes, sharding, parts);
+        }
+    }
+
+    public static Outline of(ClusterAt cluster) {
+        return new Outline(
+                cluster.time(),
+                cluster.groups(),
+                cluster.databases(),
+                cluster.collections().stream().map(Entry::of).toList(),
+                cluster.views());
+    }
+}
