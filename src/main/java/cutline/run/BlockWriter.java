@@ -7,20 +7,29 @@ final class BlockWriter {
     private static final byte[] NO_KEY = {};
     private static final int USUAL_BYTES = Block.TARGET_BYTES + Block.TARGET_BYTES / 4;
 
+    private final Compression.Level level;
     private Output raw = new Output(USUAL_BYTES);
     private byte[] previousKey = NO_KEY;
     private long previousTime;
 
+    BlockWriter(Compression.Level level) {
+        this.level = level;
+    }
+
     void add(Version version) {
+        add(version, version.body(), 0, version.body().length);
+    }
+
+    void add(Version version, byte[] body, int offset, int length) {
         byte[] key = version.key().bytes();
         int mismatch = Arrays.mismatch(key, previousKey);
         int shared = mismatch < 0 ? key.length : mismatch;
         raw.varint(shared);
-        raw.string(key, shared);
+        raw.string(key, shared, key.length - shared);
         raw.varint(version.time().value() ^ previousTime);
         raw.varint(version.ordinal());
         raw.varint(BlockReader.KINDS.indexOf(version.kind()));
-        raw.string(version.body());
+        raw.string(body, offset, length);
         previousKey = key;
         previousTime = version.time().value();
     }
@@ -38,7 +47,7 @@ final class BlockWriter {
         if (raw.size() > Block.MAX_BYTES) {
             throw new IllegalArgumentException("a version of " + raw.size() + " bytes is too large to store");
         }
-        byte[] stored = Compression.compress(raw.array(), raw.size());
+        byte[] stored = Compression.compress(raw.array(), raw.size(), level);
         if (raw.size() > RunReader.MAX_REQUEST_BYTES) {
             raw = new Output(USUAL_BYTES);
         }

@@ -12,16 +12,28 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 
 /** Zstandard frames. Contexts hold native memory and are slow to make, so they are lent out for one block at a time. */
 final class Compression {
-    private static final int LEVEL = 1;
     private static final int SCRATCH_BYTES = 4 * Block.TARGET_BYTES;
     private static final Deque<Compressor> COMPRESSORS = new ConcurrentLinkedDeque<>();
     private static final Deque<ZstdDecompressCtx> DECOMPRESSORS = new ConcurrentLinkedDeque<>();
 
+    enum Level {
+        STORED(1),
+        /** About twice as fast, and 40% larger. */
+        TEMPORARY(-5);
+
+        private final int number;
+
+        Level(int number) {
+            this.number = number;
+        }
+    }
+
     private Compression() {}
 
-    static byte[] compress(byte[] raw, int length) {
+    static byte[] compress(byte[] raw, int length, Level level) {
         Compressor compressor = Objects.requireNonNullElseGet(COMPRESSORS.poll(), Compressor::new);
         try {
+            compressor.context.setLevel(level.number);
             int bound = (int) Zstd.compressBound(length);
             byte[] frame = bound <= SCRATCH_BYTES ? compressor.scratch : new byte[bound];
             return Arrays.copyOf(frame, compressor.context.compressByteArray(frame, 0, bound, raw, 0, length));
@@ -46,7 +58,7 @@ final class Compression {
     }
 
     private static final class Compressor {
-        final ZstdCompressCtx context = new ZstdCompressCtx().setLevel(LEVEL);
+        final ZstdCompressCtx context = new ZstdCompressCtx();
         final byte[] scratch = new byte[SCRATCH_BYTES];
     }
 }

@@ -7,6 +7,8 @@ import java.util.PriorityQueue;
 
 /** Runs in key order that do not overlap, so that a merge needs only one of them open at a time. */
 record Lane(List<RunRef> runs) {
+    private static final int LEAST_LOCAL_BYTES = 4 << 10;
+
     /** The fewest lanes that hold {@code runs}, largest first. */
     static List<Lane> arrange(List<RunRef> runs) {
         PriorityQueue<List<RunRef>> lanes =
@@ -32,6 +34,12 @@ record Lane(List<RunRef> runs) {
     /** What reading this lane holds in memory, with the least read-ahead. */
     long memory() {
         return 3L * Math.max(largestBlock(), Block.TARGET_BYTES);
+    }
+
+    /** The same from a local copy: a block, and the version that was last taken from it. */
+    long memoryWhenLocal() {
+        int block = Math.max(largestBlock(), LEAST_LOCAL_BYTES);
+        return block + 2L * Math.max(0, block - Block.TARGET_BYTES);
     }
 
     int largestBlock() {

@@ -24,11 +24,10 @@ final class Output {
 
     /** A length, then the bytes. */
     void string(byte[] source) {
-        string(source, 0);
+        string(source, 0, source.length);
     }
 
-    void string(byte[] source, int from) {
-        int length = source.length - from;
+    void string(byte[] source, int from, int length) {
         varint(length);
         reserve(length);
         System.arraycopy(source, from, bytes, size, length);

@@ -8,6 +8,7 @@ import cutline.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /**
  * Reads sets of stored runs as one sorted stream. Any number of threads may share a reader, and should, as it caches
@@ -21,6 +22,10 @@ public final class RunReader {
     /** Shared between the lanes of a merge by their size. */
     private static final int REQUEST_BYTES_OF_ALL_LANES = 2 << 20;
 
+    /** Of lanes that are too many to read from the store, the largest still are, within this much memory. */
+    private static final long DIRECT_BYTES = 512 << 10;
+    /** Beside the files of earlier passes, the last may take this much. */
+    private static final long LAST_PASS_BYTES = Spills.MERGE_BYTES + Spills.MERGE_BYTES / 8;
     /** A scan that needs local files is made in pieces of about this size, so that the files stay small. */
     private static final long SPILLED_PIECE_BYTES = 1L << 30;
     /** Each piece opens every run that overlaps it, so it has to take a fair amount from each. */
@@ -45,7 +50,7 @@ public final class RunReader {
         Selection selection = new Selection.Range(range);
         List<Lane> lanes = lanes(runs, selection);
         long bytes = Math.max(pieceBytes, pieceBytes / PIECE_SHARES * lanes.size());
-        List<Key> points = passes(lanes).size() == 1 ? List.of() : splitPoints(runs, range, bytes);
+        List<Key> points = fit(lanes) ? List.of() : splitPoints(runs, range, bytes);
         return points.isEmpty()
                 ? mergeInPasses(lanes, selection)
                 : new Pieces(range.cutAt(points), piece -> read(runs, new Selection.Range(piece)));
@@ -81,33 +86,47 @@ public final class RunReader {
     }
 
     private Cursor<Version> mergeInPasses(List<Lane> lanes, Selection selection) {
-        List<List<Lane>> passes = passes(lanes);
-        if (passes.size() == 1) {
-            return merge(passes.getFirst(), selection);
+        if (fit(lanes)) {
+            return merge(lanes, selection);
         }
+        List<Lane> largest = passes(lanes, Lane::memory, DIRECT_BYTES).getFirst();
+        Cursor<Version> others = mergeLocally(lanes.subList(largest.size(), lanes.size()), selection);
+        return new Merge(List.of(others, merge(largest, selection)));
+    }
+
+    private Cursor<Version> mergeLocally(List<Lane> lanes, Selection selection) {
+        List<List<Lane>> passes = passes(lanes, Lane::memoryWhenLocal, Spills.MERGE_BYTES);
         try (Spills spills = new Spills()) {
             for (List<Lane> pass : passes.subList(1, passes.size())) {
-                spills.add(merge(pass, selection));
+                spills.add(LocalLanes.merge(fetcher, pass, selection));
             }
-            // The largest lanes need not go through a file.
-            return new Merge(List.of(spills.merged(), merge(passes.getFirst(), selection)));
+            List<Lane> last = passes.getFirst();
+            Cursor<Version> merged = LocalLanes.merge(fetcher, last, selection);
+            if (spills.memory() + last.stream().mapToLong(Lane::memoryWhenLocal).sum() <= LAST_PASS_BYTES) {
+                return new Merge(List.of(spills.merged(), merged));
+            }
+            spills.add(merged);
+            return spills.merged();
         }
     }
 
-    /** Groups lanes so that each group can be merged within the memory budget. The first leaves room for files. */
-    private static List<List<Lane>> passes(List<Lane> lanes) {
-        if (lanes.size() <= 2 || lanes.stream().mapToLong(Lane::memory).sum() <= Spills.MERGE_BYTES) {
-            return List.of(lanes);
-        }
-        List<List<Lane>> passes = new ArrayList<>(List.of(new ArrayList<>()));
-        long room = Spills.MERGE_BYTES / 4;
+    /** Whether these can all be read straight from the store. */
+    private static boolean fit(List<Lane> lanes) {
+        return lanes.size() <= 2 || lanes.stream().mapToLong(Lane::memory).sum() <= Spills.MERGE_BYTES;
+    }
+
+    /** Groups lanes so that each group is within the budget, or is one lane. */
+    private static List<List<Lane>> passes(List<Lane> lanes, ToLongFunction<Lane> memory, long budget) {
+        List<List<Lane>> passes = new ArrayList<>();
+        long room = -1;
         for (Lane lane : lanes) {
-            if (lane.memory() > room && !passes.getLast().isEmpty()) {
+            long needed = memory.applyAsLong(lane);
+            if (needed > room) {
                 passes.add(new ArrayList<>());
-                room = Spills.MERGE_BYTES;
+                room = budget;
             }
             passes.getLast().add(lane);
-            room -= lane.memory();
+            room -= needed;
         }
         return passes;
     }

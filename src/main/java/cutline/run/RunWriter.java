@@ -9,6 +9,7 @@ import com.google.common.collect.PeekingIterator;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.ImmutableLongArray;
 import cutline.base.ClusterTime;
+import cutline.bson.RawDocument;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -20,7 +21,7 @@ public final class RunWriter {
     /** Finishing a run holds its stored bytes twice, so data that does not compress is cut sooner. */
     private static final long MAX_CUT_STORED_BYTES = 20 << 20;
 
-    private final BlockWriter block = new BlockWriter();
+    private final BlockWriter block = new BlockWriter(Compression.Level.STORED);
     private final List<byte[]> parts = new ArrayList<>();
     private final List<Block> blocks = new ArrayList<>();
     private final List<Key> lastKeys = new ArrayList<>();
@@ -60,6 +61,15 @@ public final class RunWriter {
     }
 
     public void add(Version version) {
+        add(version, version.body(), 0, version.body().length);
+    }
+
+    /** Adds {@code head} with another body, which then needs no array of its own. */
+    public void add(Version head, RawDocument body) {
+        add(head, body.bytes(), body.offset(), body.length());
+    }
+
+    private void add(Version version, byte[] body, int offset, int length) {
         Key key = version.key();
         checkArgument(last == null || last.compareTo(version) <= 0, "versions are out of order at key %s", key);
         if (last == null) {
@@ -75,9 +85,9 @@ public final class RunWriter {
         oldest = oldest.min(version.time());
         newest = newest.max(version.time());
         versions++;
-        rawBytes += version.body().length;
-        size += key.bytes().length + version.body().length;
-        block.add(version);
+        rawBytes += length;
+        size += key.bytes().length + length;
+        block.add(version, body, offset, length);
         if (block.isFull()) {
             endBlock(key);
         }

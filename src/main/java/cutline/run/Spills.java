@@ -26,6 +26,11 @@ final class Spills implements AutoCloseable {
         return new Merge(all);
     }
 
+    /** What merging the files would hold in memory. */
+    long memory() {
+        return all().stream().mapToLong(Spill::memory).sum();
+    }
+
     private void add(int level, Spill spill) {
         if (level == levels.size()) {
             levels.add(new ArrayList<>());

@@ -1,7 +1,8 @@
 package cutline.compaction;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.base.Stopwatch;
-import com.google.common.collect.Iterators;
 import cutline.archive.Archive;
 import cutline.archive.Epoch;
 import cutline.archive.GroupView;
@@ -13,9 +14,14 @@ import cutline.base.ClusterTime;
 import cutline.bson.RawDocument;
 import cutline.chain.ChainWriter;
 import cutline.fold.CatalogEntry;
+import cutline.fold.Folded;
 import cutline.lab.load.Documents;
 import cutline.lab.load.Tollmere;
+import cutline.lab.sandbox.Checkout;
+import cutline.lab.sandbox.Folders;
+import cutline.lab.sandbox.LocalStore;
 import cutline.past.GroupAt;
+import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
 import cutline.run.RunRef;
@@ -24,22 +30,26 @@ import cutline.run.Runs;
 import cutline.run.Version;
 import cutline.run.Version.Kind;
 import cutline.store.ObjectStore;
+import cutline.store.S3Store;
 import cutline.store.StoreAddress;
-import cutline.store.Stores;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
 
 /**
- * Times the fold and compaction of one shard's log at 3,750 writes a second, on one thread. Arguments: a store's URL and
- * endpoint, the minutes of log, and the percentage of writes that are whole documents of 1 KB rather than small diffs.
+ * Times the fold and compaction of one shard's log at 3,750 writes a second, on one thread, through a directory server
+ * of its own. Arguments: the minutes of log, the percentage of writes that are whole documents of 1 KB rather than small
+ * diffs, and optionally "slices" to stop before compaction. Every fold is checked. {@code scripts/bench-fold} runs it.
  */
 public final class CompactionBenchmark {
     private static final int WRITES_A_SECOND = 3750;
@@ -59,6 +69,11 @@ public final class CompactionBenchmark {
     private final Archive archive;
     private final int seconds;
     private final int wholePercent;
+    private final int[] lastBodies = new int[DOCUMENTS];
+    /** Of the last diff since a document was last replaced, or 0. */
+    private final int[] lastChanges = new int[DOCUMENTS];
+
+    private long expectedSum;
 
     private CompactionBenchmark(ObjectStore store, int minutes, int wholePercent) {
         this.archive = new Archive(store);
@@ -67,15 +82,27 @@ public final class CompactionBenchmark {
     }
 
     public static void main(String[] args) {
-        try (ObjectStore store = Stores.open(StoreAddress.parse(args[0] + "/" + UUID.randomUUID(), args[1]))) {
-            new CompactionBenchmark(store, Integer.parseInt(args[2]), Integer.parseInt(args[3])).run();
+        Path folder = Folders.createTemporary(Checkout.root().resolve("target/bench"), "fold");
+        try (LocalStore server = new LocalStore(folder)) {
+            server.start();
+            AwsCredentials keys = AwsBasicCredentials.create(LocalStore.ACCESS_KEY, LocalStore.SECRET_KEY);
+            try (ObjectStore store = new S3Store(StoreAddress.parse(server.url(), server.endpoint()), () -> keys)) {
+                new CompactionBenchmark(store, Integer.parseInt(args[0]), Integer.parseInt(args[1]))
+                        .run(args.length > 2 && args[2].equals("slices"));
+            }
         }
+        Folders.delete(folder);
     }
 
-    private void run() {
+    private void run(boolean slicesOnly) {
         List<RunRef> base = storeBase();
         storeLog();
+        expectedSum = sumOfModel();
         fold("slices", base);
+        fold("slices", base);
+        if (slicesOnly) {
+            return;
+        }
         LayersWriter writer = new LayersWriter(archive.layers("g").takeOver(1, "benchmark"), () -> {});
         LayerMerger merger = new LayerMerger(archive, "g", writer, CompactionJob.PIECE_BYTES);
         Duration small = Duration.ofSeconds(30);
@@ -95,9 +122,16 @@ public final class CompactionBenchmark {
         GroupView view = archive.group(ModelGroup.PLAIN, LedgerState.EMPTY);
         List<RunRef> log = view.logRuns(START, ClusterTime.MAX).all();
         Stopwatch watch = Stopwatch.createStarted();
-        int documents = Iterators.size(
-                new GroupAt(archive.store(), new Sources(RunSet.of(base), START, RunSet.of(log), ClusterTime.MAX))
-                        .documents(KeyRange.ALL));
+        long sum = 0;
+        int documents = 0;
+        Sources sources = new Sources(RunSet.of(base), START, RunSet.of(log), ClusterTime.MAX);
+        try (Cursor<Folded> folded = new GroupAt(archive.store(), sources).documents(KeyRange.of(COLLECTION.uuid()))) {
+            while (folded.hasNext()) {
+                sum += checksum(documents++, folded.next().bytes());
+            }
+        }
+        watch.stop();
+        checkState(documents == DOCUMENTS && sum == expectedSum, "the fold of %s is WRONG", from);
         System.out.printf(
                 "folded %,d documents from %d runs of %s (%,d MB) in %s: %,d log operations/s%n",
                 documents,
@@ -112,7 +146,7 @@ public final class CompactionBenchmark {
         Iterator<Version> images = Stream.concat(
                         Stream.of(new Version(COLLECTION.key(), START, 0, Kind.IMAGE, COLLECTION.toBytes())),
                         IntStream.range(0, DOCUMENTS)
-                                .mapToObj(id -> new Version(Runs.key(0, id), START, 0, Kind.IMAGE, body())))
+                                .mapToObj(id -> new Version(Runs.key(0, id), START, 0, Kind.IMAGE, newBody(id))))
                 .iterator();
         List<RunRef> runs = new ArrayList<>();
         Stopwatch watch = Stopwatch.createUnstarted().start();
@@ -146,12 +180,13 @@ public final class CompactionBenchmark {
     }
 
     private Version write(ClusterTime time) {
-        Key key = Runs.key(0, (int) (Documents.zipf(random, DOCUMENTS) * SCATTER % DOCUMENTS));
+        int id = (int) (Documents.zipf(random, DOCUMENTS) * SCATTER % DOCUMENTS);
+        Key key = Runs.key(0, id);
         if (random.nextInt(100) < wholePercent) {
-            return new Version(key, time, 0, Kind.REPLACE, body());
+            return new Version(key, time, 0, Kind.REPLACE, newBody(id));
         }
-        BsonDocument fields = new BsonDocument("depot", new BsonInt32(random.nextInt(1000)))
-                .append("revision", new BsonInt32(random.nextInt()));
+        lastChanges[id] = random.nextInt(1, Integer.MAX_VALUE);
+        BsonDocument fields = changedFields(lastChanges[id]);
         return new Version(
                 key,
                 time,
@@ -160,7 +195,34 @@ public final class CompactionBenchmark {
                 RawDocument.of(new BsonDocument("u", fields)).copy());
     }
 
-    private byte[] body() {
-        return bodies.get(random.nextInt(DISTINCT_BODIES));
+    private byte[] newBody(int id) {
+        lastBodies[id] = random.nextInt(DISTINCT_BODIES);
+        lastChanges[id] = 0;
+        return bodies.get(lastBodies[id]);
+    }
+
+    private static BsonDocument changedFields(int change) {
+        return new BsonDocument("depot", new BsonInt32(change % 1000)).append("revision", new BsonInt32(change));
+    }
+
+    /** What the documents should come to, worked out with the driver's BSON classes. */
+    private long sumOfModel() {
+        long sum = 0;
+        for (int id = 0; id < DOCUMENTS; id++) {
+            byte[] body = bodies.get(lastBodies[id]);
+            if (lastChanges[id] != 0) {
+                BsonDocument changed = RawDocument.of(body).decode();
+                changed.putAll(changedFields(lastChanges[id]));
+                body = RawDocument.of(changed).copy();
+            }
+            sum += checksum(id, body);
+        }
+        return sum;
+    }
+
+    private static long checksum(int place, byte[] document) {
+        CRC32C crc = new CRC32C();
+        crc.update(document);
+        return crc.getValue() * (2L * place + 1);
     }
 }

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import cutline.base.ClusterTime;
+import cutline.base.Damaged;
 import cutline.run.Version.Kind;
 import cutline.store.MemoryStore;
 import cutline.store.MissingObject;
@@ -112,6 +113,34 @@ class RunReaderTest {
             cursor.next();
             assertThat(memory.bytesRead()).isLessThan(RunRef.storedBytes(runs) / 5);
         }
+    }
+
+    @Test
+    void hundredsOfOverlappingRunsAreReadInLargeRequestsAndStillChecked() {
+        int count = 500;
+        int each = 200;
+        List<RunRef> runs = IntStream.range(0, count)
+                .mapToObj(run -> put(
+                        memory,
+                        "run" + run,
+                        IntStream.range(0, each)
+                                .mapToObj(i -> image(key(0, i * count + run), 1000))
+                                .toList()))
+                .toList();
+        memory.resetCounts();
+        assertThat(reader.scan(runs, KeyRange.ALL).map(Version::key).toList())
+                .isEqualTo(IntStream.range(0, count * each)
+                        .mapToObj(i -> key(0, i))
+                        .toList());
+        assertThat(memory.requests()).isEqualTo(2L * count);
+
+        byte[] damaged = memory.require("run250").clone();
+        damaged[100_000]++;
+        memory.delete("run250");
+        memory.putIfAbsent("run250", damaged);
+        assertThatThrownBy(() -> reader.scan(runs, KeyRange.ALL).toList())
+                .isInstanceOf(Damaged.class)
+                .hasMessageContaining("run250");
     }
 
     @Test
