@@ -14,6 +14,10 @@ public final class Ids {
 
     /** {@code {_id: value}} */
     public static byte[] only(byte[] document) {
+        return only(RawDocument.of(document));
+    }
+
+    public static byte[] only(RawDocument document) {
         Output out = new Output(USUAL_BYTES);
         int start = out.startDocument();
         copyId(document, ID, out);
@@ -28,17 +32,17 @@ public final class Ids {
         startField(BsonType.ARRAY, "$in", out);
         int array = out.startDocument();
         for (int i = 0; i < documents.size(); i++) {
-            copyId(documents.get(i), Integer.toString(i), out);
+            copyId(RawDocument.of(documents.get(i)), Integer.toString(i), out);
         }
         out.endDocument(array);
         out.endDocument(start);
         return new RawBsonDocument(out.toBytes());
     }
 
-    private static void copyId(byte[] document, String name, Output out) {
-        Field id = RawDocument.of(document).require(ID);
+    private static void copyId(RawDocument document, String name, Output out) {
+        Field id = document.require(ID);
         startField(id.type(), name, out);
-        out.put(document, id.valueStart(), id.end());
+        out.put(id.bytes(), id.valueStart(), id.end());
     }
 
     private static void startField(BsonType type, String name, Output out) {

@@ -1,36 +1,48 @@
 package cutline.image;
 
 import cutline.base.ClusterTime;
+import cutline.base.Parallel;
+import cutline.bson.RawDocument;
 import cutline.bson.SortKey;
+import cutline.mongo.ReplyBuffer;
 import cutline.run.Key;
 import cutline.run.RunBytes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
-/** Gathers one worker's documents, and commits them as a run whenever there are enough. */
+/**
+ * Gathers one worker's documents, and commits them as a run whenever there are enough. The worker reads on while one
+ * chunk is being stored. Its chunks are committed in order, and none after one that failed.
+ */
 final class Chunker {
-
     private static final int BULKY_REPLY_BYTES = 3 * Pace.MOST_BATCH_BYTES;
 
     private final Copying copying;
-    private final Pile pile;
+    private final Executor uploads;
+    private final ReplyBuffer replies = new ReplyBuffer();
+    private final Pile pile = new Pile();
     private final List<IdRange> ended = new ArrayList<>();
+    private Future<?> storing = CompletableFuture.completedFuture(true);
 
-    Chunker(Copying copying) {
+    Chunker(Copying copying, Executor uploads) {
         this.copying = copying;
-        this.pile = new Pile(copying.sparePages);
+        this.uploads = uploads;
     }
 
     /** {@code left} gives the progress to save with a run that is cut in the middle of the scan. */
     Scanner.Sink sink(Source source, LongSupplier ordinals, Supplier<List<IdRange>> left) {
         return new Scanner.Sink() {
             @Override
-            public void accept(List<byte[]> documents, ClusterTime time) {
+            public void accept(List<RawDocument> documents, ClusterTime time) {
                 long bytes = add(source, documents, time, ordinals);
                 if (pile.heapBytes() >= copying.pace.runBytes() || bytes > BULKY_REPLY_BYTES) {
-                    flush(left.get());
+                    flush(left.get(), () -> {});
                 }
                 copying.pace.spend(bytes, copying.hold);
             }
@@ -43,6 +55,11 @@ final class Chunker {
                     take.run();
                 }
             }
+
+            @Override
+            public ReplyBuffer replies() {
+                return replies;
+            }
         };
     }
 
@@ -52,25 +69,45 @@ final class Chunker {
     }
 
     void flush() {
-        flush(List.of());
+        flushThen(() -> {});
     }
 
-    private long add(Source source, List<byte[]> documents, ClusterTime time, LongSupplier ordinals) {
+    /** {@code next} runs on another thread, once everything that was gathered so far is committed. */
+    void flushThen(Runnable next) {
+        flush(List.of(), next);
+    }
+
+    void awaitCommitted() {
+        Parallel.await(storing);
+    }
+
+    private long add(Source source, List<RawDocument> documents, ClusterTime time, LongSupplier ordinals) {
         long bytes = 0;
-        for (byte[] document : documents) {
+        for (RawDocument document : documents) {
             pile.add(Key.of(source.uuid(), SortKey.ofId(document)), time, ordinals.getAsLong(), document);
-            bytes += document.length;
+            bytes += document.length();
         }
         return bytes;
     }
 
-    private void flush(List<IdRange> left) {
+    private void flush(List<IdRange> left, Runnable next) {
         List<IdRange> ranges = new ArrayList<>(ended);
         ranges.addAll(left);
         ended.clear();
         List<RunBytes> runs = pile.takeRun();
-        if (!runs.isEmpty() || !ranges.isEmpty()) {
-            copying.commit(runs, ranges);
+        awaitCommitted();
+        FutureTask<Boolean> task = new FutureTask<>(() -> {
+            if (!runs.isEmpty() || !ranges.isEmpty()) {
+                copying.commit(runs, ranges);
+            }
+            next.run();
+            return true;
+        });
+        storing = task;
+        uploads.execute(task);
+        // Reading ahead would gain nothing under a limit, and a takeover would lose it.
+        if (copying.pace.isLimited() || copying.isAlone()) {
+            awaitCommitted();
         }
     }
 }

@@ -5,9 +5,6 @@ import cutline.mongo.Server;
 import cutline.run.RunBytes;
 import cutline.run.RunReader;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;
@@ -19,10 +16,9 @@ final class Copying {
     final Hold hold;
     final Committed committed;
     final RunReader reader;
-    final Queue<byte[]> sparePages = new ConcurrentLinkedQueue<>();
     private final Committer committer;
     private final List<BsonValue> incarnation;
-    private final Lock bulkyWork = new ReentrantLock(true);
+    private final ReentrantLock bulkyWork = new ReentrantLock(true);
     private volatile long bytesTotal;
 
     Copying(Scanner scanner, Pace pace, Committer committer, RunReader reader) {
@@ -57,6 +53,10 @@ final class Copying {
         } finally {
             bulkyWork.unlock();
         }
+    }
+
+    boolean isAlone() {
+        return bulkyWork.isHeldByCurrentThread();
     }
 
     /**

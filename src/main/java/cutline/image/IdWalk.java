@@ -1,6 +1,7 @@
 package cutline.image;
 
 import cutline.bson.Ids;
+import cutline.bson.RawDocument;
 import java.util.Arrays;
 import java.util.List;
 import org.bson.BsonDocument;
@@ -52,7 +53,7 @@ final class IdWalk implements Walk {
     }
 
     @Override
-    public List<byte[]> advance(List<byte[]> batch, BsonDocument reply, boolean cursorHasMore) {
+    public List<RawDocument> advance(List<RawDocument> batch, BsonDocument reply, boolean cursorHasMore) {
         if (seekingLast) {
             left = batch.isEmpty() ? left.asCopied() : left.within(left.from(), Ids.only(batch.getFirst()));
             return batch;

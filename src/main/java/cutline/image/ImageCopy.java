@@ -6,7 +6,6 @@ import cutline.archive.Base;
 import cutline.archive.Manifest;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
-import cutline.base.Parallel;
 import cutline.chain.Chain;
 import cutline.chain.ChainWriter;
 import cutline.fold.CatalogEntry;
@@ -110,7 +109,7 @@ public final class ImageCopy {
                 new Scanner(snapshots, retries, release, clock), pace, new Committer(writer, committed), reader);
         List<List<Part>> tasks = new Planner(copying).plan(sources(committed));
         hold.note("copying");
-        Parallel.forEach(pace.workers(), tasks, task -> copy(copying, task));
+        new Workers(copying).copy(tasks);
         return snapshots.newest();
     }
 
@@ -120,18 +119,6 @@ public final class ImageCopy {
                     .map(entry -> Source.of(CatalogEntry.fromBytes(entry.body())))
                     .toList();
         }
-    }
-
-    private static void copy(Copying copying, List<Part> task) {
-        Chunker chunker = new Chunker(copying);
-        for (Part part : task) {
-            if (part.size().documentBytes() > Pace.MOST_BATCH_BYTES) {
-                copying.alone(() -> part.copy(copying, chunker));
-            } else {
-                part.copy(copying, chunker);
-            }
-        }
-        chunker.flush();
     }
 
     private Base finish(String group, Committed committed, ClusterTime time) {

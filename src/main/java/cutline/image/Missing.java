@@ -3,6 +3,7 @@ package cutline.image;
 import com.google.common.collect.Lists;
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
+import cutline.bson.RawDocument;
 import cutline.bson.SortKey;
 import cutline.run.Cursor;
 import cutline.run.Key;
@@ -76,9 +77,9 @@ record Missing(Copying copying, Source source) {
         Walk walk = source.collated() ? new RecordWalk(all) : new IdWalk(IdRange.whole(source.uuid()));
         BatchSize batchSize = new BatchSize(Pace.MOST_BATCH_BYTES, KEY_BYTES);
         copying.scanner.scan(source, new IdsOnly(walk), batchSize, (ids, time) -> {
-            for (byte[] id : ids) {
+            for (RawDocument id : ids) {
                 Key key = Key.of(source.uuid(), SortKey.ofId(id));
-                sorter.add(new Version(key, time, RecordRange.recordIdOf(id), Version.Kind.INSERT, NO_BODY));
+                sorter.add(new Version(key, time, RecordRange.recordIdOf(id.copy()), Version.Kind.INSERT, NO_BODY));
             }
             copying.hold.progressed();
         });
@@ -91,7 +92,7 @@ record Missing(Copying copying, Source source) {
         }
 
         @Override
-        public List<byte[]> advance(List<byte[]> batch, BsonDocument reply, boolean cursorHasMore) {
+        public List<RawDocument> advance(List<RawDocument> batch, BsonDocument reply, boolean cursorHasMore) {
             return walk.advance(batch, reply, cursorHasMore);
         }
 

@@ -14,6 +14,9 @@ final class Pace {
     private static final int MOST_RUN_BYTES = 8 << 20;
     private static final int LEAST_RUN_BYTES = 256 << 10;
     private static final int LEAST_BATCH_BYTES = 16 << 10;
+    /** The driver rounds its buffers up to a power of two. */
+    private static final int USUAL_BATCH_BYTES = MOST_BATCH_BYTES - MOST_BATCH_BYTES / 16;
+
     private static final long BYTES_PER_WORKER_SECOND = 40_000_000;
     private static final int BATCHES_PER_SECOND = 10;
     private static final Duration TOLERATED_LAG = Duration.ofSeconds(3);
@@ -43,8 +46,12 @@ final class Pace {
         return Math.clamp(Math.ceilDiv(limit, BYTES_PER_WORKER_SECOND), 1, cores);
     }
 
+    boolean isLimited() {
+        return limit != Long.MAX_VALUE;
+    }
+
     int batchBytes() {
-        return Math.clamp(limit / BATCHES_PER_SECOND, LEAST_BATCH_BYTES, MOST_BATCH_BYTES);
+        return Math.clamp(limit / BATCHES_PER_SECOND, LEAST_BATCH_BYTES, USUAL_BATCH_BYTES);
     }
 
     /** A slow copy still saves its progress every second. */

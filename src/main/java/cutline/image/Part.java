@@ -31,11 +31,12 @@ sealed interface Part {
         public void copy(Copying copying, Chunker chunker) {
             Scanner.Sink sink = chunker.sink(source, () -> 0, List::of);
             copying.scanner.scan(source, new RecordWalk(range), batchSize(copying, size), sink);
-            chunker.flush();
-            if (unfinished.decrementAndGet() == 0) {
-                copying.requireSameRecordIds();
-                chunker.end(IdRange.allCopied(source.uuid()));
-            }
+            chunker.flushThen(() -> {
+                if (unfinished.decrementAndGet() == 0) {
+                    copying.requireSameRecordIds();
+                    copying.commit(List.of(), List.of(IdRange.allCopied(source.uuid())));
+                }
+            });
         }
     }
 

@@ -1,59 +1,38 @@
 package cutline.image;
 
 import cutline.base.ClusterTime;
+import cutline.bson.RawDocument;
 import cutline.run.Key;
 import cutline.run.RunBytes;
 import cutline.run.RunWriter;
 import cutline.run.Version;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
-import java.util.Queue;
 
 /**
  * Documents that wait to be sorted into a run. They lie in pages that are used again and again: as arrays of their
  * own they would outlive the young generation, and be copied by every collection.
  */
 final class Pile {
-    private static final int PAGE_BYTES = 256 << 10;
+    private static final int PAGE_BYTES = 2 << 20;
     /** The objects and array headers that describe one document. */
     private static final int OVERHEAD_BYTES = 100;
 
-    private static final Comparator<Image> ORDER =
-            Comparator.comparing(Image::key).thenComparing(Image::time).thenComparingLong(Image::ordinal);
+    private static final byte[] NO_BODY = {};
 
-    private final Queue<byte[]> sparePages;
     private final List<byte[]> pages = new ArrayList<>();
     private final List<Image> images = new ArrayList<>();
-    private int usedOfLastPage = PAGE_BYTES;
+    private int page;
+    private int usedOfPage;
     private long heapBytes;
 
-    private record Image(Key key, ClusterTime time, long ordinal, byte[] page, int offset, int length) {
-        Version version() {
-            byte[] body = length == page.length ? page : Arrays.copyOfRange(page, offset, offset + length);
-            return new Version(key, time, ordinal, Version.Kind.IMAGE, body);
-        }
-    }
+    private record Image(Version head, RawDocument body) {}
 
-    Pile(Queue<byte[]> sparePages) {
-        this.sparePages = sparePages;
-    }
-
-    void add(Key key, ClusterTime time, long ordinal, byte[] document) {
-        heapBytes += OVERHEAD_BYTES + key.bytes().length + document.length;
-        if (document.length > PAGE_BYTES / 8) {
-            images.add(new Image(key, time, ordinal, document, 0, document.length));
-            return;
-        }
-        if (usedOfLastPage + document.length > PAGE_BYTES) {
-            pages.add(Objects.requireNonNullElseGet(sparePages.poll(), () -> new byte[PAGE_BYTES]));
-            usedOfLastPage = 0;
-        }
-        System.arraycopy(document, 0, pages.getLast(), usedOfLastPage, document.length);
-        images.add(new Image(key, time, ordinal, pages.getLast(), usedOfLastPage, document.length));
-        usedOfLastPage += document.length;
+    /** Copies the document. */
+    void add(Key key, ClusterTime time, long ordinal, RawDocument document) {
+        heapBytes += OVERHEAD_BYTES + key.bytes().length + document.length();
+        images.add(new Image(new Version(key, time, ordinal, Version.Kind.IMAGE, NO_BODY), keep(document)));
     }
 
     long heapBytes() {
@@ -62,14 +41,31 @@ final class Pile {
 
     /** Empties the pile into one run, or none. */
     List<RunBytes> takeRun() {
-        images.sort(ORDER);
+        images.sort(Comparator.comparing(Image::head));
         RunWriter writer = new RunWriter();
-        images.forEach(image -> writer.add(image.version()));
+        images.forEach(image -> writer.add(image.head(), image.body()));
         images.clear();
-        sparePages.addAll(pages);
-        pages.clear();
-        usedOfLastPage = PAGE_BYTES;
+        page = 0;
+        usedOfPage = 0;
         heapBytes = 0;
         return writer.isEmpty() ? List.of() : List.of(writer.finish());
+    }
+
+    private RawDocument keep(RawDocument document) {
+        int length = document.length();
+        if (length > PAGE_BYTES / 2) {
+            return RawDocument.of(document.copy());
+        }
+        if (usedOfPage + length > PAGE_BYTES) {
+            heapBytes += PAGE_BYTES - usedOfPage;
+            page++;
+            usedOfPage = 0;
+        }
+        if (page == pages.size()) {
+            pages.add(new byte[PAGE_BYTES]);
+        }
+        System.arraycopy(document.bytes(), document.offset(), pages.get(page), usedOfPage, length);
+        usedOfPage += length;
+        return new RawDocument(pages.get(page), usedOfPage - length);
     }
 }

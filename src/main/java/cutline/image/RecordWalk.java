@@ -1,5 +1,6 @@
 package cutline.image;
 
+import cutline.bson.RawDocument;
 import java.util.List;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
@@ -35,7 +36,7 @@ final class RecordWalk implements Walk {
     }
 
     @Override
-    public List<byte[]> advance(List<byte[]> batch, BsonDocument reply, boolean cursorHasMore) {
+    public List<RawDocument> advance(List<RawDocument> batch, BsonDocument reply, boolean cursorHasMore) {
         if (!cursorHasMore) {
             passed = last;
         } else if (!batch.isEmpty()) {

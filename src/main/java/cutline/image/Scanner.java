@@ -6,6 +6,7 @@ import cutline.base.ClusterTime;
 import cutline.bson.RawDocument;
 import cutline.mongo.RawCursor;
 import cutline.mongo.Release;
+import cutline.mongo.ReplyBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -25,7 +26,12 @@ record Scanner(Snapshots snapshots, Retries retries, Release release, Clock cloc
 
     /** Takes the batches of a scan. The walk has already moved past each. */
     interface Sink {
-        void accept(List<byte[]> documents, ClusterTime time);
+        /** The documents' bytes are overwritten by the next batch. */
+        void accept(List<RawDocument> documents, ClusterTime time);
+
+        default ReplyBuffer replies() {
+            return new ReplyBuffer();
+        }
 
         /** Runs {@code take}, which copies a reply of this size and passes it to {@link #accept}. */
         default void admit(int replyBytes, Runnable take) {
@@ -62,7 +68,7 @@ record Scanner(Snapshots snapshots, Retries retries, Release release, Clock cloc
     }
 
     private List<byte[]> peekTimed(Source source, BsonDocument query) {
-        try (RawCursor cursor = snapshots.open(source, query)) {
+        try (RawCursor cursor = snapshots.open(source, query, new ReplyBuffer())) {
             snapshots.timeOf(cursor);
             return cursor.batch();
         }
@@ -78,7 +84,7 @@ record Scanner(Snapshots snapshots, Retries retries, Release release, Clock cloc
     private Walk readPiece(Source source, Walk walk, BatchSize batchSize, Sink sink) {
         BsonDocument query = walk.query();
         query.putAll(batchSize.option(walk));
-        try (RawCursor cursor = snapshots.open(source, query)) {
+        try (RawCursor cursor = snapshots.open(source, query, sink.replies())) {
             drain(cursor, walk, batchSize, sink);
         } catch (MongoCommandException e) {
             if (!MIN_NOT_BELOW_MAX.contains(e.getCode())) {
@@ -95,7 +101,7 @@ record Scanner(Snapshots snapshots, Retries retries, Release release, Clock cloc
         for (int batches = 1; ; batches++) {
             int replyBytes = RawDocument.of(cursor.reply()).length();
             sink.admit(replyBytes, () -> {
-                List<byte[]> batch = cursor.batch();
+                List<RawDocument> batch = cursor.batchInPlace();
                 batchSize.learn(batch.size(), replyBytes);
                 sink.accept(walk.advance(batch, cursor.reply(), cursor.hasMore()), time);
             });

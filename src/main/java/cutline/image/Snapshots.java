@@ -7,6 +7,7 @@ import cutline.fold.CatalogEntry;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.OpenTransactions;
 import cutline.mongo.RawCursor;
+import cutline.mongo.ReplyBuffer;
 import cutline.mongo.Server;
 import cutline.oplog.Namespaces;
 import java.time.Duration;
@@ -91,8 +92,8 @@ final class Snapshots {
     }
 
     /** Opens {@code query} on the collection, under whatever name it has now. Ask {@link #timeOf} before using it. */
-    RawCursor open(Source source, BsonDocument query) {
-        return server.open(source.db(), atSnapshot(find(source, query)));
+    RawCursor open(Source source, BsonDocument query, ReplyBuffer replies) {
+        return server.open(source.db(), atSnapshot(find(source, query)), replies);
     }
 
     /** The same, but each document may come from any majority point during the call. */

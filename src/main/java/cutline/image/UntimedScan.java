@@ -1,5 +1,6 @@
 package cutline.image;
 
+import com.google.common.collect.Lists;
 import cutline.base.ClusterTime;
 import cutline.bson.Ids;
 import cutline.bson.RawDocument;
@@ -39,7 +40,7 @@ record UntimedScan(Scanner scanner, Source source) {
             if (piece.isEmpty()) {
                 return;
             }
-            piece.get().forEach(dated -> sink.accept(List.of(dated.document()), dated.time()));
+            piece.get().forEach(dated -> sink.accept(List.of(RawDocument.of(dated.document())), dated.time()));
         }
     }
 
@@ -58,7 +59,7 @@ record UntimedScan(Scanner scanner, Source source) {
         batchSize.learn(
                 reading.batch().size(),
                 reading.batch().stream().mapToLong(bytes -> bytes.length).sum());
-        walk.advance(reading.batch(), reading.reply(), reading.more());
+        walk.advance(Lists.transform(reading.batch(), RawDocument::of), reading.reply(), reading.more());
         return piece;
     }
 

@@ -1,5 +1,6 @@
 package cutline.image;
 
+import cutline.bson.RawDocument;
 import java.util.List;
 import org.bson.BsonDocument;
 
@@ -14,7 +15,7 @@ interface Walk {
     }
 
     /** Moves past a batch, and returns those of its documents that are new. */
-    List<byte[]> advance(List<byte[]> batch, BsonDocument reply, boolean cursorHasMore);
+    List<RawDocument> advance(List<RawDocument> batch, BsonDocument reply, boolean cursorHasMore);
 
     boolean isDone();
 }

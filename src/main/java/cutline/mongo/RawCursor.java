@@ -3,6 +3,9 @@ package cutline.mongo;
 import com.mongodb.MongoException;
 import com.mongodb.MongoNamespace;
 import com.mongodb.client.ClientSession;
+import com.mongodb.client.MongoDatabase;
+import cutline.bson.Field;
+import cutline.bson.RawDocument;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -10,7 +13,6 @@ import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonInt64;
 import org.bson.BsonString;
-import org.bson.BsonValue;
 import org.bson.RawBsonDocument;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,11 +23,11 @@ public final class RawCursor implements AutoCloseable {
 
     private final Server server;
     private final ClientSession session;
-    private final String database;
+    private final MongoDatabase database;
     private final BsonString collection;
     private BsonDocument cursor;
 
-    RawCursor(Server server, ClientSession session, String database, RawBsonDocument firstReply) {
+    RawCursor(Server server, ClientSession session, MongoDatabase database, RawBsonDocument firstReply) {
         this.server = server;
         this.session = session;
         this.cursor = firstReply.getDocument("cursor");
@@ -42,11 +44,15 @@ public final class RawCursor implements AutoCloseable {
     /** The documents of the latest reply. */
     public List<byte[]> batch() {
         List<byte[]> documents = new ArrayList<>();
-        for (BsonValue value : cursor.getArray(batchField())) {
-            RawBsonDocument document = (RawBsonDocument) value;
-            byte[] bytes = new byte[document.getByteBuffer().remaining()];
-            document.getByteBuffer().get(bytes);
-            documents.add(bytes);
+        batchInPlace().forEach(document -> documents.add(document.copy()));
+        return documents;
+    }
+
+    /** The same, sharing the reply's bytes. */
+    public List<RawDocument> batchInPlace() {
+        List<RawDocument> documents = new ArrayList<>();
+        for (Field element : RawDocument.of(cursor).require(batchField()).document()) {
+            documents.add(element.document());
         }
         return documents;
     }
@@ -77,7 +83,7 @@ public final class RawCursor implements AutoCloseable {
             if (hasMore()) {
                 BsonDocument kill =
                         new BsonDocument("killCursors", collection).append("cursors", new BsonArray(List.of(id())));
-                server.run(session, database, kill);
+                server.run(session, database.getName(), kill);
             }
         } catch (MongoException e) {
             LOG.debug("left a cursor for the server to time out", e);

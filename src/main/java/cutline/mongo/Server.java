@@ -63,6 +63,15 @@ public final class Server {
 
     /** Opens the cursor of a {@code find}, {@code aggregate} or similar command. */
     public RawCursor open(String database, BsonDocument command) {
+        return open(client.getDatabase(database), command);
+    }
+
+    /** The same, but a reply is valid only until {@code replies} receives the next. */
+    public RawCursor open(String database, BsonDocument command, ReplyBuffer replies) {
+        return open(client.getDatabase(database).withCodecRegistry(replies.codecs()), command);
+    }
+
+    private RawCursor open(MongoDatabase database, BsonDocument command) {
         ClientSession session = startSession();
         try {
             return new RawCursor(this, session, database, run(session, database, command));
@@ -95,7 +104,11 @@ public final class Server {
     }
 
     public RawBsonDocument run(ClientSession session, String database, BsonDocument command) {
-        RawBsonDocument reply = client.getDatabase(database).runCommand(session, command, RawBsonDocument.class);
+        return run(session, client.getDatabase(database), command);
+    }
+
+    RawBsonDocument run(ClientSession session, MongoDatabase database, BsonDocument command) {
+        RawBsonDocument reply = database.runCommand(session, command, RawBsonDocument.class);
         gossip.learn(session);
         return reply;
     }

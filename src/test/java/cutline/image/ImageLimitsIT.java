@@ -80,6 +80,13 @@ class ImageLimitsIT {
         backUpExactly();
     }
 
+    /** Every worker then holds a full pile and two runs of the same size. */
+    @Test
+    void documentsThatDoNotCompressFitTheHeap() throws IOException {
+        inParallel(400, i -> db.getCollection("noise").insertOne(noise(i, 1_000_000)));
+        backUpExactly();
+    }
+
     /** Returns how many runs the image has. */
     private int backUpExactly() throws IOException {
         Document backup = sandbox.cli().limitedTo(Duration.ofMinutes(3)).json("backup");
@@ -112,7 +119,11 @@ class ImageLimitsIT {
 
     /** As large as a document can be, and incompressible. */
     private static Document noise(int id) {
-        byte[] bytes = new byte[(16 << 20) - 100];
+        return noise(id, (16 << 20) - 100);
+    }
+
+    private static Document noise(int id, int length) {
+        byte[] bytes = new byte[length];
         new Random(id).nextBytes(bytes);
         return new Document("_id", id).append("bytes", bytes);
     }

@@ -27,6 +27,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A copy that changes hands between the members of one replica set. */
 class ResumeIT {
@@ -76,6 +78,23 @@ class ResumeIT {
                 new CreateCollectionOptions()
                         .collation(Collation.builder().locale("en").build()));
         assertResumes("collated random", i -> Data.randomId(i).toString());
+    }
+
+    /** With no limit, a worker reads on while its last chunk is stored. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aLostUploadLeavesNoGapBehindLaterOnes(boolean ordered) {
+        Data.load(parcels, COUNT, ordered ? Data::orderedId : Data::randomId, 4);
+        for (Node member : List.of(secondaries.getFirst(), primary)) {
+            store.beforeUpload(count -> {
+                if (count == 3) {
+                    throw new StoreUnavailable("the test lost this upload", null);
+                }
+            });
+            assertThatThrownBy(() -> rig.copy(member, store, backup, 0)).isInstanceOf(StoreUnavailable.class);
+        }
+        store.heal();
+        Truth.assertExact(primary, store, rig.copy(secondaries.getLast(), store, backup, 0));
     }
 
     @Test

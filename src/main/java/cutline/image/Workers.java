@@ -1,0 +1,47 @@
+package cutline.image;
+
+import cutline.base.Parallel;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+
+/** Copies the planned tasks side by side. */
+record Workers(Copying copying) {
+    /** Returns once all of them are committed. */
+    void copy(List<List<Part>> tasks) {
+        int count = copying.pace.workers();
+        Queue<List<Part>> waiting = new ConcurrentLinkedQueue<>(tasks);
+        ExecutorService uploads =
+                Executors.newFixedThreadPool(count, Thread.ofPlatform().daemon().factory());
+        try {
+            List<Chunker> chunkers = Stream.generate(() -> new Chunker(copying, uploads))
+                    .limit(count)
+                    .toList();
+            Parallel.forEach(count, chunkers, chunker -> work(waiting, chunker));
+        } finally {
+            uploads.shutdownNow();
+        }
+    }
+
+    private void work(Queue<List<Part>> waiting, Chunker chunker) {
+        for (List<Part> task = waiting.poll(); task != null; task = waiting.poll()) {
+            if (Thread.currentThread().isInterrupted()) {
+                throw Parallel.cancelled();
+            }
+            task.forEach(part -> copy(part, chunker));
+            chunker.flush();
+        }
+        chunker.awaitCommitted();
+    }
+
+    private void copy(Part part, Chunker chunker) {
+        if (part.size().documentBytes() > Pace.MOST_BATCH_BYTES) {
+            copying.alone(() -> part.copy(copying, chunker));
+        } else {
+            part.copy(copying, chunker);
+        }
+    }
+}
