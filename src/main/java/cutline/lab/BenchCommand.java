@@ -59,7 +59,7 @@ final class BenchCommand implements Callable<Integer> {
             names = "--steps",
             paramLabel = "STEP",
             split = " *, *",
-            description = "Any of: ${COMPLETION-CANDIDATES}. Default: all but backup-busy.")
+            description = "Any of: ${COMPLETION-CANDIDATES}. Default: all but backup-again and backup-busy.")
     @Nullable
     Set<Step> steps;
 
@@ -139,7 +139,9 @@ final class BenchCommand implements Callable<Integer> {
                 .cacheMb(Math.toIntExact(cacheBytes / MIB))
                 .oplogMb(Math.toIntExact(oplogBytes / MIB))
                 .fullSizeJournal();
-        Set<Step> chosen = steps == null ? EnumSet.complementOf(EnumSet.of(Step.BACKUP_BUSY)) : EnumSet.copyOf(steps);
+        Set<Step> chosen = steps == null
+                ? EnumSet.complementOf(EnumSet.of(Step.BACKUP_AGAIN, Step.BACKUP_BUSY))
+                : EnumSet.copyOf(steps);
         chosen.add(Step.BACKUP);
         Tollmere data = dataOptions.data();
         return new Job(cluster, data, writes == null ? Shape.usualWrites(data) : writes, chosen);

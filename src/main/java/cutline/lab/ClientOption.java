@@ -32,7 +32,7 @@ final class ClientOption {
                 .build());
     }
 
-    private ConnectionString parsed() {
+    ConnectionString parsed() {
         if (uri == null || uri.isBlank()) {
             throw new WrongUsage("name the cluster with --cluster URI or CUTLINE_CLUSTER");
         }

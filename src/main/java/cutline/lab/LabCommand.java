@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
             CompareCommand.class,
             DemoCommand.class,
             FleetCommand.class,
+            LatencyCommand.class,
             BenchCommand.class
         })
 public final class LabCommand {}

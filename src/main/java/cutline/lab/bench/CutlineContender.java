@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.bson.BsonDocument;
 import org.bson.Document;
 import org.bson.json.JsonMode;
@@ -24,6 +25,7 @@ import org.bson.json.JsonWriterSettings;
 /** Cutline at its defaults, through the real command, so every time includes starting a JVM. */
 public final class CutlineContender implements Contender {
     static final String NAME = "cutline";
+    private static final Set<Step> BACKUPS_AT_REST = Set.of(Step.BACKUP, Step.BACKUP_AGAIN);
     private static final int ONE_DAMAGED_IN = 100;
     private static final int STEADY_WRITES_PER_SECOND = 500;
     private static final int STEADY_THREADS = 16;
@@ -44,8 +46,7 @@ public final class CutlineContender implements Contender {
             trial.account(sandbox.agents(), List.of(sandbox.store().process()));
             Cli cli = sandbox.cli().limitedTo(Trial.NO_HURRY);
 
-            Document backup = new Document();
-            trial.time(Step.BACKUP, () -> backup.putAll(cli.json("backup", "--full")));
+            Document backup = backUp(trial, cli, Step.BACKUP);
             if (backup.isEmpty()) {
                 return;
             }
@@ -53,7 +54,8 @@ public final class CutlineContender implements Contender {
                     .formatted(
                             backup.get("bytesStored", Number.class).longValue(),
                             backup.get("bytesRead", Number.class).longValue()));
-            if (job.steps().size() == 1) {
+            backUp(trial, cli, Step.BACKUP_AGAIN);
+            if (BACKUPS_AT_REST.containsAll(job.steps())) {
                 return;
             }
             Snapshot written = trial.write();
@@ -69,6 +71,19 @@ public final class CutlineContender implements Contender {
                     written,
                     () -> cli.json("restore", "--time", timeOf(written), "--method", "files", "--yes"));
         }
+    }
+
+    /** Empty if it failed, or was not asked for. */
+    private static Document backUp(Trial trial, Cli cli, Step step) {
+        Document backup = new Document();
+        trial.time(step, () -> backup.putAll(cli.json("backup", "--full")), () -> verify(cli, backup));
+        return backup;
+    }
+
+    /** Compares every document of a backup with the cluster's. */
+    private static List<String> verify(Cli cli, Document backup) {
+        cli.run("verify", backup.getString("id")).succeeded();
+        return List.of();
     }
 
     private static void look(Trial trial, Cli cli, MongoClient client, Snapshot written) {

@@ -6,6 +6,8 @@ import com.google.common.base.Ascii;
 public enum Step {
     /** A full backup of a cluster at rest. Always run, since the others need it. */
     BACKUP(true),
+    /** Another, by agents that have compiled their code by now. */
+    BACKUP_AGAIN(true),
     /** The next backup, after the writes. */
     HOURLY(false),
     STATUS(false),
