@@ -52,8 +52,10 @@ final class S3Clients {
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
                 .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false).expectContinueEnabled(false))
                 .httpClientBuilder(connections(address))
-                .overrideConfiguration(calls ->
-                        calls.appId(clientName()).retryStrategy(retries()).apiCallAttemptTimeout(ATTEMPT_TIMEOUT));
+                .overrideConfiguration(calls -> calls.appId(clientName())
+                        .retryStrategy(retries())
+                        .addExecutionInterceptor(new HangUpAfterRefusal())
+                        .apiCallAttemptTimeout(ATTEMPT_TIMEOUT));
         String endpoint = address.endpoint();
         if (endpoint != null) {
             builder.endpointOverride(URI.create(endpoint)).forcePathStyle(true);

@@ -81,6 +81,7 @@ class VerifyDuringDdlIT {
     @Test
     void aDropThatTheLogHasNotReachedIsNotADifference() {
         fill("brief", "orders");
+        client.getDatabase("brief").getCollection("unsharded").insertOne(new Document());
         awaitLog();
         sandbox.agents().forEach(Child::pause);
         try (ObjectStore store = open();
@@ -96,7 +97,7 @@ class VerifyDuringDdlIT {
                     .run(_ -> {});
 
             assertThat(result.differences()).isEmpty();
-            assertThat(result.skipped()).singleElement().asString().contains("brief.orders", "has been dropped");
+            assertThat(result.skipped()).hasSize(2).allMatch(line -> line.matches("brief\\..*has been dropped.*"));
         } finally {
             sandbox.agents().forEach(Child::resume);
         }

@@ -17,6 +17,8 @@ public sealed interface Fault {
     Fault LOSE_REPLY = Wire.REPLY_LOST;
     /** The client gets half of the answer's body. */
     Fault CUT_REPLY = Wire.REPLY_CUT;
+    /** The client gets the whole answer, and then its connection closes with no notice. */
+    Fault HANG_UP = Wire.HUNG_UP;
     /** The call waits until its rule is closed. Then it reaches the store, even if its client has gone. */
     Fault HOLD = Wire.HELD;
 
@@ -35,6 +37,7 @@ public sealed interface Fault {
         UPLOAD_CORRUPTED,
         REPLY_LOST,
         REPLY_CUT,
+        HUNG_UP,
         HELD
     }
 }

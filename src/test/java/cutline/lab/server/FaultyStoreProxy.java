@@ -160,6 +160,9 @@ public final class FaultyStoreProxy implements AutoCloseable {
                 client.close();
             } else {
                 reply.write(client.getOutputStream());
+                if (fault.equals(Fault.HANG_UP)) {
+                    client.close();
+                }
             }
         }
     }

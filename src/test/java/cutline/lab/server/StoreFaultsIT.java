@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -61,6 +62,17 @@ class StoreFaultsIT {
         proxy.inject(StoreCall::isPut, Fault.BUSY, 1);
         assertThat(store.putIfAbsent("key", BYTES)).isTrue();
         assertThat(proxy.exchanges()).extracting(Exchange::status).containsExactly(409, 503, 200);
+    }
+
+    /** As MinIO does. */
+    @Test
+    void aStoreMayHangUpAfterEachRefusal() {
+        store.create("key", BYTES);
+        proxy.inject(StoreCall::isPut, Fault.HANG_UP);
+        for (int round = 0; round < 10; round++) {
+            assertThat(store.each(Collections.nCopies(32, "key"), key -> store.putIfAbsent(key, new byte[1])))
+                    .containsOnly(false);
+        }
     }
 
     @Test
