@@ -24,6 +24,8 @@ import org.bson.conversions.Bson;
 public final class Server {
     public static final String ADMIN = "admin";
     public static final String CONFIG = "config";
+    private static final BsonDocument LOCAL = new BsonDocument("level", new BsonString("local"));
+    private static final BsonInt32 NO_TIME_LIMIT = new BsonInt32(0);
     private static final ClientSessionOptions SESSION =
             ClientSessionOptions.builder().causallyConsistent(false).build();
 
@@ -61,7 +63,7 @@ public final class Server {
         return inSession(session -> timed.runCommand(session, command, RawBsonDocument.class));
     }
 
-    /** Opens the cursor of a {@code find}, {@code aggregate} or similar command. */
+    /** Opens the cursor of a {@code find}, {@code aggregate} or similar command. It reads at {@code local} unless it says otherwise. */
     public RawCursor open(String database, BsonDocument command) {
         return open(client.getDatabase(database), command);
     }
@@ -74,11 +76,20 @@ public final class Server {
     private RawCursor open(MongoDatabase database, BsonDocument command) {
         ClientSession session = startSession();
         try {
-            return new RawCursor(this, session, database, run(session, database, command));
+            return new RawCursor(this, session, database, run(session, database, withoutClusterDefaults(command)));
         } catch (RuntimeException e) {
             session.close();
             throw e;
         }
+    }
+
+    /** An operator's default read concern would hide recent writes, and a default time limit would end long scans. */
+    private static BsonDocument withoutClusterDefaults(BsonDocument command) {
+        BsonDocument explicit = new BsonDocument();
+        explicit.putAll(command);
+        explicit.putIfAbsent("readConcern", LOCAL);
+        explicit.putIfAbsent("maxTimeMS", NO_TIME_LIMIT);
+        return explicit;
     }
 
     /** All matches of a small query, read at majority. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import com.google.common.base.CaseFormat;
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoCommandException;
+import com.mongodb.MongoExecutionTimeoutException;
 import cutline.base.SystemClock;
 import cutline.bson.Fields;
 import cutline.kit.Lab;
@@ -87,6 +88,39 @@ class ServerHabitsIT {
             member.admin(new Document("fsyncUnlock", 1));
         }
         assertThat(waiters).succeedsWithin(Duration.ofMinutes(1));
+    }
+
+    @Test
+    void aClustersDefaultReadConcernHidesNoWrite() {
+        member.admin(Document.parse("{setDefaultRWConcern: 1, defaultReadConcern: {level: 'majority'}}"));
+        servers.client().getDatabase("db").createCollection("recent");
+        member.admin(Document.parse("{configureFailPoint: 'disableSnapshotting', mode: 'alwaysOn'}"));
+        try {
+            primary.run("db", BsonDocument.parse("{insert: 'recent', documents: [{}], writeConcern: {w: 1}}"));
+
+            assertThat(new Endpoint(primary, () -> {}).find("db", "recent", new BsonDocument()))
+                    .hasSize(1);
+        } finally {
+            member.admin(Document.parse("{configureFailPoint: 'disableSnapshotting', mode: 'off'}"));
+        }
+    }
+
+    /** Without logins, or for root, the server applies no such limit. */
+    @Test
+    void aClustersDefaultTimeLimitEndsNoScan() {
+        LocalCluster secured = LAB.cluster(ClusterSpec.replicaSet().members(1).keyFile());
+        secured.admin(Document.parse("{createUser: 'agent', pwd: 'secret', roles: ['backup', 'clusterMonitor']}"));
+        secured.client().getDatabase("db").getCollection("c").insertOne(new Document());
+        String address = secured.members().getFirst().address();
+        Server asAgent = LAB.closing(new Connector(new ConnectionString("mongodb://agent:secret@" + address)))
+                .asGiven();
+        secured.admin(Document.parse("{setClusterParameter: {defaultMaxTimeMS: {readOperations: 200}}}"));
+        BsonDocument slow = BsonDocument.parse("{find: 'c', filter: {$where: 'sleep(600) || true'}}");
+
+        assertThatThrownBy(() -> asAgent.run("db", slow)).isInstanceOf(MongoExecutionTimeoutException.class);
+        try (RawCursor cursor = asAgent.open("db", slow)) {
+            assertThat(cursor.batch()).hasSize(1);
+        }
     }
 
     @Test
