@@ -25,6 +25,8 @@ import org.bson.BsonDocument;
 /** A {@code mongod} on a member's files, without replication. Only this agent can log in to it. */
 final class Standalone {
     private static final Duration POLL = Duration.ofMillis(20);
+    private static final int USUAL_BUILDS = 3;
+    private static final int MOST_BUILDS = 8;
     private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
 
     /** Its port may have been taken since it was chosen. */
@@ -93,6 +95,9 @@ final class Standalone {
                 "disableLogicalSessionCacheRefresh", true,
                 "diagnosticDataCollectionEnabled", false,
                 "enableLocalhostAuthBypass", false);
+        // It has the machine to itself, and each build uses one core.
+        int builds = Math.clamp(Runtime.getRuntime().availableProcessors(), USUAL_BUILDS, MOST_BUILDS);
+        parameters.putAll(Fields.of("maxNumActiveUserIndexBuilds", builds));
         parameters.putAll(mongod.parameters());
         BsonDocument net = Fields.of(
                 "bindIp", LOOPBACK.getHostAddress(), "port", port, "unixDomainSocket", Fields.of("enabled", false));

@@ -6,6 +6,7 @@ import cutline.bson.Fields;
 import cutline.past.CollectionAt.Part;
 import cutline.restore.plan.Name;
 import cutline.restore.plan.Planned;
+import cutline.restore.plan.Request;
 import cutline.restore.steps.Crew;
 import cutline.restore.steps.Ending;
 import cutline.restore.steps.Notebook;
@@ -97,6 +98,10 @@ public record Staging(Assignment job, String task, List<Planned> collections) {
                 List.of(Fields.of("$count", "n")),
                 "cursor",
                 Fields.of());
+        // Members that build their own files come back with every index, and with nothing in their caches.
+        new StagingKey(collection.source())
+                .coveringIndex(job.request().method() == Request.Method.FILES)
+                .ifPresent(index -> count.putAll(Fields.of("hint", index)));
         return job.hosts().router().run(staging.db(), count).getDocument("cursor").getArray("firstBatch").stream()
                 .mapToLong(result -> result.asDocument().getNumber("n").longValue())
                 .sum();

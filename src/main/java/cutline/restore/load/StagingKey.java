@@ -1,6 +1,7 @@
 package cutline.restore.load;
 
 import cutline.bson.Fields;
+import cutline.fold.CatalogEntry;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Sharding;
 import cutline.restore.plan.Name;
@@ -29,9 +30,31 @@ record StagingKey(CollectionAt source) {
      * do without its index during the fill, so it gets a stand-in, under a name that a late drop cannot mistake.
      */
     Optional<BsonDocument> index(String standInName) {
-        if (key().values().stream().anyMatch(BsonValue::isString)) {
+        if (isHashed()) {
             return Optional.of(Fields.of("key", key(), "name", standInName, "collation", SIMPLE));
         }
+        return supportingIndex();
+    }
+
+    /** The name of an index that tells each document's shard. A hashed one exists only once all are {@code built}. */
+    Optional<String> coveringIndex(boolean built) {
+        if (source.isTimeSeries() || (isHashed() && !built)) {
+            return Optional.empty();
+        }
+        return source.indexes().stream()
+                .filter(spec ->
+                        CatalogEntry.indexName(spec).equals(CatalogEntry.ID_INDEX) && !spec.containsKey("clustered"))
+                .filter(this::supportsKey)
+                .findAny()
+                .or(this::supportingIndex)
+                .map(CatalogEntry::indexName);
+    }
+
+    private boolean isHashed() {
+        return key().values().stream().anyMatch(BsonValue::isString);
+    }
+
+    private Optional<BsonDocument> supportingIndex() {
         return Indexes.specsOf(source).stream()
                 .filter(this::supportsKey)
                 .min(Comparator.comparingInt(
@@ -60,15 +83,21 @@ record StagingKey(CollectionAt source) {
                         .map(Map.Entry::getKey)
                         .toList()
                         .equals(wanted)
-                && fields.stream().limit(wanted.size()).map(Map.Entry::getValue).allMatch(StagingKey::isAscending)
+                && fields.stream().limit(wanted.size()).allMatch(this::isAsInKey)
                 && !Fields.flag(spec, "sparse", false)
                 && !Fields.flag(spec, "hidden", false)
                 && !spec.containsKey("partialFilterExpression")
                 && spec.getDocument("collation", SIMPLE).equals(SIMPLE);
     }
 
-    private static boolean isAscending(BsonValue direction) {
-        return direction.isNumber() && direction.asNumber().intValue() == 1;
+    private boolean isAsInKey(Map.Entry<String, BsonValue> field) {
+        BsonValue kind = field.getValue();
+        BsonValue wanted = key().get(field.getKey());
+        return kind.equals(wanted)
+                || (wanted != null
+                        && wanted.isNumber()
+                        && kind.isNumber()
+                        && kind.asNumber().intValue() == 1);
     }
 
     /** A time series is sharded by the fields of its measurements, not those of its buckets. */
