@@ -5,6 +5,7 @@ import cutline.archive.Epoch;
 import cutline.archive.LogPosition;
 import cutline.archive.LogState;
 import cutline.base.ClusterTime;
+import cutline.base.InFlight;
 import cutline.bson.RawDocument;
 import cutline.chain.ChainWriter;
 import cutline.job.Hold;
@@ -22,6 +23,12 @@ import org.jspecify.annotations.Nullable;
 final class Slicer implements AutoCloseable {
     private static final long SLICE_BYTES = 12 << 20;
 
+    /** Under heavy writes, slices are compressed and uploaded while the next is read. They are committed in order. */
+    private static final int SLICES_AT_ONCE = 2;
+
+    /** A huge document or transaction takes the memory of several slices, so it is stored alone. */
+    private static final long LONE_SLICE_BYTES = 16 << 20;
+
     /** Keys and object headers, which outweigh the body of a small change. */
     private static final int VERSION_OVERHEAD_BYTES = 160;
 
@@ -32,9 +39,13 @@ final class Slicer implements AutoCloseable {
     private final ClusterTime storedThrough;
     private final OplogDecoder decoder;
     private final Sorter sorter = new Sorter(2 * SLICE_BYTES);
+    private final InFlight<Slice> storing = new InFlight<>(SLICES_AT_ONCE, this::append);
     private @Nullable LogPosition toMeet;
     private byte @Nullable [] lastEntry;
     private long heldBytes;
+
+    /** {@code runs} are added as they are uploaded. */
+    private record Slice(Epoch epoch, LogPosition end, List<RunRef> runs) {}
 
     /** {@code resumeAt} is null for an epoch that has no slice yet. */
     Slicer(
@@ -64,8 +75,11 @@ final class Slicer implements AutoCloseable {
         if (reached) {
             lastEntry = entry;
         }
-        if (heldBytes > SLICE_BYTES) {
+        if (heldBytes > LONE_SLICE_BYTES) {
+            storing.drain();
             commit();
+        } else if (heldBytes > SLICE_BYTES) {
+            cut();
         }
     }
 
@@ -84,30 +98,45 @@ final class Slicer implements AutoCloseable {
         return lastEntry != null && (stored == null || Oplog.timeOf(lastEntry).isAfter(stored.time()));
     }
 
+    /** Returns once everything that has been read is stored. */
     void commit() {
-        if (lastEntry == null) {
-            return;
-        }
-        List<RunRef> runs = new ArrayList<>();
-        try (Cursor<Version> sorted = sorter.sorted()) {
-            RunWriter.cut(sorted, 2 * SLICE_BYTES).forEachRemaining(run -> {
-                runs.add(chain.put(run));
-                hold.progressed();
-            });
-        }
-        heldBytes = 0;
-        Epoch longer = new Epoch(
-                epoch.number(), epoch.start(), settled(), shards == null ? List.of() : shards.members(), null);
-        LogState state =
-                chain.state().with(longer, positionOf(lastEntry, decoder.replayFrom()), RunRef.storedBytes(runs));
-        chain.commit(state, runs, runs.stream().map(RunRef::object).toList());
-        hold.progressed();
+        cut();
+        storing.drain();
     }
 
     @Override
     public void close() {
+        storing.close();
         sorter.close();
         decoder.close();
+    }
+
+    private void cut() {
+        if (lastEntry == null) {
+            return;
+        }
+        Epoch longer = new Epoch(
+                epoch.number(), epoch.start(), settled(), shards == null ? List.of() : shards.members(), null);
+        Slice slice = new Slice(longer, positionOf(lastEntry, decoder.replayFrom()), new ArrayList<>());
+        Cursor<Version> sorted = sorter.sorted();
+        heldBytes = 0;
+        storing.add(() -> upload(sorted, slice.runs()), slice);
+    }
+
+    private void upload(Cursor<Version> sorted, List<RunRef> uploaded) {
+        try (sorted) {
+            RunWriter.cut(sorted, 2 * SLICE_BYTES).forEachRemaining(run -> {
+                uploaded.add(chain.put(run));
+                hold.progressed();
+            });
+        }
+    }
+
+    private void append(Slice slice) {
+        List<RunRef> runs = slice.runs();
+        LogState state = chain.state().with(slice.epoch(), slice.end(), RunRef.storedBytes(runs));
+        chain.commit(state, runs, runs.stream().map(RunRef::object).toList());
+        hold.progressed();
     }
 
     private void add(Version version) {
