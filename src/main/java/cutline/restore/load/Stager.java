@@ -12,6 +12,7 @@ import cutline.past.CollectionAt.Zone;
 import cutline.restore.plan.Name;
 import cutline.restore.plan.Planned;
 import cutline.restore.target.Assignment;
+import cutline.restore.target.Balancing;
 import cutline.restore.target.Endpoint;
 import cutline.restore.target.Furnishing;
 import cutline.restore.target.Hosts;
@@ -21,6 +22,7 @@ import cutline.restore.target.Zones;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.bson.BsonDocument;
 
@@ -32,17 +34,20 @@ final class Stager {
     private final Assignment job;
     private final Hosts hosts;
     private final Zones zones;
+    private final Balancing balancing;
     private final String prefix;
 
     Stager(Assignment job) {
         this.job = job;
         this.hosts = job.hosts();
         this.zones = new Zones(hosts);
+        this.balancing = new Balancing(hosts);
         this.prefix = Name.stagingPrefix(job.operation());
     }
 
     void stage(List<Planned> collections) {
         new Furnishing(job).createDatabases();
+        new OpenFiles(hosts).requireRoomFor(unstaged(collections));
         List<String> shards = collections.stream()
                 .flatMap(collection -> collection.ranges().stream())
                 .map(Chunk::shard)
@@ -55,6 +60,14 @@ final class Stager {
     /** The zones are needed only while collections are sharded. */
     void removeZones() {
         zones.removeStaging(zone -> zone.collection().startsWith(prefix));
+    }
+
+    private List<Planned> unstaged(List<Planned> collections) {
+        Set<Name> present =
+                job.target().collections(job.blueprint().scope()::touches).keySet();
+        return collections.stream()
+                .filter(collection -> !present.contains(collection.staging(job.operation())))
+                .toList();
     }
 
     private void stage(Planned collection) {
@@ -71,10 +84,10 @@ final class Stager {
             shard(collection, staging, key);
         }
         zones.clear(staging, () -> true);
-        if (!key.takesZones() && migrationsAllowed(staging)) {
+        if (!key.takesZones() && !balancing.isPinned(staging)) {
             moveRanges(collection, staging);
         }
-        hosts.router().change(Server.ADMIN, Fields.of("setAllowMigrations", staging, "allowMigrations", false));
+        balancing.pin(staging);
     }
 
     private void create(Name staging, BsonDocument create) {
@@ -98,11 +111,6 @@ final class Stager {
                             .toList());
         }
         hosts.router().change(Server.ADMIN, key.shardCollection(staging));
-    }
-
-    private boolean migrationsAllowed(Name staging) {
-        return hosts.config("collections", Fields.of("_id", staging, "permitMigrations", false))
-                .isEmpty();
     }
 
     /** The slow way, for a key that zones cannot lay out: each empty range is split off and moved. */

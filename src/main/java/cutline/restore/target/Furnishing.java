@@ -21,12 +21,9 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import org.bson.BsonDocument;
-import org.bson.BsonValue;
 
 /** Everything in a blueprint other than documents and indexes. Each step looks at what is there, and can be repeated. */
 public final class Furnishing {
-    private static final List<String> BALANCER_SETTINGS = List.of("noBalance", "maxChunkSizeBytes", "enableAutoMerge");
-
     private final Assignment job;
     private final Hosts hosts;
     private final Blueprint blueprint;
@@ -149,31 +146,7 @@ public final class Furnishing {
     private void restoreBalancing(Planned collection, UUID uuid) {
         Sharding wanted = sharding(collection.source());
         new Zones(hosts).set(collection.name(), wanted.zones());
-        BsonDocument identity = Fields.of("_id", collection.name(), "uuid", uuid);
-        for (BsonDocument present : hosts.config("collections", identity)) {
-            for (String field : BALANCER_SETTINGS) {
-                BsonValue value = wanted.config().get(field);
-                if (!Objects.equals(value, present.get(field))) {
-                    setBalancing(
-                            identity,
-                            value == null
-                                    ? Fields.of("$unset", Fields.of(field, true))
-                                    : Fields.of("$set", Fields.of(field, value)));
-                }
-            }
-            boolean migrations = Fields.flag(wanted.config(), "permitMigrations", true);
-            if (migrations != Fields.flag(present, "permitMigrations", true)) {
-                hosts.router()
-                        .change(
-                                Server.ADMIN,
-                                Fields.of("setAllowMigrations", collection.name(), "allowMigrations", migrations));
-            }
-        }
-    }
-
-    private void setBalancing(BsonDocument identity, BsonDocument change) {
-        BsonDocument update = Fields.of("q", identity, "u", change);
-        hosts.leading().configure(Server.CONFIG, Fields.of("update", "collections", "updates", List.of(update)));
+        new Balancing(hosts).restore(collection.name(), uuid, wanted.config());
     }
 
     private static Sharding sharding(CollectionAt collection) {
