@@ -14,26 +14,22 @@ import org.bson.BsonDocument;
 
 /** Fills one staging collection on one group, builds its indexes and verifies it. */
 final class CollectionFill {
-    /** Below this, keeping indexes up to date costs less than the rounds of a replicated index build. */
-    private static final long SMALL_BYTES = 4 << 20;
-
-    /** The most that a server runs by default. */
-    private static final int BUILDS_AT_ONCE = 3;
-
     private final Assignment job;
     private final StagingCopy copy;
     private final FillTracker tracker;
     private final Throttle throttle;
+    private final Turns turns;
     private final CollectionAt source;
     private final List<Part> parts;
     private final Indexes indexes;
     private final List<BsonDocument> specs;
 
-    CollectionFill(Assignment job, StagingCopy copy, FillTracker tracker, Throttle throttle) {
+    CollectionFill(Assignment job, StagingCopy copy, FillTracker tracker, Throttle throttle, Turns turns) {
         this.job = job;
         this.copy = copy;
         this.tracker = tracker;
         this.throttle = throttle;
+        this.turns = turns;
         this.source = copy.planned().source();
         this.parts = job.blueprint().partsFor(copy.planned(), job.shard());
         this.indexes = copy.indexes();
@@ -41,28 +37,30 @@ final class CollectionFill {
     }
 
     void run(Open from) {
-        Open position = from;
-        boolean indexed = false;
-        if (!position.inserted()) {
-            dropStandIns();
-            indexed = indexesComeFirst();
-            if (indexed) {
-                indexes.build(specs);
-            }
-            while (position.part() < parts.size()) {
-                position = insert(position);
-            }
-            position = new Open(position.collection(), position.part(), null, position.fingerprint(), true);
-            tracker.inserted(
-                    position,
-                    FillProgress.weigh(copy.planned(), position.fingerprint().documents()));
-        }
-        finish(position.fingerprint(), indexed);
+        boolean indexed = !from.inserted() && indexesComeFirst();
+        Open position = from.inserted() ? from : turns.filling().get(() -> insertAll(from, indexed));
+        turns.finishing().run(() -> finish(position.fingerprint(), indexed));
         tracker.verified(
                 position,
                 parts.stream()
                         .mapToLong(part -> FillProgress.mark(copy.uuid(), part))
                         .sum());
+    }
+
+    private Open insertAll(Open from, boolean indexesFirst) {
+        dropStandIns();
+        if (indexesFirst) {
+            indexes.build(specs);
+        }
+        Open position = from;
+        while (position.part() < parts.size()) {
+            position = insert(position);
+        }
+        position = new Open(position.collection(), position.part(), null, position.fingerprint(), true);
+        tracker.inserted(
+                position,
+                FillProgress.weigh(copy.planned(), position.fingerprint().documents()));
+        return position;
     }
 
     /** The server gives a new time series an index of its own, which the source may have defined otherwise. */
@@ -74,13 +72,12 @@ final class CollectionFill {
         }
     }
 
-    /** An index that is being made unique refuses new duplicates, though it may hold old ones. */
+    /**
+     * For a small collection, keeping indexes up to date costs less than the rounds of a replicated index build. But an
+     * index that is being made unique refuses new duplicates, though it may hold old ones.
+     */
     private boolean indexesComeFirst() {
-        return specs.stream().noneMatch(spec -> spec.containsKey("prepareUnique"))
-                && parts.stream()
-                                .mapToLong(job.blueprint().past()::estimateBytes)
-                                .sum()
-                        < SMALL_BYTES;
+        return turns.isSmall() && specs.stream().noneMatch(spec -> spec.containsKey("prepareUnique"));
     }
 
     /** Inserts the rest of one part, and returns the start of the next once a majority holds it all. */
@@ -107,10 +104,10 @@ final class CollectionFill {
     private void finish(Fingerprint expected, boolean indexed) {
         copy.restoreCap();
         List<Runnable> steps = new ArrayList<>();
-        steps.add(() -> throttle.reading(() -> copy.verify(expected)));
+        steps.add(() -> copy.verify(expected));
         if (!indexed) {
             job.hold().note("building indexes and verifying");
-            int perBuild = Math.max(1, Math.ceilDiv(specs.size(), BUILDS_AT_ONCE));
+            int perBuild = Math.max(1, Math.ceilDiv(specs.size(), indexes.buildsAtOnce()));
             Lists.partition(specs, perBuild).forEach(some -> steps.add(() -> indexes.build(some)));
         }
         Parallel.forEach(steps.size(), steps, Runnable::run);

@@ -13,14 +13,22 @@ import org.jspecify.annotations.Nullable;
  * How far one group has filled its staging collections. Its size does not depend on how many there are: sums stand in
  * for lists, and the leader works out what each must come to.
  *
- * @param next every collection before this one is verified, unless it is in {@code open}
+ * @param next every collection before this place in the order is verified, unless it is in {@code open}
  * @param inserted whether a majority holds every document
  * @param counted the sum of {@link #weigh} over the collections whose documents are all in
  * @param verified the sum of {@link #mark} over the parts that are verified and indexed
  * @param bytes of the verified collections
+ * @param first see {@link FillOrder}
  */
-public record FillProgress(int next, List<Open> open, boolean inserted, long counted, long verified, long bytes) {
-    static final FillProgress START = new FillProgress(0, List.of(), false, 0, 0, 0);
+public record FillProgress(
+        int next,
+        List<Open> open,
+        boolean inserted,
+        long counted,
+        long verified,
+        long bytes,
+        @Nullable List<Integer> first) {
+    static final FillProgress START = new FillProgress(0, List.of(), false, 0, 0, 0, null);
 
     /**
      * A collection under way. A majority holds everything up to this point.

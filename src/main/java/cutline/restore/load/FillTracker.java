@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 
@@ -20,6 +21,7 @@ final class FillTracker {
     private final int collections;
     private final Map<Integer, Open> open = new TreeMap<>();
     private final Deque<Open> inherited;
+    private FillOrder order;
     private int next;
     private long counted;
     private long verified;
@@ -34,6 +36,7 @@ final class FillTracker {
         this.clock = clock;
         this.collections = collections;
         this.inherited = new ArrayDeque<>(saved.open());
+        this.order = new FillOrder(Objects.requireNonNullElse(saved.first(), List.of()));
         this.next = saved.next();
         this.counted = saved.counted();
         this.verified = saved.verified();
@@ -42,8 +45,12 @@ final class FillTracker {
         saved.open().forEach(position -> open.put(position.collection(), position));
     }
 
-    synchronized void expect(long bytes) {
-        expectedBytes = bytes;
+    /** Estimates differ between holders, so the order is chosen only if nothing has been saved. */
+    synchronized void expect(List<Long> sizes) {
+        expectedBytes = sizes.stream().mapToLong(Long::longValue).sum();
+        if (next == 0) {
+            order = FillOrder.largestFirst(sizes);
+        }
     }
 
     /** What a predecessor left comes first. */
@@ -54,7 +61,7 @@ final class FillTracker {
         if (next == collections) {
             return Optional.empty();
         }
-        Open fresh = Open.start(next++);
+        Open fresh = Open.start(order.at(next++));
         open.put(fresh.collection(), fresh);
         return Optional.of(fresh);
     }
@@ -79,8 +86,8 @@ final class FillTracker {
     synchronized void save() {
         savedAsInserted = allInserted();
         report();
-        notebook.save(
-                new FillProgress(next, List.copyOf(open.values()), savedAsInserted, counted, verified, verifiedBytes));
+        notebook.save(new FillProgress(
+                next, List.copyOf(open.values()), savedAsInserted, counted, verified, verifiedBytes, order.first()));
         lastSaved = clock.uptime();
     }
 

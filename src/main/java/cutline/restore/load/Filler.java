@@ -1,7 +1,6 @@
 package cutline.restore.load;
 
 import cutline.base.Parallel;
-import cutline.past.CollectionAt.Part;
 import cutline.restore.load.FillProgress.Open;
 import cutline.restore.plan.Name;
 import cutline.restore.plan.Planned;
@@ -15,9 +14,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 
-/** One group's part of the fill: several collections at a time, so that one's index builds run beside another's inserts. */
+/**
+ * One group's part of the fill: several collections at a time and the largest first, so that their index builds, which use
+ * few cores, run beside the others' inserts.
+ */
 final class Filler {
-    private static final int COLLECTIONS_AT_ONCE = 6;
+    private static final int COLLECTIONS_AT_ONCE = 16;
 
     private final Assignment job;
     private final List<Planned> collections;
@@ -37,8 +39,11 @@ final class Filler {
                 ? Catalog.read(group, job.blueprint().scope()::touches).collections()
                 : Map.of();
         job.hold().note("filling");
-        tracker.expect(job.hold().waiting(() -> expectedBytes(here)));
+        List<Long> sizes =
+                job.hold().waiting(() -> Parallel.map(COLLECTIONS_AT_ONCE, collections, each -> size(each, here)));
+        tracker.expect(sizes);
         Throttle throttle = new Throttle(job, group, "filling");
+        Turns large = Turns.ofLarge();
         Parallel.forEach(COLLECTIONS_AT_ONCE, Collections.nCopies(COLLECTIONS_AT_ONCE, here), _ -> {
             for (Optional<Open> next = tracker.take(); next.isPresent(); next = tracker.take()) {
                 Planned collection = collections.get(next.get().collection());
@@ -46,7 +51,8 @@ final class Filler {
                 if (uuid == null) {
                     tracker.verified(next.get(), 0);
                 } else {
-                    new CollectionFill(job, new StagingCopy(job, group, collection, uuid), tracker, throttle)
+                    Turns turns = sizes.get(next.get().collection()) < Turns.SMALL_BYTES ? Turns.OF_SMALL : large;
+                    new CollectionFill(job, new StagingCopy(job, group, collection, uuid), tracker, throttle, turns)
                             .run(next.get());
                 }
             }
@@ -54,11 +60,11 @@ final class Filler {
         tracker.save();
     }
 
-    private long expectedBytes(Map<Name, UUID> here) {
-        List<Part> parts = collections.stream()
-                .filter(collection -> here.containsKey(collection.staging(job.operation())))
-                .flatMap(collection -> job.blueprint().partsFor(collection, job.shard()).stream())
-                .toList();
-        return parts.stream().mapToLong(job.blueprint().past()::estimateBytes).sum();
+    private long size(Planned collection, Map<Name, UUID> here) {
+        return here.containsKey(collection.staging(job.operation()))
+                ? job.blueprint().partsFor(collection, job.shard()).stream()
+                        .mapToLong(job.blueprint().past()::estimateBytes)
+                        .sum()
+                : 0;
     }
 }

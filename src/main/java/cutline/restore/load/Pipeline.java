@@ -9,9 +9,14 @@ import cutline.restore.load.FillProgress.Open;
  */
 final class Pipeline implements AutoCloseable {
     private static final int INSERTS_AT_ONCE = 6;
+
+    /** Batches wait ready for their turn, so that neither one slow insert nor a slow read of the store leaves the primary idle. */
+    private static final int BATCHES_AHEAD = 24;
+
     private static final long BYTES_BETWEEN_BARRIERS = 16 << 20;
     private static final int BARRIERS_AT_ONCE = 8;
 
+    private final Permits turns = new Permits(INSERTS_AT_ONCE);
     private final Barrier barrier;
     private final InFlight<Open> inserts;
     private final InFlight<Open> barriers;
@@ -21,12 +26,12 @@ final class Pipeline implements AutoCloseable {
     Pipeline(StagingCopy copy, FillTracker tracker) {
         boolean inOrder = copy.planned().source().isCapped();
         this.barrier = new Barrier(copy.group());
-        this.inserts = new InFlight<>(inOrder ? 1 : INSERTS_AT_ONCE, this::acknowledged);
+        this.inserts = new InFlight<>(inOrder ? 1 : BATCHES_AHEAD, this::acknowledged);
         this.barriers = new InFlight<>(BARRIERS_AT_ONCE, inOrder ? _ -> {} : tracker::reached);
     }
 
     void add(Runnable insert, Open position) {
-        inserts.add(insert, position);
+        inserts.add(() -> turns.run(insert), position);
     }
 
     /** Returns once a majority holds everything. */

@@ -5,7 +5,6 @@ import cutline.archive.LogState;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
-import cutline.base.Parallel;
 import cutline.base.Units;
 import cutline.mongo.Server;
 import cutline.restore.target.Assignment;
@@ -13,13 +12,11 @@ import cutline.restore.target.Endpoint;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
 import org.bson.BsonDocument;
 
 /** Keeps one group's writes within the agent's memory and the primary's disk, and from outrunning the group's own log. */
 public final class Throttle {
     private static final int BYTES_IN_FLIGHT = 32 << 20;
-    private static final int READS_AT_ONCE = 3;
     private static final long DISK_RESERVE_BYTES = 1L << 30;
     private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
     private static final Duration LOG_PAUSE = Duration.ofMillis(200);
@@ -32,8 +29,7 @@ public final class Throttle {
     private final Endpoint group;
     private final String activity;
     private final Clock clock;
-    private final Semaphore bytesInFlight = new Semaphore(BYTES_IN_FLIGHT, true);
-    private final Semaphore reads = new Semaphore(READS_AT_ONCE, true);
+    private final Permits bytesInFlight = new Permits(BYTES_IN_FLIGHT);
     private Duration lastLooked;
     private ClusterTime logged = ClusterTime.MIN;
     private Duration logMovedAt;
@@ -51,14 +47,8 @@ public final class Throttle {
     /** Waits until there is room for {@code batch}. The result runs {@code insert} and then frees that room. */
     public Runnable admit(List<byte[]> batch, Runnable insert) {
         lookAround();
-        int bytes = batch.stream().mapToInt(document -> document.length).sum();
-        acquire(bytesInFlight, bytes);
-        return () -> runThenRelease(insert, bytesInFlight, bytes);
-    }
-
-    void reading(Runnable read) {
-        acquire(reads, 1);
-        runThenRelease(read, reads, 1);
+        return bytesInFlight.reserve(
+                batch.stream().mapToInt(document -> document.length).sum(), insert);
     }
 
     private synchronized void lookAround() {
@@ -79,7 +69,11 @@ public final class Throttle {
         lastLooked = clock.uptime();
     }
 
+    /** Asking the store stops the writes for two round trips, so it is asked only once its last answer is too old. */
     private boolean isLogBehind(ClusterTime now) {
+        if (now.seconds() - logged.seconds() <= LOG_LAG_SECONDS) {
+            return false;
+        }
         Optional<ClusterTime> read = job.history()
                 .archive()
                 .map(own -> own.log(job.site().group().id()).tail().state())
@@ -92,21 +86,5 @@ public final class Throttle {
         return read.isPresent()
                 && now.seconds() - logged.seconds() > LOG_LAG_SECONDS
                 && clock.since(logMovedAt).compareTo(LOG_PATIENCE) < 0;
-    }
-
-    private static void acquire(Semaphore semaphore, int permits) {
-        try {
-            semaphore.acquire(permits);
-        } catch (InterruptedException e) {
-            throw Parallel.cancelled();
-        }
-    }
-
-    private static void runThenRelease(Runnable call, Semaphore semaphore, int permits) {
-        try {
-            call.run();
-        } finally {
-            semaphore.release(permits);
-        }
     }
 }

@@ -5,6 +5,7 @@ import cutline.base.Failure;
 import cutline.bson.Fields;
 import cutline.fold.CatalogEntry;
 import cutline.mongo.ErrorCodes;
+import cutline.mongo.Server;
 import cutline.past.CollectionAt;
 import cutline.restore.plan.Name;
 import java.util.List;
@@ -18,6 +19,11 @@ import org.bson.BsonInt64;
 /** The secondary indexes of one collection on one group. Every change is fenced by {@code uuid}. */
 public record Indexes(Endpoint group, Name name, UUID uuid) {
     private static final String COLLATION = "collation";
+    private static final String BUILDS_PARAMETER = "maxNumActiveUserIndexBuilds";
+    private static final int USUAL_BUILDS = 3;
+
+    /** Each build holds a connection. */
+    private static final int MOST_BUILDS = 16;
 
     /** What to build for {@code source}. Documents do not expire by these; see {@link Expiry}. */
     public static List<BsonDocument> specsOf(CollectionAt source) {
@@ -38,6 +44,15 @@ public record Indexes(Endpoint group, Name name, UUID uuid) {
             }
             group.change(name.db(), build);
         }
+    }
+
+    /** How many builds the server runs side by side. A role made by version 0.1.0 may not ask. */
+    public int buildsAtOnce() {
+        BsonDocument reply = Fields.of(BUILDS_PARAMETER, USUAL_BUILDS);
+        Rejected.unless(
+                () -> reply.putAll(group.run(Server.ADMIN, Fields.of("getParameter", 1, BUILDS_PARAMETER, 1))),
+                ErrorCodes.UNAUTHORIZED);
+        return Math.clamp(reply.getNumber(BUILDS_PARAMETER).longValue(), 1, MOST_BUILDS);
     }
 
     /** Drops those that are not among {@code specs}, or are defined otherwise, unless the shard key still needs them. */

@@ -1,0 +1,37 @@
+package cutline.restore.load;
+
+import com.google.common.collect.Ordering;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The order in which a group fills its collections, which are known by their number.
+ *
+ * @param first these come first, and the rest follow by number; it is saved with the progress, so it is kept short
+ */
+record FillOrder(List<Integer> first) {
+    private static final int MOST_FIRST = 64;
+
+    static FillOrder largestFirst(List<Long> sizes) {
+        List<Integer> large = IntStream.range(0, sizes.size())
+                .filter(collection -> sizes.get(collection) >= Turns.SMALL_BYTES)
+                .boxed()
+                .toList();
+        return new FillOrder(
+                Ordering.from(Comparator.<Integer, Long>comparing(sizes::get)).greatestOf(large, MOST_FIRST));
+    }
+
+    int at(int place) {
+        if (place < first.size()) {
+            return first.get(place);
+        }
+        int collection = place - first.size();
+        for (int taken : Ordering.natural().sortedCopy(first)) {
+            if (taken <= collection) {
+                collection++;
+            }
+        }
+        return collection;
+    }
+}
