@@ -2,17 +2,15 @@ package cutline.inspect;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.util.concurrent.Striped;
 import cutline.base.Failure;
-import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.fold.Folded;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
-import cutline.past.CollectionAt.Part;
-import cutline.past.InsertionOrder;
 import cutline.past.ViewAt;
 import cutline.run.Cursor;
-import java.io.BufferedOutputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URLEncoder;
@@ -21,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.concurrent.locks.Lock;
 import java.util.function.LongConsumer;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
@@ -31,8 +30,9 @@ import org.bson.json.JsonWriterSettings;
 /** Writes collections and views into a folder laid out as {@code mongodump} does it. */
 public record Export(ClusterAt cluster, Path folder, LongConsumer onBytes) {
     private static final String PARTIAL = ".partial";
-    private static final int COLLECTIONS_AT_ONCE = 4;
     private static final int BUFFER_BYTES = 1 << 20;
+    private static final String DOCUMENTS = ".bson";
+    private static final Striped<Lock> APPENDING = Striped.lock(64);
     private static final JsonWriterSettings CANONICAL =
             JsonWriterSettings.builder().outputMode(JsonMode.EXTENDED).build();
 
@@ -48,11 +48,12 @@ public record Export(ClusterAt cluster, Path folder, LongConsumer onBytes) {
             Path partial = Files.createDirectory(folder.resolve(PARTIAL));
             try {
                 views.forEach(view -> writeMetadata(view.db(), view.name(), "view", view.options(), List.of()));
-                List<Long> documents = Parallel.map(COLLECTIONS_AT_ONCE, collections, this::write);
+                collections.forEach(this::begin);
+                long documents = Piece.sum(cluster, collections, this::write);
                 for (Path database : MoreFiles.listFiles(partial)) {
                     Files.move(database, folder.resolve(database.getFileName()));
                 }
-                return documents.stream().mapToLong(Long::longValue).sum();
+                return documents;
             } finally {
                 MoreFiles.deleteRecursively(partial, RecursiveDeleteOption.ALLOW_INSECURE);
             }
@@ -61,33 +62,44 @@ public record Export(ClusterAt cluster, Path folder, LongConsumer onBytes) {
         }
     }
 
-    private long write(CollectionAt collection) {
+    private void begin(CollectionAt collection) {
         if (collection.isTimeSeries()) {
             TimeSeries series = new TimeSeries(collection);
             writeMetadata(collection.db(), collection.visibleName(), "timeseries", series.options(), series.indexes());
         } else {
             writeMetadata(collection.db(), collection.name(), "collection", collection.options(), collection.indexes());
         }
+        create(collection.db(), collection.name(), DOCUMENTS, new byte[0]);
+    }
+
+    private long write(Piece piece) {
         long documents = 0;
-        try (OutputStream out = open(collection.db(), collection.name(), ".bson")) {
-            for (Part part : collection.parts()) {
-                try (Cursor<Folded> cursor = inLoadOrder(collection, part)) {
-                    for (; cursor.hasNext(); documents++) {
-                        byte[] document = cursor.next().bytes();
-                        out.write(document);
-                        onBytes.accept(document.length);
-                    }
+        ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+        try (Cursor<Folded> cursor = piece.inLoadOrder()) {
+            for (; cursor.hasNext(); documents++) {
+                buffer.writeBytes(cursor.next().bytes());
+                if (buffer.size() >= BUFFER_BYTES || !cursor.hasNext()) {
+                    append(piece.collection(), buffer);
                 }
             }
-        } catch (IOException e) {
-            throw cannotWrite(collection.namespace(), e);
         }
         return documents;
     }
 
-    private Cursor<Folded> inLoadOrder(CollectionAt collection, Part part) {
-        Cursor<Folded> documents = cluster.documents(collection, part);
-        return collection.isCapped() ? InsertionOrder.of(documents) : documents;
+    /** A collection's pieces take turns, each with whole documents. */
+    private void append(CollectionAt collection, ByteArrayOutputStream buffer) {
+        Path file = file(collection.db(), collection.name(), DOCUMENTS);
+        Lock turn = APPENDING.get(file);
+        turn.lock();
+        try (OutputStream out = Files.newOutputStream(file, StandardOpenOption.APPEND)) {
+            buffer.writeTo(out);
+        } catch (IOException e) {
+            throw cannotWrite(collection.namespace(), e);
+        } finally {
+            turn.unlock();
+        }
+        onBytes.accept(buffer.size());
+        buffer.reset();
     }
 
     private void writeMetadata(String db, String name, String type, BsonDocument options, List<BsonDocument> indexes) {
@@ -95,17 +107,21 @@ public record Export(ClusterAt cluster, Path folder, LongConsumer onBytes) {
                 .append("indexes", new BsonArray(indexes))
                 .append("collectionName", new BsonString(name))
                 .append("type", new BsonString(type));
-        try (OutputStream out = open(db, name, ".metadata.json")) {
-            out.write(metadata.toJson(CANONICAL).getBytes(StandardCharsets.UTF_8));
+        create(db, name, ".metadata.json", metadata.toJson(CANONICAL).getBytes(StandardCharsets.UTF_8));
+    }
+
+    private void create(String db, String name, String suffix, byte[] bytes) {
+        Path file = file(db, name, suffix);
+        try {
+            MoreFiles.createParentDirectories(file);
+            Files.write(file, bytes, StandardOpenOption.CREATE_NEW);
         } catch (IOException e) {
             throw cannotWrite(db + "." + name, e);
         }
     }
 
-    private OutputStream open(String db, String name, String suffix) throws IOException {
-        Path file = Files.createDirectories(folder.resolve(PARTIAL).resolve(db))
-                .resolve(URLEncoder.encode(name, StandardCharsets.UTF_8) + suffix);
-        return new BufferedOutputStream(Files.newOutputStream(file, StandardOpenOption.CREATE_NEW), BUFFER_BYTES);
+    private Path file(String db, String name, String suffix) {
+        return folder.resolve(PARTIAL).resolve(db).resolve(URLEncoder.encode(name, StandardCharsets.UTF_8) + suffix);
     }
 
     private Failure cannotWrite(String what, IOException cause) {

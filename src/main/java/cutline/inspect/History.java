@@ -18,6 +18,7 @@ import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.RunReader;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -75,15 +76,15 @@ public final class History {
         trails.forEach(trail -> collections.addAll(trail.named(names)));
         // A span can end when the config group has given the name to a resharded copy, and no shard has yet.
         trails.forEach(trail -> collections.addAll(trail.named(reshardingNames(collections))));
-        List<Cursor<Event>> streams = new ArrayList<>();
+        List<Cursor<Event>> streams = Collections.synchronizedList(new ArrayList<>());
         try {
-            trails.forEach(trail -> streams.addAll(trail.events(collections, ids)));
+            Parallel.forEach(GROUPS_AT_ONCE, trails, trail -> streams.addAll(trail.events(collections, ids)));
             Parallel.map(GROUPS_AT_ONCE, streams, Cursor::hasNext); // Makes their first requests side by side.
             PeekingIterator<Event> events =
                     Iterators.peekingIterator(Iterators.mergeSorted(streams, Comparator.comparing(Event::time)));
             walk(span.from(), events, trails.getFirst().routingChanges(), out);
         } finally {
-            streams.forEach(Cursor::close);
+            List.copyOf(streams).forEach(Cursor::close);
         }
     }
 

@@ -1,6 +1,7 @@
 package cutline.inspect;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Ordering;
 import com.mongodb.MongoCommandException;
 import com.mongodb.MongoNamespace;
 import com.mongodb.MongoSocketReadTimeoutException;
@@ -9,6 +10,7 @@ import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
+import cutline.base.InFlight;
 import cutline.bson.Fingerprint;
 import cutline.fold.Folded;
 import cutline.mongo.ErrorCodes;
@@ -22,10 +24,12 @@ import cutline.run.Cursor;
 import cutline.store.MissingObject;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
@@ -41,15 +45,18 @@ public final class LiveComparison {
     private static final Duration UNTIL_A_NEWER_TIME = Duration.ofSeconds(3);
     private static final int TRIES = 3;
 
+    /** Each is a scan on the primaries, which also serve clients. */
+    private static final int RANGES_AT_ONCE = 4;
+
     private final Archive archive;
     private final Server router;
     private final Clock clock;
     private final long pieceBytes;
-    private final List<String> differences = new ArrayList<>();
-    private final List<String> skipped = new ArrayList<>();
+    private final List<String> differences = Collections.synchronizedList(new ArrayList<>());
+    private final List<String> skipped = Collections.synchronizedList(new ArrayList<>());
+    private final LongAdder documents = new LongAdder();
     private ClusterAt recent;
     private Duration takenAt;
-    private long documents;
 
     /** {@code skipped} says what the server would not read at a snapshot, and why. */
     public record Result(long documents, List<String> differences, List<String> skipped) {}
@@ -64,17 +71,23 @@ public final class LiveComparison {
     }
 
     public Result run(Consumer<String> onCollection) {
-        for (String namespace : namespaces()) {
-            onCollection.accept(namespace);
-            MongoNamespace name = new MongoNamespace(namespace);
-            ClusterAt cluster = recent();
-            for (IdRange range : find(cluster, name)
-                    .map(found -> IdRange.cut(cluster, found, pieceBytes))
-                    .orElse(List.of(IdRange.ALL))) {
-                compareWithRetries(name, range);
+        try (InFlight<Boolean> comparisons = new InFlight<>(RANGES_AT_ONCE, _ -> {})) {
+            for (String namespace : namespaces()) {
+                onCollection.accept(namespace);
+                MongoNamespace name = new MongoNamespace(namespace);
+                ClusterAt cluster = recent();
+                for (IdRange range : find(cluster, name)
+                        .map(found -> IdRange.cut(cluster, found, pieceBytes))
+                        .orElse(List.of(IdRange.ALL))) {
+                    comparisons.add(() -> compareWithRetries(name, range), true);
+                }
             }
+            comparisons.drain();
         }
-        return new Result(documents, differences, skipped);
+        return new Result(
+                documents.sum(),
+                Ordering.natural().sortedCopy(differences),
+                Ordering.natural().sortedCopy(skipped));
     }
 
     /** The live names too, so that a collection which the store lacks altogether is noticed. */
@@ -141,7 +154,7 @@ public final class LiveComparison {
                 .map(collection -> Fingerprint.of(visitor -> fold(cluster, collection, range, visitor), false))
                 .orElse(Fingerprint.NOTHING);
         if (live.equals(folded)) {
-            documents += live.documents();
+            documents.add(live.documents());
             return Optional.empty();
         }
         return Optional.of("%s%s differs at %s: the cluster has %d documents, and the store gives %s"
@@ -175,7 +188,7 @@ public final class LiveComparison {
         return cluster.collection(name.getDatabaseName(), name.getCollectionName());
     }
 
-    private ClusterAt recent() {
+    private synchronized ClusterAt recent() {
         if (clock.since(takenAt).compareTo(TIME_STAYS_FRESH) > 0) {
             refresh();
         }
@@ -187,7 +200,7 @@ public final class LiveComparison {
         refresh();
     }
 
-    private void refresh() {
+    private synchronized void refresh() {
         recent = newest();
         takenAt = clock.uptime();
     }

@@ -1,0 +1,57 @@
+package cutline.inspect;
+
+import cutline.base.Parallel;
+import cutline.fold.Folded;
+import cutline.past.ClusterAt;
+import cutline.past.CollectionAt;
+import cutline.past.CollectionAt.Part;
+import cutline.past.InsertionOrder;
+import cutline.run.Cursor;
+import cutline.run.KeyRange;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/** A share of one collection's documents that can be folded beside the others. A capped collection stays whole. */
+record Piece(ClusterAt cluster, CollectionAt collection, Part part, KeyRange range) {
+    /** Each holds up to 20 MB. */
+    private static final int AT_ONCE = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 12);
+
+    /** Each piece opens every layer of the log anew, so there are no more than it takes to keep the threads busy. */
+    private static final int MOST_IN_A_PART = 2 * AT_ONCE;
+
+    private static final long LEAST_BYTES = 32 << 20;
+
+    /** Gives every piece of {@code collections} to {@code work}, side by side, and adds up what that returns. */
+    static long sum(ClusterAt cluster, List<CollectionAt> collections, ToLongFunction<Piece> work) {
+        List<Piece> pieces = Parallel.map(AT_ONCE, collections, collection -> cut(cluster, collection)).stream()
+                .flatMap(List::stream)
+                .toList();
+        return Parallel.map(AT_ONCE, pieces, work::applyAsLong).stream()
+                .mapToLong(Long::longValue)
+                .sum();
+    }
+
+    Cursor<Folded> documents() {
+        return cluster.documents(collection, part, range);
+    }
+
+    Cursor<Folded> inLoadOrder() {
+        return collection.isCapped() ? InsertionOrder.of(documents()) : documents();
+    }
+
+    private static List<Piece> cut(ClusterAt cluster, CollectionAt collection) {
+        return collection.parts().stream()
+                .flatMap(part -> ranges(cluster, collection, part).stream()
+                        .map(range -> new Piece(cluster, collection, part, range)))
+                .toList();
+    }
+
+    private static List<KeyRange> ranges(ClusterAt cluster, CollectionAt collection, Part part) {
+        KeyRange whole = KeyRange.of(part.uuid());
+        if (collection.isCapped()) {
+            return List.of(whole);
+        }
+        long bytes = Math.max(LEAST_BYTES, cluster.estimateBytes(part) / MOST_IN_A_PART);
+        return whole.cutAt(cluster.group(part.shard()).splitPoints(whole, bytes));
+    }
+}
