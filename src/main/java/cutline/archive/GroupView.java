@@ -2,12 +2,14 @@ package cutline.archive;
 
 import com.google.common.base.Suppliers;
 import cutline.base.ClusterTime;
+import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.chain.Link;
 import cutline.run.RunRef;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -27,10 +29,14 @@ public final class GroupView {
         this.archive = archive;
         this.manifests = new Manifests(archive.store());
         this.group = group;
-        // Layers first, so that the log's tail is never behind them.
+        Future<Link<LogState, RunRef>> reading = archive.store().ahead(archive.log(group.id())::tail);
         this.layersTail = archive.layers(group.id()).tail();
         this.layers = layersTail.state();
-        this.logTail = archive.log(group.id()).tail();
+        Link<LogState, RunRef> read = Parallel.await(reading);
+        // The log's tail must not be behind the layers, and cannot be if it is read after them.
+        this.logTail = read.index() + 1 < layers.nextLogLink()
+                ? archive.log(group.id()).tail()
+                : read;
         this.log = logTail.state();
         this.bases = Stream.concat(backups.stream().flatMap(backup -> backup.bases().stream()), layers.bases().stream())
                 .filter(base -> base.group().equals(group.id()))

@@ -107,7 +107,7 @@ final class RestoreCommand implements Callable<Integer> {
         StoreAddress from = store.from().orElse(null);
         try (Cluster cluster = store.cluster().connect();
                 OpenStores stores = new OpenStores()) {
-            Restores restores = new Restores(cluster, stores, new SystemClock());
+            Restores restores = Restores.forOne(cluster, stores, new SystemClock());
             Checked checked = Failovers.outlast(() -> {
                 if (!dryRun) {
                     restores.requireIdle();

@@ -102,7 +102,7 @@ public final class LogJob implements Job {
                 throw new Gap("the shard was removed from the cluster");
             }
             if (entries.stream().mapToInt(entry -> entry.length).sum() < BACKLOG_BYTES) {
-                hold.pause(pace.poll());
+                pace.pause(hold);
             }
             cursor.advance(new BsonDocument());
         }

@@ -4,9 +4,11 @@ import com.mongodb.MongoException;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.control.Operation;
+import cutline.job.Hold;
 import cutline.job.Site;
 import cutline.mongo.NoOp;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,9 +48,8 @@ final class Pace {
         if (sawEntries) {
             lastActivity = clock.uptime();
         }
-        Operation operation = site.board().get().operation();
-        ClusterTime cut = operation == null ? null : operation.cut();
-        if (cut != null && cut.isAfter(wanted)) {
+        ClusterTime cut = newCut();
+        if (cut != null) {
             wanted = cut;
             hurrying = true;
             hurrySince = clock.uptime();
@@ -66,9 +67,19 @@ final class Pace {
         }
     }
 
-    /** Polling costs the member less than a waiting cursor, which wakes at every commit. */
-    Duration poll() {
-        return hurrying && !hasPassed(hurrySince, HURRY_FOR) ? HURRIED_POLL : POLL;
+    /** Polling costs the member less than a waiting cursor, which wakes at every commit. A new cut ends the pause. */
+    void pause(Hold hold) {
+        Duration began = clock.uptime();
+        Duration poll = hurrying && !hasPassed(hurrySince, HURRY_FOR) ? HURRIED_POLL : POLL;
+        do {
+            hold.pause(site.board().get().operation() == null ? poll : HURRIED_POLL);
+        } while (!hasPassed(began, poll) && newCut() == null);
+    }
+
+    private @Nullable ClusterTime newCut() {
+        Operation operation = site.board().get().operation();
+        ClusterTime cut = operation == null ? null : operation.cut();
+        return cut != null && cut.isAfter(wanted) ? cut : null;
     }
 
     private boolean isDue(Slicer slicer) {

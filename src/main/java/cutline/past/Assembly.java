@@ -17,7 +17,7 @@ import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
 
 /** Puts one collection's description together from the config group and the shards that own it. */
-record Assembly(Routing routing, Function<String, GroupCatalog> catalogs, Consumer<List<String>> prefetch) {
+record Assembly(Routing routing, Function<String, GroupCatalog> catalogs, Consumer<List<Part>> prefetch) {
     /** With {@code ids}, parts that cannot hold any of them are left out where the shard key shows it. */
     CollectionAt describe(Named named, Home home, List<BsonValue> ids) {
         BsonDocument tracked = named.tracked();
@@ -26,7 +26,8 @@ record Assembly(Routing routing, Function<String, GroupCatalog> catalogs, Consum
                 ? null
                 : new Sharding(tracked, chunks, routing.zones(tracked));
         List<String> owners = tracked == null ? List.of(home.shardOfUntracked(named)) : owners(chunks, sharding, ids);
-        prefetch.accept(owners);
+        prefetch.accept(
+                owners.stream().map(shard -> new Part(shard, named.uuid())).toList());
         List<CatalogEntry> entries = new ArrayList<>();
         List<Part> parts = new ArrayList<>();
         for (String shard : owners) {

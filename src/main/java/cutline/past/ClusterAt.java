@@ -17,6 +17,7 @@ import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
 import cutline.run.RunReader;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -116,11 +117,28 @@ public final class ClusterAt {
         return isSharded() ? routing.get().shards() : List.of(new ShardAt(leader.shard(), List.of()));
     }
 
+    /** Reads side by side what listing the collections would read one after another. */
+    public ClusterAt withCatalogsRead() {
+        List<Supplier<?>> readings = new ArrayList<>(List.of(this::readRouting));
+        members.values().forEach(member -> readings.add(member.catalog()));
+        sideBySide(readings);
+        return this;
+    }
+
+    /** Reads the routing tables and one shard's catalog side by side, which is all that a reader with an outline needs. */
+    public void readAhead(String shard) {
+        sideBySide(List.of(
+                this::readRouting,
+                () -> Optional.ofNullable(members.get(shard))
+                        .map(member -> member.catalog().get())));
+    }
+
     public List<DatabaseAt> databases() {
         if (outline != null) {
             return outline.databases();
         }
-        List<String> shards = shards().stream().map(ShardAt::name).toList();
+        List<String> shards =
+                withCatalogsRead().shards().stream().map(ShardAt::name).toList();
         Parallel.forEach(GROUPS_AT_ONCE, shards, this::home);
         return shards.stream()
                 .flatMap(shard -> home(shard).databases().stream().map(name -> new DatabaseAt(name, shard)))
@@ -153,8 +171,12 @@ public final class ClusterAt {
 
     /** Good only for looking up {@code ids}: it may lack the parts that cannot hold them, so as not to read those shards. */
     public Optional<CollectionAt> collectionHolding(String db, String name, List<BsonValue> ids) {
-        Assembly assembly = new Assembly(
-                routing.get(), this::catalog, owners -> Parallel.forEach(GROUPS_AT_ONCE, owners, this::catalog));
+        Assembly assembly = new Assembly(routing.get(), this::catalog, parts -> readAhead(parts, ids));
+        if (!ids.isEmpty()) {
+            sideBySide(List.of(
+                    () -> primaryShard(db).map(this::home),
+                    () -> routing.get().collections().containsKey(db + "." + name) ? readRouting() : List.of()));
+        }
         return primaryShard(db)
                 .map(this::home)
                 .flatMap(home -> home.collection(db + "." + name)
@@ -230,6 +252,25 @@ public final class ClusterAt {
     /** About how many bytes reading {@code part} decodes, orphans and superseded versions included. */
     public long estimateBytes(Part part) {
         return group(part.shard()).estimateBytes(KeyRange.of(part.uuid()));
+    }
+
+    private List<?> readRouting() {
+        return sideBySide(routing.get().readings());
+    }
+
+    private void readAhead(List<Part> parts, List<BsonValue> ids) {
+        List<Supplier<?>> readings = new ArrayList<>();
+        for (Part part : parts) {
+            readings.add(() -> catalog(part.shard()));
+            if (!ids.isEmpty()) {
+                readings.add(() -> group(part.shard()).runsAround(part.keys(ids)));
+            }
+        }
+        sideBySide(readings);
+    }
+
+    private static List<?> sideBySide(List<Supplier<?>> readings) {
+        return Parallel.map(GROUPS_AT_ONCE, readings, Supplier::get);
     }
 
     private Optional<String> primaryShard(String db) {

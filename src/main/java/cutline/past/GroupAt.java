@@ -11,6 +11,7 @@ import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
 import cutline.run.RunReader;
+import cutline.run.RunRef;
 import cutline.run.Version;
 import cutline.store.ObjectStore;
 import java.util.HashMap;
@@ -66,6 +67,11 @@ public final class GroupAt {
     /** Those of {@code sortedKeys} that existed. */
     public Cursor<Folded> lookup(List<Key> sortedKeys) {
         return fold.documents(existing(() -> reader.lookup(runs.around(sortedKeys), sortedKeys)));
+    }
+
+    /** The first part of a {@link #lookup}, which needs no catalog and is remembered. */
+    List<RunRef> runsAround(List<Key> sortedKeys) {
+        return runs.around(sortedKeys);
     }
 
     /** The states that the documents went through since the base, in collections that still existed. */

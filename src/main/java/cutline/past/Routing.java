@@ -29,6 +29,7 @@ final class Routing {
     private final GroupCatalog config;
     private final Supplier<Map<String, BsonDocument>> databases = Suppliers.memoize(() -> byId("config.databases"));
     private final Supplier<Map<String, BsonDocument>> collections = Suppliers.memoize(() -> byId("config.collections"));
+    private final Supplier<Map<String, BsonDocument>> shards = Suppliers.memoize(() -> byId("config.shards"));
     private final Supplier<Map<UUID, List<Chunk>>> chunks = Suppliers.memoize(this::readChunks);
     private final Supplier<ListMultimap<String, BsonDocument>> zones = Suppliers.memoize(this::readZones);
 
@@ -36,8 +37,13 @@ final class Routing {
         this.config = config;
     }
 
+    /** Each reads one table, if that has not been read yet. */
+    List<Supplier<?>> readings() {
+        return List.of(shards, databases, collections, chunks, zones);
+    }
+
     List<ShardAt> shards() {
-        return byId("config.shards").entrySet().stream()
+        return shards.get().entrySet().stream()
                 .map(shard -> new ShardAt(
                         shard.getKey(),
                         shard.getValue().getArray("tags", new BsonArray()).stream()

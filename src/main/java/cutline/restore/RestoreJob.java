@@ -12,6 +12,7 @@ import cutline.job.Job;
 import cutline.job.Site;
 import cutline.mongo.Access;
 import cutline.past.ClusterAt;
+import cutline.past.GroupAt;
 import cutline.restore.documents.DocumentsRoute;
 import cutline.restore.files.FilesRoute;
 import cutline.restore.load.LoadRoute;
@@ -33,10 +34,15 @@ import cutline.restore.target.MongoTarget;
 import cutline.run.RunReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One group's part of a restore. The leading group's holder leads it. */
 public final class RestoreJob implements Job {
+    private static final Logger LOG = LoggerFactory.getLogger(RestoreJob.class);
+
     private final Site site;
     private final Operation operation;
     private final Request request;
@@ -47,7 +53,7 @@ public final class RestoreJob implements Job {
         this.site = site;
         this.operation = operation;
         this.request = Records.fromDocument(operation.request(), Request.class);
-        this.restores = new Restores(site.cluster(), site.archives(), site.clock());
+        this.restores = Restores.forOne(site.cluster(), site.archives(), site.clock());
     }
 
     @Override
@@ -71,6 +77,7 @@ public final class RestoreJob implements Job {
                     dirty -> hold.waiting(() -> check(hosts, dirty)),
                     state -> new FreshViews(() -> hold.waiting(() -> route(state, hosts, history, hold))));
         } else {
+            Thread.startVirtualThread(this::readAhead);
             Worker.run(
                     site.control(),
                     hold,
@@ -96,6 +103,8 @@ public final class RestoreJob implements Job {
         (request.users() ? Access.ACCOUNTS : Access.RESTORE)
                 .require(hosts.leading().server());
         Archive source = restores.source(request.from());
+        // It reads beside the pin, as it keeps no view. Each route takes its own afterwards.
+        Future<Blueprint> checking = source.store().ahead(() -> restores.check(request, hosts, dirty));
         if (request.from() == null) {
             source.ledger().pin(operation.id(), request.time());
         }
@@ -103,9 +112,23 @@ public final class RestoreJob implements Job {
             // The log catches up while the check runs.
             site.control().operations().publishCut(operation.id(), new MongoTarget(hosts).now());
         }
-        Blueprint blueprint = restores.check(request, hosts, dirty);
+        Blueprint blueprint = Parallel.await(checking);
         outlines().savePast(blueprint.past());
         return blueprint.placement();
+    }
+
+    /** While the leader checks, a shard's holder reads the two catalogs that it will need. It only saves time. */
+    private void readAhead() {
+        try {
+            ArchiveView view = restores.source(request.from()).viewOnDemand();
+            view.ledger().groups().stream()
+                    .filter(group ->
+                            group.leads() || group.shard().equals(site.group().shard()))
+                    .flatMap(group -> view.group(group.id()).stream())
+                    .forEach(group -> new GroupAt(view.store(), group.sourcesAt(request.time())).catalog());
+        } catch (RuntimeException e) {
+            LOG.debug("could not read ahead", e);
+        }
     }
 
     private Outlines outlines() {

@@ -28,11 +28,14 @@ import cutline.restore.target.Hosts;
 import cutline.restore.target.MongoTarget;
 import cutline.restore.target.Rejected;
 import cutline.store.MissingObject;
+import cutline.store.RememberingStore;
 import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +43,18 @@ import org.jspecify.annotations.Nullable;
 public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives, Clock clock) {
     private static final Duration AGENT_PATIENCE = Duration.ofSeconds(30);
     private static final Duration POLL = Duration.ofMillis(100);
+
+    /** For one restore, which looks at the same links, manifests and catalogs many times. */
+    public static Restores forOne(Cluster cluster, Function<StoreAddress, Archive> archives, Clock clock) {
+        Map<StoreAddress, Archive> opened = new ConcurrentHashMap<>();
+        return new Restores(
+                cluster,
+                address -> opened.computeIfAbsent(
+                        address,
+                        _ -> new Archive(
+                                new RememberingStore(archives.apply(address).store()))),
+                clock);
+    }
 
     /** Refuses what the leader would refuse, and changes nothing. The result is what the target would hold. */
     public Blueprint check(Request request) {
@@ -122,8 +137,12 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
     }
 
     private Blueprint checkOnce(Request request, Hosts hosts, @Nullable Dirty dirty) {
-        Blueprint blueprint =
-                new Fit(hosts, request, ClusterAt.of(source(request.from()).view(), request.time())).check(dirty);
+        Blueprint blueprint = new Fit(
+                        hosts,
+                        request,
+                        ClusterAt.of(source(request.from()).view(), request.time())
+                                .withCatalogsRead())
+                .check(dirty);
         if (request.method() == Request.Method.DOCUMENTS) {
             DocumentsRoute.check(request, blueprint, hosts);
         } else if (request.method() == Request.Method.REWIND) {

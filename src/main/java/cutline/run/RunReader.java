@@ -59,7 +59,9 @@ public final class RunReader {
     /** Every version of the given keys, in order and without exact duplicates. */
     public Cursor<Version> lookup(List<RunRef> runs, List<Key> sortedKeys) {
         checkArgument(Comparators.isInOrder(sortedKeys, Comparator.naturalOrder()), "keys are out of order");
-        return read(runs, new Selection.Keys(List.copyOf(sortedKeys)));
+        Selection selection = new Selection.Keys(List.copyOf(sortedKeys));
+        List<Lane> lanes = lanes(runs, selection);
+        return mergeInPasses(fit(lanes) ? lanes : lanes(passingFilters(runs, selection), selection), selection);
     }
 
     /** About how many uncompressed bytes a scan of {@code range} would decode. It errs by up to two blocks a run. */
@@ -79,6 +81,20 @@ public final class RunReader {
 
     private static List<Lane> lanes(List<RunRef> runs, Selection selection) {
         return Lane.arrange(runs.stream().filter(selection::overlaps).toList());
+    }
+
+    /** Of hundreds of layers, a few keys are in few, and those can then be merged in one pass. */
+    private List<RunRef> passingFilters(List<RunRef> runs, Selection selection) {
+        return store
+                .each(
+                        runs,
+                        run -> selection.overlaps(run)
+                                        && !selection.blocks(fetcher.index(run)).isEmpty()
+                                ? List.of(run)
+                                : List.<RunRef>of())
+                .stream()
+                .flatMap(List::stream)
+                .toList();
     }
 
     private Cursor<Version> read(List<RunRef> runs, Selection selection) {

@@ -6,6 +6,8 @@ import cutline.store.StoreUnavailable;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -49,6 +51,11 @@ record RemoteStore(SimProcess process, World world) implements ObjectStore {
     @Override
     public <T, R> List<R> each(Collection<T> items, Function<T, R> call) {
         return items.stream().map(call).toList();
+    }
+
+    @Override
+    public <R> Future<R> ahead(Supplier<R> calls) {
+        return CompletableFuture.completedFuture(calls.get());
     }
 
     @Override

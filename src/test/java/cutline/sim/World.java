@@ -17,7 +17,10 @@ import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.bson.BsonDocument;
 
 /** Everything that is real in one simulated run: the time, the database, the store and the luck. */
@@ -32,6 +35,11 @@ final class World implements Clock {
         @Override
         public <T, R> List<R> each(Collection<T> items, Function<T, R> call) {
             return items.stream().map(call).toList();
+        }
+
+        @Override
+        public <R> Future<R> ahead(Supplier<R> calls) {
+            return CompletableFuture.completedFuture(calls.get());
         }
     };
 

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 
 /** Forecasts one restore by either route, and chooses between them. */
@@ -31,8 +32,8 @@ public final class Preview {
     private static final int SHARDS_AT_ONCE = 4;
 
     private final Blueprint blueprint;
-    private final Catalog live;
-    private final Sizes sizes;
+    private final Future<Catalog> live;
+    private final Future<Sizes> sizes;
     private final Supplier<Present> present;
 
     private record Rewind(Forecast forecast, boolean inUse) {}
@@ -40,8 +41,8 @@ public final class Preview {
     /** {@code present} throws {@link Refused} if the cluster cannot be rewound. */
     public Preview(ArchiveView source, Blueprint blueprint, Hosts hosts, Supplier<Present> present) {
         this.blueprint = blueprint;
-        this.live = Catalog.read(hosts.router(), blueprint.scope()::touches);
-        this.sizes = new Sizes(source, blueprint);
+        this.live = source.store().ahead(() -> Catalog.read(hosts.router(), blueprint.scope()::touches));
+        this.sizes = source.store().ahead(() -> new Sizes(source, blueprint));
         this.present = present;
     }
 
@@ -57,8 +58,9 @@ public final class Preview {
     /** For {@code --id}, which has one route and leaves the rest of its collection alone. */
     public Forecast ofDocuments(int count) {
         Planned collection = blueprint.collections().getFirst();
-        long bytes =
-                sizes.ofDocuments(collection.source().parts().getFirst(), count).bytes();
+        long bytes = Parallel.await(sizes)
+                .ofDocuments(collection.source().parts().getFirst(), count)
+                .bytes();
         Forecast.Line line =
                 new Forecast.Line(collection.name(), Forecast.Action.REPLACE, count, bytes, "in one transaction");
         return new Forecast(
@@ -67,15 +69,15 @@ public final class Preview {
 
     /** The faster of the routes that are safe. */
     public Forecast best() {
-        Forecast load = load();
         Rewind rewind;
         try {
             rewind = rewind();
         } catch (Refused refused) {
-            return load.because(String.valueOf(refused.getMessage()));
+            return load().because(String.valueOf(refused.getMessage()));
         } catch (Damaged | MissingObject unreadable) {
-            return load.because("a rewind needs the log since that time, and " + unreadable.getMessage());
+            return load().because("a rewind needs the log since that time, and " + unreadable.getMessage());
         }
+        Forecast load = load();
         Forecast inPlace = rewind.forecast();
         if (inPlace.duration().compareTo(load.duration()) >= 0) {
             return load.because("so much has changed that a rewind would take " + against(inPlace, load));
@@ -91,8 +93,12 @@ public final class Preview {
         return "about " + Units.span(other.duration()) + " against " + Units.span(chosen.duration());
     }
 
+    private Draft draft() {
+        return new Draft(blueprint, Parallel.await(sizes), Parallel.await(live));
+    }
+
     private Forecast load() {
-        Draft draft = new Draft(blueprint, sizes, live);
+        Draft draft = draft();
         blueprint.collections().forEach(collection -> draft.load(collection, ""));
         return draft.finish(Method.LOAD);
     }
@@ -101,7 +107,7 @@ public final class Preview {
         Present now = present.get();
         Comparison comparison = new Comparison(blueprint, now);
         Map<String, ChangeCount> changes = countChanges(now, comparison.kept());
-        Draft draft = new Draft(blueprint, sizes, live);
+        Draft draft = draft();
         changes.forEach((shard, count) -> draft.readLog(shard, count.logBytes()));
         for (Planned collection : blueprint.collections()) {
             Optional.ofNullable(comparison.reloaded().get(collection.name()))

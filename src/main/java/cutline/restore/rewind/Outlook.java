@@ -82,6 +82,7 @@ final class Outlook {
     private Sight recall(Sketch sketch) {
         ArchiveView view = job.history().archive().orElseThrow().viewOnDemand();
         ClusterAt cluster = ClusterAt.of(view, sketch.outline(), reader);
+        cluster.readAhead(job.shard());
         Map<UUID, CollectionAt> live = new HashMap<>();
         cluster.collections().forEach(collection -> live.put(collection.uuid(), collection));
         live.keySet().retainAll(Set.copyOf(sketch.kept()));
