@@ -21,10 +21,20 @@ import java.util.Optional;
 /** Keeps the target's own backups true across a restore. {@code archive} is empty if the target has no store. */
 public record History(Control control, Optional<Archive> archive, Clock clock) {
     private static final Duration LOG_PATIENCE = Duration.ofMinutes(2);
+    private static final long A_MOMENT_SECONDS = 4;
 
     /** Waits until {@code time} can be restored. False if it never will be, because some group's log or image is missing. */
     boolean awaitRestorable(String operation, ClusterTime time, Hold hold) {
         return awaitLogged(operation, time, hold).isPresent();
+    }
+
+    /** The last time that the logs were hurried to, if that was a moment before {@code now}: it shows them keeping up. */
+    ClusterTime justLoggedOr(ClusterTime now) {
+        return control.operations()
+                .running()
+                .map(Operation::cut)
+                .filter(cut -> now.seconds() - cut.seconds() <= A_MOMENT_SECONDS)
+                .orElse(now);
     }
 
     /** Waits for a view that covers {@code time}, dirty or not. Empty if none ever will. */

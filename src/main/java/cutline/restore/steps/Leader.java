@@ -81,7 +81,7 @@ public final class Leader {
         route.prepare(crew);
         if (wantsUndo() && route.blocksWrites()) {
             // A log that is behind catches up now, and not while writes are blocked.
-            history.awaitRestorable(state().operation(), target.now(), hold);
+            history.awaitRestorable(state().operation(), history.justLoggedOr(target.now()), hold);
         }
         Dirty inherited = state().dirty();
         boolean leftBlocked = inherited != null && inherited.blocked();
@@ -127,11 +127,15 @@ public final class Leader {
         if (dirty != null) {
             history.markDirty(dirty, blockedAt());
         }
-        Phase next = durably(() -> {
+        durably(() -> {
             route.change(crew, blockedAt());
-            return Phase.SWITCHING;
+            return true;
         });
-        leadership.advance(state -> state.in(next));
+        // A rewind's own writes can wrap the oplog, in which the switch must find all that came after this time.
+        ClusterTime since = state().request().method() == Request.Method.REWIND
+                ? target.now()
+                : Objects.requireNonNull(state().frozen()).at();
+        leadership.advance(state -> state.switching(since));
     }
 
     private void switchOver() {

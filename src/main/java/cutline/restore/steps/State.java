@@ -6,6 +6,7 @@ import cutline.control.Rows;
 import cutline.restore.plan.Placement;
 import cutline.restore.plan.Request;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,7 @@ public record State(
     /**
      * Where {@link FrozenPlans} keeps the swaps.
      *
+     * @param at no staging collection had its live name yet
      * @param undoable whether the state at {@link Block#at} can be restored
      */
     public record Frozen(long token, int pages, ClusterTime at, boolean undoable) {}
@@ -91,6 +93,12 @@ public record State(
                 ? null
                 : new Dirty(operation, request.scope(), block.asked(), dirty == null ? List.of() : dirty.switchedTo());
         return new State(operation, request, token, Phase.CHANGING, placement, tasks, block, plan, mark, verdict);
+    }
+
+    State switching(ClusterTime since) {
+        Frozen plan = Objects.requireNonNull(frozen);
+        Frozen timed = new Frozen(plan.token(), plan.pages(), since, plan.undoable());
+        return new State(operation, request, token, Phase.SWITCHING, placement, tasks, block, timed, dirty, verdict);
     }
 
     State succeeded(ClusterTime cleanAt, String remarks) {

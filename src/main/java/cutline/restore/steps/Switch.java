@@ -45,7 +45,9 @@ public record Switch(Target target, Scope scope, List<Swap> swaps) {
                 .filter(swap -> swap.staging() != null && swap.staging().inStaging())
                 .map(swap -> Objects.requireNonNull(swap.incoming()))
                 .collect(Collectors.toSet());
-        requireNoWrites(target, frozen.at(), switchedIn);
+        if (!switchedIn.isEmpty()) {
+            requireNoWrites(target, frozen.at(), switchedIn);
+        }
     }
 
     /** The block does not stop a client that logs in as {@code root}, and a stale leader may have lifted it. */
