@@ -2,7 +2,9 @@ package cutline.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Streams;
 import com.mongodb.client.model.Filters;
+import com.mongodb.client.model.Projections;
 import com.mongodb.client.model.Updates;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
@@ -12,6 +14,8 @@ import cutline.lab.sandbox.Sandbox;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import org.bson.BsonDocument;
 import org.bson.Document;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -163,6 +167,55 @@ final class RewindDocumentsIT {
     }
 
     @Test
+    void replacesEditedDocumentsWhereTheyAreEvenUnderAUniqueIndex() {
+        Rewinding shop = Rewinding.in(sandbox, "replaced");
+        shop.run("{createIndexes: 'seats', indexes: [{key: {seat: 1}, name: 'seat', unique: true}]}");
+        for (String name : List.of("seats", "plain")) {
+            shop.insert(name, 3000, i -> "{_id: %d, seat: %d, a: 1, b: 2}".formatted(i, i));
+        }
+        Snapshot good = shop.remember();
+        for (String name : List.of("seats", "plain")) {
+            shop.update(name, "{}", "{$unset: {a: 1}}");
+            shop.update(name, "{}", "{$set: {a: 1}}");
+            shop.delete(name, "{_id: {$mod: [100, 0]}}");
+        }
+        List<BsonDocument> before = recordIds(shop, "seats", "plain");
+
+        assertThat(shop.rewindTo(good)).contains("Rewound 6,000 documents in place.");
+
+        assertThat(recordIds(shop, "seats", "plain")).containsAll(before);
+    }
+
+    /** With {@code --only}, a second round would show as blocked writes. */
+    @Test
+    void needsOneRoundWhereReplacingWillNotDo() {
+        Rewinding shop = Rewinding.in(sandbox, "stubborn");
+        shop.insert("flipped", 10, i -> "{_id: %d, on: true}".formatted(i));
+        shop.insert("dollars", 10, i -> "{_id: %d, '$x': 1, n: 1}".formatted(i));
+        shop.insert("retyped", 10, i -> "{_id: %d, n: 1}".formatted(i));
+        shop.run("{createIndexes: 'swapped', indexes: [{key: {n: 1}, name: 'n', unique: true}]}");
+        shop.insert("swapped", 10, i -> "{_id: %d, n: %d}".formatted(i, i));
+        shop.shardByK("rekeyed");
+        shop.insert("rekeyed", 10, i -> "{_id: %d, k: %d}".formatted(i, i));
+        shop.insert("huge", 1, _ -> "{_id: 1, n: 1, s: '%s'}".formatted("y".repeat((16 << 20) - 29)));
+        Snapshot good = shop.remember();
+        shop.update("flipped", "{}", "{$set: {on: false}}");
+        shop.update("flipped", "{_id: 3}", "{$set: {on: true}}");
+        shop.update("dollars", "{}", "{$inc: {n: 1}}");
+        shop.delete("retyped", "{}");
+        shop.insert("retyped", 10, i -> "{_id: %d.0, n: 1}".formatted(i));
+        shop.update("retyped", "{}", "{$inc: {n: 1}}");
+        shop.update("swapped", "{}", "{$inc: {n: 100}}");
+        shop.update("swapped", "{}", "[{$set: {n: {$subtract: [9, '$_id']}}}]");
+        shop.collection("rekeyed").updateOne(Filters.eq("k", 5), Updates.set("k", 50));
+        shop.update("huge", "{}", "{$inc: {n: 1}}");
+
+        assertThat(shop.rewindTo(good, "--only", "stubborn"))
+                .contains("Rewound 42 documents in place.")
+                .doesNotContain("blocked");
+    }
+
+    @Test
     void keepsOddIdsFieldsAndSizes() {
         Rewinding shop = Rewinding.in(sandbox, "odd");
         List<String> ids = List.of(
@@ -221,6 +274,15 @@ final class RewindDocumentsIT {
                 .isEqualTo(108);
         sandbox.cli().run("resume-ttl").succeeded();
         Await.until("expiry", () -> shop.collection("sessions").countDocuments() == 0);
+    }
+
+    private static List<BsonDocument> recordIds(Rewinding shop, String... names) {
+        return Stream.of(names)
+                .flatMap(name -> Streams.stream(shop.collection(name)
+                        .find()
+                        .projection(Projections.include("_id"))
+                        .showRecordId(true)))
+                .toList();
     }
 
     private static void setKey(Rewinding shop, int from, int to) {

@@ -36,6 +36,7 @@ final class RewindFaultsIT {
 
     private static final int DOCUMENTS = 24_000;
     private static final String SLOW_INSERTS = "failCommands: ['insert'], blockConnection: true, blockTimeMS: 700";
+    private static final String SLOW_UPDATES = "failCommands: ['update'], blockConnection: true, blockTimeMS: 350";
 
     private static Sandbox sandbox;
     private static Rewinding shop;
@@ -73,7 +74,19 @@ final class RewindFaultsIT {
 
     @Test
     void aPausedWorkerIsReplacedAndWritesNothingOnWaking() {
-        Cli.Running rewind = startSlowly();
+        replaceWorkerOf(startSlowly());
+    }
+
+    /** No seat has changed, so documents are replaced where they are. */
+    @Test
+    void aWorkerPausedAmidReplacementsWritesNothingOnWaking() {
+        shop.rewindTo(good);
+        shop.update("orders", "{}", "{$set: {edited: 1}}");
+
+        replaceWorkerOf(startUntil("CLEAR", SLOW_UPDATES));
+    }
+
+    private static void replaceWorkerOf(Cli.Running rewind) {
         Child stale = holder(shard);
         stale.pause();
 
@@ -167,14 +180,18 @@ final class RewindFaultsIT {
 
     /** Returns once the shard's worker has saved some progress in putting documents back. */
     private static Cli.Running startSlowly(String... options) {
-        fail(shard.primary(), "alwaysOn", SLOW_INSERTS);
+        return startUntil("PUT", SLOW_INSERTS, options);
+    }
+
+    private static Cli.Running startUntil(String pass, String slowness, String... options) {
+        fail(shard.primary(), "alwaysOn", slowness);
         Cli.Running rewind = shop.start(good, options);
         Await.until("saved progress", () -> {
             assertThat(rewind.process().isAlive())
                     .as(() -> rewind.await().toString())
                     .isTrue();
             return lease(shard)
-                    .filter(lease -> lease.toString().matches(".*\"PUT\", \"lastKey\".*"))
+                    .filter(lease -> lease.toString().matches(".*\"" + pass + "\", \"lastKey\".*"))
                     .isPresent();
         });
         return rewind;

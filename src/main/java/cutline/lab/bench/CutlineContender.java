@@ -27,6 +27,7 @@ public final class CutlineContender implements Contender {
     static final String NAME = "cutline";
     private static final Set<Step> BACKUPS_AT_REST = Set.of(Step.BACKUP, Step.BACKUP_AGAIN);
     private static final int ONE_DAMAGED_IN = 100;
+    private static final int ONE_BADLY_DAMAGED_IN = 10;
     private static final int STEADY_WRITES_PER_SECOND = 500;
     private static final int STEADY_THREADS = 16;
     private static final Duration WARM_UP = Duration.ofSeconds(5);
@@ -111,6 +112,11 @@ public final class CutlineContender implements Contender {
         shipments(client).deleteOne(Filters.empty());
         trial.timeRestore(
                 Step.REWIND, written, () -> cli.json("restore", "--time", time, "--method", "rewind", "--yes"));
+        if (trial.wants(Step.RESTORE_AUTO)) {
+            shipments(client)
+                    .updateMany(Filters.mod("customer", ONE_BADLY_DAMAGED_IN, 0), Updates.set("status", "lost"));
+            trial.timeRestore(Step.RESTORE_AUTO, written, () -> cli.json("restore", "--time", time, "--yes"));
+        }
         trial.timeRestore(
                 Step.REWIND_LOG,
                 trial.seeded(),

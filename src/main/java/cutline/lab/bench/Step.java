@@ -17,6 +17,8 @@ public enum Step {
     VERIFY(true),
     /** Undoing a bad update of one shipment in a hundred. */
     REWIND(false),
+    /** Undoing a bad update of one shipment in ten, by whichever route the command chooses. */
+    RESTORE_AUTO(false),
     /** Undoing all the writes. */
     REWIND_LOG(false),
     /** Loading everything as it was at a second after the writes. */

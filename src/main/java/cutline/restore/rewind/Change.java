@@ -1,5 +1,7 @@
 package cutline.restore.rewind;
 
+import cutline.bson.Ids;
+import cutline.restore.rewind.Finding.Remedy;
 import cutline.run.Key;
 import java.util.Arrays;
 import java.util.function.Predicate;
@@ -21,11 +23,23 @@ record Change(Key key, Left left, byte[] body) {
     }
 
     Finding wanting(byte[] document) {
-        return new Finding(key, true, document, left != Left.DOCUMENT || !Arrays.equals(body, document));
+        return new Finding(key, true, document, remedyFor(document));
     }
 
     /** An orphan is left to the server, which is either about to delete it or to take over its range. */
     Finding wantingNothing(byte[] id, Predicate<byte[]> owned) {
-        return new Finding(key, false, id, left == Left.EDITED || (left == Left.DOCUMENT && owned.test(body)));
+        boolean wrong = left == Left.EDITED || (left == Left.DOCUMENT && owned.test(body));
+        return new Finding(key, false, id, wrong ? Remedy.RENEW : Remedy.NONE);
+    }
+
+    /** Ids of different types can have one key, as 1 and 1.0 do. */
+    private Remedy remedyFor(byte[] document) {
+        if (left == Left.DOCUMENT && Arrays.equals(body, document)) {
+            return Remedy.NONE;
+        }
+        boolean held = left == Left.DOCUMENT || left == Left.EDITED;
+        return held && (body.length == 0 || Arrays.equals(Ids.only(body), Ids.only(document)))
+                ? Remedy.REPLACE
+                : Remedy.RENEW;
     }
 }

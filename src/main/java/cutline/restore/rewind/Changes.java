@@ -8,10 +8,14 @@ import cutline.bson.Ids;
 import cutline.restore.rewind.Change.Left;
 import cutline.run.Cursor;
 import cutline.run.Key;
+import cutline.run.Merge;
 import cutline.run.Sorter;
 import cutline.run.Version;
 import cutline.run.Version.Kind;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Boils any number of logged versions down to one {@link Change} for each key, in bounded memory. */
@@ -19,22 +23,19 @@ final class Changes implements AutoCloseable {
     private static final byte[] NO_BODY = {};
     private static final Left[] LEFTS = Left.values();
 
-    private final Sorter sorter = new Sorter(Findings.MEMORY_BYTES);
+    private final List<Cursor<Version>> own = new ArrayList<>();
+    private final Sorter foreign = new Sorter(Findings.MEMORY_BYTES);
 
-    /** {@code sorted} holds all that the shard itself has done to its keys. */
-    void addOwn(Iterator<Version> sorted) {
+    /** {@code sorted} holds all that the shard itself has done to its keys. It is read as the changes are taken. */
+    void addOwn(Cursor<Version> sorted) {
         PeekingIterator<Version> versions = Iterators.peekingIterator(sorted);
-        while (versions.hasNext()) {
-            Key key = versions.peek().key();
-            byte[] whole = NO_BODY;
-            Left left = Left.UNTOUCHED;
-            while (versions.hasNext() && versions.peek().key().equals(key)) {
-                Version version = versions.next();
-                left = leftBy(version);
-                whole = left == Left.DOCUMENT ? version.body() : whole;
+        Iterator<Version> packed = new AbstractIterator<>() {
+            @Override
+            protected @Nullable Version computeNext() {
+                return versions.hasNext() ? boilDown(versions) : endOfData();
             }
-            add(key, left, left == Left.DOCUMENT || whole.length == 0 ? whole : Ids.only(whole));
-        }
+        };
+        own.add(Cursor.of(packed, sorted::close));
     }
 
     void addForeign(Iterator<Version> sorted) {
@@ -42,7 +43,7 @@ final class Changes implements AutoCloseable {
         while (sorted.hasNext()) {
             Key key = sorted.next().key();
             if (!key.equals(previous)) {
-                add(key, Left.UNTOUCHED, NO_BODY);
+                foreign.add(pack(key, Left.UNTOUCHED, NO_BODY));
             }
             previous = key;
         }
@@ -50,7 +51,9 @@ final class Changes implements AutoCloseable {
 
     /** In key order. A shard's own change sorts before another's, and stands for both. */
     Cursor<Change> take() {
-        Cursor<Version> packed = sorter.sorted();
+        Cursor<Version> packed = new Merge(
+                Stream.concat(own.stream(), Stream.of(foreign.sorted())).toList());
+        own.clear();
         PeekingIterator<Version> versions = Iterators.peekingIterator(packed);
         Iterator<Change> changes = new AbstractIterator<>() {
             @Override
@@ -70,12 +73,26 @@ final class Changes implements AutoCloseable {
 
     @Override
     public void close() {
-        sorter.close();
+        own.forEach(Cursor::close);
+        foreign.close();
+    }
+
+    /** Takes all the versions of the next key. */
+    private static Version boilDown(PeekingIterator<Version> versions) {
+        Key key = versions.peek().key();
+        byte[] whole = NO_BODY;
+        Left left = Left.UNTOUCHED;
+        while (versions.hasNext() && versions.peek().key().equals(key)) {
+            Version version = versions.next();
+            left = leftBy(version);
+            whole = left == Left.DOCUMENT ? version.body() : whole;
+        }
+        return pack(key, left, left == Left.DOCUMENT || whole.length == 0 ? whole : Ids.only(whole));
     }
 
     @SuppressWarnings("EnumOrdinal") // It never leaves this process.
-    private void add(Key key, Left left, byte[] body) {
-        sorter.add(new Version(key, ClusterTime.MIN, left.ordinal(), Kind.REPLACE, body));
+    private static Version pack(Key key, Left left, byte[] body) {
+        return new Version(key, ClusterTime.MIN, left.ordinal(), Kind.REPLACE, body);
     }
 
     private static Left leftBy(Version version) {

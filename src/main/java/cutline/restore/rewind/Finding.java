@@ -1,23 +1,28 @@
 package cutline.restore.rewind;
 
-import cutline.base.ClusterTime;
+import cutline.bson.Ids;
 import cutline.run.Key;
-import cutline.run.Version;
-import cutline.run.Version.Kind;
 
 /**
  * What one shard must hold under a key that has changed.
  *
  * @param body the document if it is {@code wanted}, and otherwise only its id
- * @param wrong whether the shard held something else at the horizon
  */
-record Finding(Key key, boolean wanted, byte[] body, boolean wrong) {
-    static Finding unpack(Version packed) {
-        return new Finding(packed.key(), packed.kind() == Kind.IMAGE, packed.body(), packed.ordinal() != 0);
+record Finding(Key key, boolean wanted, byte[] body, Remedy remedy) {
+    /** What puts right that which the shard held at the horizon. */
+    enum Remedy {
+        NONE,
+        /** It held another document with the very same id. */
+        REPLACE,
+        /** Deleting the id, and inserting the document if it is wanted. This works whatever the shard holds. */
+        RENEW
     }
 
-    /** The form that a {@link cutline.run.Sorter} keeps. */
-    Version pack() {
-        return new Version(key, ClusterTime.MIN, wrong ? 1 : 0, wanted ? Kind.IMAGE : Kind.DELETE, body);
+    Finding renewed() {
+        return new Finding(key, wanted, body, Remedy.RENEW);
+    }
+
+    Finding cleared() {
+        return new Finding(key, false, Ids.only(body), Remedy.RENEW);
     }
 }

@@ -10,18 +10,18 @@ final class Findings implements AutoCloseable {
 
     private final Sorter sorter = new Sorter(MEMORY_BYTES);
 
-    synchronized void add(Finding finding) {
+    synchronized void add(Filed finding) {
         sorter.add(finding.pack());
     }
 
     /** Leaves none behind. */
-    synchronized Cursor<Finding> take() {
-        return sorter.sorted().map(Finding::unpack);
+    synchronized Cursor<Filed> take() {
+        return sorter.sorted().map(Filed::unpack);
     }
 
     /** Keeps them all, unless {@code visitor} throws. */
-    void visit(Consumer<Finding> visitor) {
-        try (Cursor<Finding> all = take()) {
+    void visit(Consumer<Filed> visitor) {
+        try (Cursor<Filed> all = take()) {
             all.forEachRemaining(finding -> {
                 add(finding);
                 visitor.accept(finding);

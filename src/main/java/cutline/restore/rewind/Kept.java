@@ -51,6 +51,11 @@ public record Kept(Planned wanted, CollectionAt now, ClusterAt present) {
         return !now.isCapped() && then().indexes().stream().noneMatch(spec -> spec.containsKey("prepareUnique"));
     }
 
+    /** Under a collation an id can find another document, and the server keeps its own rules for updating buckets. */
+    boolean takesReplacements() {
+        return !hasCollation() && !now.isTimeSeries();
+    }
+
     boolean hasCollation() {
         return now.options().containsKey("collation");
     }

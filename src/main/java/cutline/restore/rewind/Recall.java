@@ -57,7 +57,7 @@ final class Recall {
         boolean ownsNow = share.ownsNow().test(bytes);
         boolean untouched = change.left() == Left.UNTOUCHED;
         if (ownsNow && share.ownedThen().test(bytes)) {
-            answer(untouched ? new Finding(change.key(), true, bytes, false) : change.wanting(bytes));
+            answer(untouched ? new Finding(change.key(), true, bytes, Finding.Remedy.NONE) : change.wanting(bytes));
         } else if (untouched && ownsNow) {
             changes.put(change.key(), new Change(change.key(), Left.EDITED, Ids.only(bytes)));
         } else if (!untouched && change.body().length == 0) {

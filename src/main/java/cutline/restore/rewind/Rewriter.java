@@ -1,11 +1,12 @@
 package cutline.restore.rewind;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import cutline.base.Clock;
 import cutline.base.InFlight;
 import cutline.base.Parallel;
-import cutline.bson.Ids;
 import cutline.restore.load.Throttle;
+import cutline.restore.rewind.Finding.Remedy;
 import cutline.restore.steps.Shift;
 import cutline.restore.target.Assignment;
 import cutline.restore.target.Endpoint;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -34,12 +36,14 @@ final class Rewriter {
     private final Endpoint group;
     private final Clock clock;
     private final Transactions transactions;
+    private final Replacements replacements;
     private final Throttle throttle;
     private final Map<UUID, Kept> damaged;
+    private final Set<UUID> hasRivals;
     private Duration lastSaved;
     private long bytesSeen;
 
-    /** In this order. A unique value may have changed hands between any two batches, so its holders all go first. */
+    /** In this order. A unique value may have changed hands between any two batches, so its holders are all replaced or deleted first. */
     public enum Pass {
         CLEAR,
         PUT
@@ -59,10 +63,13 @@ final class Rewriter {
         this.group = fence.group();
         this.clock = job.site().clock();
         this.transactions = new Transactions(fence, job.hold());
+        this.replacements = new Replacements(transactions);
         this.throttle = new Throttle(job, group, "rewriting documents");
         this.damaged = survey.damage().collections().stream()
                 .filter(Set.copyOf(collections)::contains)
                 .collect(Collectors.toMap(Function.identity(), survey::collection));
+        this.hasRivals =
+                Set.copyOf(Maps.filterValues(damaged, Kept::hasRivalValues).keySet());
         this.lastSaved = clock.uptime();
     }
 
@@ -72,7 +79,7 @@ final class Rewriter {
         Position from = saved.orElse(new Position(Pass.CLEAR, null));
         damaged.values().forEach(this::dropSurplusIndexes);
         job.hold().note("rewriting documents");
-        if (from.pass() == Pass.CLEAR && damaged.values().stream().anyMatch(Kept::hasRivalValues)) {
+        if (from.pass() == Pass.CLEAR && !hasRivals.isEmpty()) {
             run(Pass.CLEAR, from);
             // Clearing again, once documents are back, would remove them.
             shift.save(new Position(Pass.PUT, null));
@@ -87,7 +94,7 @@ final class Rewriter {
             Batcher<Finding> batches = new Batcher<>(
                     BATCH_DOCUMENTS,
                     BATCH_BYTES,
-                    batch -> inFlight.add(admit(batch), batch.getLast().key()));
+                    batch -> inFlight.add(admit(pass, batch), batch.getLast().key()));
             survey.visitWrong(finding -> {
                 bytesSeen += pass == Pass.PUT ? finding.body().length : 0;
                 job.hold().report(bytesSeen, survey.wrongBytes());
@@ -107,19 +114,29 @@ final class Rewriter {
         if (collection == null) {
             return null;
         }
-        if (pass == Pass.CLEAR) {
-            return collection.hasRivalValues()
-                    ? new Finding(finding.key(), false, Ids.only(finding.body()), true)
-                    : null;
+        // A replacement carries its id twice, which the largest documents leave no room for.
+        boolean replaceable = finding.remedy() == Remedy.REPLACE
+                && collection.takesReplacements()
+                && finding.body().length <= BATCH_BYTES;
+        if (!hasRivals.contains(collection.uuid())) {
+            return pass == Pass.CLEAR ? null : replaceable ? finding : finding.renewed();
         }
-        return finding.wanted() || !collection.hasRivalValues() ? finding : null;
+        if (pass == Pass.CLEAR) {
+            return replaceable ? finding : finding.cleared();
+        }
+        return finding.wanted() && !(replaceable && replacements.cover(finding.key())) ? finding.renewed() : null;
     }
 
-    private Runnable admit(List<Finding> batch) {
+    private Runnable admit(Pass pass, List<Finding> batch) {
         Kept collection = survey.collection(batch.getFirst().key().collection());
         List<byte[]> bodies = Lists.transform(batch, Finding::body);
         job.hold().addBytesRead(bodies.stream().mapToLong(body -> body.length).sum());
-        return throttle.admit(bodies, () -> transactions.write(collection, batch));
+        BooleanSupplier replacing = replacements.of(collection, batch);
+        return throttle.admit(bodies, () -> {
+            if (!replacing.getAsBoolean()) {
+                transactions.renew(collection, pass == Pass.CLEAR ? Lists.transform(batch, Finding::cleared) : batch);
+            }
+        });
     }
 
     private void reached(Pass pass, Key key) {

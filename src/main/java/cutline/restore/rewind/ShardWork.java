@@ -13,6 +13,7 @@ final class ShardWork implements AutoCloseable {
     private final Assignment job;
     private final Orders orders;
     private final Outlook outlook;
+    private final Shelf shelf = new Shelf();
     private @Nullable Survey latest;
 
     ShardWork(Assignment job, Orders orders, Outlook outlook) {
@@ -39,6 +40,7 @@ final class ShardWork implements AutoCloseable {
         if (latest != null) {
             latest.close();
         }
+        shelf.close();
     }
 
     /** The seal is set even if nothing is wrong here, to shut out the workers of a restore that failed. */
@@ -52,8 +54,8 @@ final class ShardWork implements AutoCloseable {
 
     private Survey survey(Order order) {
         job.hold().note("comparing with the log");
-        Survey survey =
-                new Survey(job.blueprint().past(), outlook.present(order.horizon()), job.shard(), outlook.kept(order));
+        Survey survey = new Survey(
+                job.blueprint().past(), outlook.present(order.horizon()), job.shard(), outlook.kept(order), shelf);
         try (Survey earlier = latest) {
             latest = survey;
             return job.hold().waiting(() -> {

@@ -15,7 +15,6 @@ import cutline.run.Key;
 import cutline.run.KeyRange;
 import cutline.run.Version;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -40,13 +39,15 @@ final class Survey implements AutoCloseable {
     private final ClusterAt past;
     private final Present present;
     private final String shard;
+    private final Shelf shelf;
     private final Map<UUID, Share> shares = new HashMap<>();
     private final Findings findings = new Findings();
     private final Multiset<UUID> wrong = ConcurrentHashMultiset.create();
     private final LongAdder wrongBytes = new LongAdder();
     private final Set<UUID> unfit = ConcurrentHashMap.newKeySet();
 
-    Survey(ClusterAt past, Present present, String shard, List<Kept> collections) {
+    Survey(ClusterAt past, Present present, String shard, List<Kept> collections, Shelf shelf) {
+        this.shelf = shelf;
         this.past = past;
         this.present = present;
         this.shard = shard;
@@ -55,12 +56,12 @@ final class Survey implements AutoCloseable {
                 .forEach(collection -> shares.put(collection.uuid(), Share.of(collection, shard)));
     }
 
-    /** Call it once. It uses up {@code earlier}. */
+    /** Call it once. It uses up {@code earlier}, which must have had the same shelf. */
     void run(@Nullable Survey earlier) {
         Set<UUID> carried = earlier == null ? Set.of() : carriedFrom(earlier);
         Set<UUID> fresh = Set.copyOf(Sets.difference(shares.keySet(), carried));
         try (Changes changes = new Changes();
-                Cursor<Finding> known = earlier == null ? Cursor.of(List.of()) : earlier.findings.take()) {
+                Cursor<Filed> known = earlier == null ? Cursor.of(List.of()) : earlier.findings.take()) {
             if (earlier != null) {
                 readOwnLog(carried, earlier.horizon(), changes);
             }
@@ -101,7 +102,7 @@ final class Survey implements AutoCloseable {
     void visitWrong(Consumer<Finding> visitor) {
         findings.visit(finding -> {
             if (finding.wrong()) {
-                visitor.accept(finding);
+                visitor.accept(finding.open(shelf));
             }
         });
     }
@@ -126,18 +127,19 @@ final class Survey implements AutoCloseable {
             return;
         }
         RunSet runs = present.logRuns(shard, after);
-        Set<UUID> inPlace = new HashSet<>(collections);
-        inPlace.removeAll(droppedHere(runs, collections, after));
-        try (Cursor<Version> versions = present.changes(runs, KeyRange.spanning(collections), after)) {
-            changes.addOwn(versions.filter(version -> {
-                UUID uuid = version.key().collection();
-                if (inPlace.contains(uuid) && !collection(uuid).takesDocumentsBack()) {
-                    inPlace.remove(uuid);
-                }
-                return inPlace.contains(uuid);
-            }));
-        }
-        unfit.addAll(Sets.difference(collections, inPlace));
+        unfit.addAll(droppedHere(runs, collections, after));
+        Set<UUID> inPlace = Set.copyOf(Sets.difference(collections, unfit));
+        Set<UUID> fragile =
+                Set.copyOf(Sets.filter(inPlace, uuid -> !collection(uuid).takesDocumentsBack()));
+        changes.addOwn(
+                present.changes(runs, KeyRange.spanning(collections), after).filter(version -> {
+                    UUID uuid = version.key().collection();
+                    if (fragile.contains(uuid)) {
+                        unfit.add(uuid);
+                        return false;
+                    }
+                    return inPlace.contains(uuid);
+                }));
     }
 
     /** A collection can leave a shard and come back under the same UUID, and no delete is logged for its documents. */
@@ -161,8 +163,8 @@ final class Survey implements AutoCloseable {
         }
     }
 
-    private void judge(Cursor<Change> changes, Cursor<Finding> earlier) {
-        PeekingIterator<Finding> known = Iterators.peekingIterator(earlier);
+    private void judge(Cursor<Change> changes, Cursor<Filed> earlier) {
+        PeekingIterator<Filed> known = Iterators.peekingIterator(earlier);
         try (InFlight<Boolean> lookups = new InFlight<>(LOOKUPS_AT_ONCE, _ -> {})) {
             Batcher<Change> unknown =
                     new Batcher<>(LOOKUP_KEYS, LOOKUP_BYTES, batch -> lookups.add(() -> recall(batch), true));
@@ -182,25 +184,26 @@ final class Survey implements AutoCloseable {
         }
     }
 
-    private Finding revised(Finding earlier, Change change) {
-        return earlier.wanted()
-                ? change.wanting(earlier.body())
-                : change.wantingNothing(
-                        earlier.body(), share(change.key().collection()).ownsNow());
+    private Filed revised(Filed earlier, Change change) {
+        byte[] body = shelf.get(earlier.body());
+        Finding now = earlier.wanted()
+                ? change.wanting(body)
+                : change.wantingNothing(body, share(change.key().collection()).ownsNow());
+        return earlier.needing(now.remedy());
     }
 
     private void recall(List<Change> batch) {
         UUID uuid = batch.getFirst().key().collection();
-        if (!new Recall(past, share(uuid), batch, this::note).run(shard)) {
+        if (!new Recall(past, share(uuid), batch, finding -> note(Filed.of(finding, shelf))).run(shard)) {
             unfit.add(uuid);
         }
     }
 
-    private void note(Finding finding) {
+    private void note(Filed finding) {
         findings.add(finding);
         if (finding.wrong()) {
             wrong.add(finding.key().collection());
-            wrongBytes.add(finding.body().length);
+            wrongBytes.add(finding.body().length());
         }
     }
 

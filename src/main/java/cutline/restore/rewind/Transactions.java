@@ -1,5 +1,7 @@
 package cutline.restore.rewind;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import com.mongodb.MongoException;
 import com.mongodb.client.ClientSession;
@@ -8,6 +10,7 @@ import cutline.bson.Ids;
 import cutline.job.Hold;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Server;
+import cutline.restore.rewind.Finding.Remedy;
 import cutline.restore.target.Endpoint;
 import cutline.restore.target.InsertOptions;
 import cutline.restore.target.Rejected;
@@ -15,8 +18,11 @@ import dev.failsafe.Failsafe;
 import dev.failsafe.RetryPolicy;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.bson.BsonDocument;
 import org.bson.RawBsonDocument;
@@ -44,24 +50,16 @@ final class Transactions {
         this.hold = hold;
     }
 
-    /** Deletes the batch's ids, and inserts the wanted documents. At most {@link Fence#LANES} threads may be in here. */
-    void write(Kept collection, List<Finding> batch) {
-        int lane = freeLanes.remove();
+    /** Deletes the batch's ids, and inserts the wanted documents. */
+    void renew(Kept collection, List<Finding> batch) {
         try {
-            write(lane, collection, batch);
-        } finally {
-            freeLanes.add(lane);
-        }
-    }
-
-    private void write(int lane, Kept collection, List<Finding> batch) {
-        try {
-            Failsafe.with(RETRY)
-                    .get(() -> hold.waiting(
-                            () -> group.server().inSession(session -> commit(session, lane, collection, batch))));
+            commit(session -> {
+                renew(session, collection, batch);
+                return true;
+            });
         } catch (Rejected rejected) {
             if (rejected.code() == ErrorCodes.TOO_LARGE_FOR_CACHE && batch.size() > 1) {
-                Lists.partition(batch, Math.ceilDiv(batch.size(), 2)).forEach(half -> write(lane, collection, half));
+                Lists.partition(batch, Math.ceilDiv(batch.size(), 2)).forEach(half -> renew(collection, half));
             } else if (rejected.code() == ErrorCodes.DUPLICATE_KEY) {
                 // A client has taken a unique value since the survey. The next one finds both documents wrong.
                 hold.post("left a batch for the next round: " + rejected.getMessage());
@@ -71,25 +69,75 @@ final class Transactions {
         }
     }
 
-    /** A replacement would refuse some field names that an insert accepts. */
-    private boolean commit(ClientSession session, int lane, Kept collection, List<Finding> batch) {
+    /**
+     * Gives each finding its own remedy, or changes nothing and returns false. The server refuses a replacement that has
+     * a top-level {@code $} field, changes a shard key or takes a unique value too soon. One that changes nothing will
+     * not do either: it is not logged, so the next survey would still see the edits that it was to undo.
+     */
+    boolean tryReplacing(Kept collection, List<Finding> batch) {
+        Map<Boolean, List<Finding>> replaceable =
+                batch.stream().collect(Collectors.partitioningBy(finding -> finding.remedy() == Remedy.REPLACE));
+        try {
+            return commit(session -> {
+                renew(session, collection, requireNonNull(replaceable.get(false)));
+                return replace(session, collection, requireNonNull(replaceable.get(true)));
+            });
+        } catch (Rejected _) {
+            return false;
+        }
+    }
+
+    /** Commits if {@code writes} returns true. At most {@link Fence#LANES} threads may be in here. */
+    private boolean commit(Predicate<ClientSession> writes) {
+        int lane = freeLanes.remove();
+        try {
+            return Failsafe.with(RETRY)
+                    .get(() -> hold.waiting(() -> group.server().inSession(session -> commit(session, lane, writes))));
+        } finally {
+            freeLanes.add(lane);
+        }
+    }
+
+    private boolean commit(ClientSession session, int lane, Predicate<ClientSession> writes) {
         Endpoint.startTransaction(session);
         if (group.writeIn(session, Server.ADMIN, fence.passage(lane)) != 1) {
             throw fence.lost();
         }
+        if (!writes.test(session)) {
+            session.abortTransaction();
+            return false;
+        }
+        session.commitTransaction();
+        return true;
+    }
+
+    private void renew(ClientSession session, Kept collection, List<Finding> batch) {
         String db = collection.name().db();
-        group.writeIn(session, db, command("delete", collection, "deletes", deletes(collection, batch)));
+        if (!batch.isEmpty()) {
+            group.writeIn(session, db, command("delete", collection, "deletes", deletes(collection, batch)));
+        }
         List<RawBsonDocument> documents = batch.stream()
                 .filter(Finding::wanted)
                 .map(finding -> new RawBsonDocument(finding.body()))
                 .toList();
         if (!documents.isEmpty()) {
-            BsonDocument insert = command("insert", collection, "documents", documents);
-            insert.putAll(InsertOptions.asTheyWere(collection.then()));
-            group.writeIn(session, db, insert);
+            group.writeIn(session, db, storing("insert", collection, "documents", documents));
         }
-        session.commitTransaction();
-        return true;
+    }
+
+    private boolean replace(ClientSession session, Kept collection, List<Finding> batch) {
+        List<BsonDocument> updates = batch.stream()
+                .map(Finding::body)
+                .map(body -> Fields.of("q", new RawBsonDocument(Ids.only(body)), "u", new RawBsonDocument(body)))
+                .toList();
+        BsonDocument update = storing("update", collection, "updates", updates);
+        return group.writeIn(session, collection.name().db(), update) == batch.size();
+    }
+
+    private BsonDocument storing(String verb, Kept collection, String field, List<? extends BsonDocument> items) {
+        BsonDocument command = command(verb, collection, field, items);
+        command.putAll(InsertOptions.asTheyWere(collection.then()));
+        return command;
     }
 
     /** A clustered collection answers {@code $in} by scanning from the lowest id to the highest. */

@@ -122,12 +122,12 @@ public final class Endpoint {
         session.startTransaction(DURABLE);
     }
 
-    /** One write of a transaction, which only its caller can retry. Returns how many documents it met. */
+    /** One write of a transaction, which only its caller can retry. Returns how many documents it changed. */
     public int writeIn(ClientSession session, String db, BsonDocument command) {
         try {
             BsonDocument reply = server.run(session, db, command);
             ServerErrors.requireWritten(reply, db, command, Set.of());
-            return reply.getNumber("n").intValue();
+            return reply.getNumber("nModified", reply.getNumber("n")).intValue();
         } catch (MongoCommandException e) {
             throw ServerErrors.judge(e, db, command);
         }
