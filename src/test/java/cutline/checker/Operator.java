@@ -26,8 +26,10 @@ record Operator(
         TIDY,
         LOAD,
         REWIND,
+        FILES,
         AUTO,
         PART,
+        DOCUMENTS,
         CANCEL_RESTORE,
         LOSE_MAJORITY,
         BLACK_OUT_BACKUP,
@@ -59,8 +61,10 @@ record Operator(
             case TIDY -> backups.tidy();
             case LOAD -> restores.whole("load", dice);
             case REWIND -> restores.whole("rewind", dice);
+            case FILES -> restores.whole("files", dice);
             case AUTO -> restores.whole("auto", dice);
             case PART -> restores.part(dice);
+            case DOCUMENTS -> restores.documents(dice);
             case CANCEL_RESTORE -> restores.cancelled(dice);
             case LOSE_MAJORITY, BLACK_OUT_BACKUP, BLACK_OUT_RESTORE -> {
                 if (nemesis != null) {

@@ -10,15 +10,21 @@ import cutline.checker.act.Backups;
 import cutline.checker.act.Camera;
 import cutline.checker.act.Clients;
 import cutline.checker.act.Database;
+import cutline.checker.act.Members;
 import cutline.checker.act.Restores;
 import cutline.checker.act.Terminal;
 import cutline.checker.fault.Nemesis;
 import cutline.checker.fault.Rig;
+import cutline.checker.record.Command;
+import cutline.checker.record.Elsewhere;
 import cutline.checker.record.Era;
 import cutline.checker.record.History;
+import cutline.checker.record.Operation;
 import cutline.checker.record.Picture;
+import cutline.checker.record.Times;
 import cutline.lab.sandbox.Checkout;
 import cutline.lab.sandbox.Cli;
+import cutline.lab.sandbox.Sandbox;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -70,28 +76,42 @@ final class Recording {
 
     private void drive(String uri, Terminal terminal, @Nullable Rig rig) {
         try (MongoClient client = connect(uri)) {
-            Database database = new Database(client);
+            Database database = new Database(client, options.megabytes);
             database.seed(dice.split());
             Camera camera = new Camera(database, history);
             history.add(new Era(camera.now().mark()));
             String retain = options.retain.toSeconds() + "s";
             terminal.insist(terminal.withStore("--store", "init", "--schedule", "off", "--retain", retain));
             Auditor auditor = new Auditor(terminal, camera, history, folder);
-            Backups backups = new Backups(terminal, camera, auditor, history);
-            try (Clients clients = new Clients(database, camera, history, dice.split())) {
+            Backups backups = new Backups(terminal, camera, auditor, history, database.bytesEach());
+            try (Clients clients = new Clients(database, camera, history, dice.split());
+                    Members members = new Members(database, terminal, history)) {
                 clients.start();
                 backups.hourlyForSure();
                 try (auditor;
-                        Nemesis nemesis = rig == null ? null : new Nemesis(rig, history, dice.split())) {
+                        Nemesis nemesis =
+                                rig == null ? null : new Nemesis(rig, options.faults, history, dice.split())) {
                     auditor.start(dice.split());
                     if (nemesis != null) {
                         nemesis.start();
                     }
-                    Restores restores = new Restores(terminal, database, clients, camera, history, options.retain);
+                    Restores restores = new Restores(
+                            terminal,
+                            database,
+                            clients,
+                            camera,
+                            auditor,
+                            members,
+                            history,
+                            options.retain,
+                            options.methods);
                     new Operator(backups, restores, nemesis, history)
                             .work(Instant.now().plus(options.length), options.steps, dice.split());
                 }
+                clients.close();
+                members.compare();
             }
+            Picture judged = camera.now();
             Picture last = backups.hourlyForSure();
             terminal.run("prune");
             terminal.run("verify");
@@ -99,6 +119,20 @@ final class Recording {
                 rig.loseCluster();
             }
             auditor.readStoreAlone(last, dice.split());
+            if (rig != null) {
+                restoreElsewhere(judged, terminal, rig);
+            }
+        }
+    }
+
+    private void restoreElsewhere(Picture target, Terminal old, Rig rig) {
+        try (Sandbox fresh = rig.startAnotherCluster()) {
+            Terminal terminal = old.at(fresh.cli());
+            String time = Times.spell(target.mark().time());
+            Command request = terminal.run(terminal.withStore("--from", "restore", "--time", time, "--yes"));
+            Operation restore = terminal.follow(request, false);
+            Camera camera = new Camera(new Database(fresh.cluster().client(), options.megabytes), history);
+            history.add(new Elsewhere(restore, target, camera.nowOffTheRecord()));
         }
     }
 

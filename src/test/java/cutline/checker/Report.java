@@ -1,6 +1,7 @@
 package cutline.checker;
 
 import cutline.checker.record.Command;
+import cutline.checker.record.Crash;
 import cutline.checker.record.History;
 import cutline.checker.record.Operation;
 import cutline.checker.record.Outage;
@@ -31,6 +32,8 @@ record Report(
         String figures = String.join(
                 "\n  ",
                 "faults " + count(faults, Outage::kind),
+                "members that exited "
+                        + count(history.all(Crash.class), crash -> crash.hadOldDisk() ? "on an old disk" : "otherwise"),
                 "client writes " + count(writes, write -> write.isAcknowledged() ? "acknowledged" : "unknown"),
                 "backups and restores " + count(history.all(Operation.class), Report::kind),
                 "commands by exit status " + count(commands, command -> command.verb() + " " + command.status()),
@@ -67,7 +70,7 @@ record Report(
         return operation.request().verb()
                 + method
                 + (arguments.contains("--full") ? " full" : "")
-                + (arguments.contains("--only") ? " part " : " ")
+                + (arguments.contains("--id") ? " documents " : arguments.contains("--only") ? " part " : " ")
                 + operation.outcome().text("state");
     }
 

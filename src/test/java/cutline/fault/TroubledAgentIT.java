@@ -12,6 +12,7 @@ import cutline.lab.sandbox.AgentSpec;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Child;
 import cutline.lab.sandbox.Node;
+import cutline.lab.server.Cable;
 import cutline.lab.server.Fault;
 import cutline.lab.server.FaultyStoreProxy.Rule;
 import java.time.Duration;
@@ -36,9 +37,9 @@ class TroubledAgentIT {
     void oneCutOffAgentCannotFailABackup() throws Exception {
         Node member = drill.cluster.group(CONFIG).secondaries().getFirst();
         String backup;
-        try (SocksProxy network = new SocksProxy()) {
-            Child agent =
-                    drill.sandbox.startAgent(member, AgentSpec.of("mongodb://" + member.address() + network.options()));
+        try (Cable network = new Cable()) {
+            Child agent = drill.sandbox.startAgent(
+                    member, AgentSpec.of("mongodb://" + member.address() + network.uriOptions()));
             int oldLog = agent.log().length();
             Await.until("the agent", () -> agent.log().substring(oldLog).contains("standing beside"));
             backup = drill.startBackup("--full", "--max-rate", "160KB");

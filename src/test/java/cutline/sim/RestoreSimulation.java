@@ -43,11 +43,7 @@ public final class RestoreSimulation {
         @Override
         public void accept(long seed) {
             RestoreSimulation simulation = new RestoreSimulation(seed);
-            try {
-                simulation.world.scheduler.run(simulation::run);
-            } catch (Throwable thrown) {
-                throw new AssertionError("seed " + seed + ": " + thrown.getMessage(), thrown);
-            }
+            simulation.world.run(simulation::run);
         }
     }
 

@@ -46,11 +46,7 @@ public final class Simulation {
         @Override
         public void accept(long seed) {
             Simulation simulation = new Simulation(seed);
-            try {
-                simulation.world.scheduler.run(simulation::run);
-            } catch (Throwable thrown) {
-                throw new AssertionError("seed " + seed + ": " + thrown.getMessage(), thrown);
-            }
+            simulation.world.run(simulation::run);
         }
     }
 

@@ -65,12 +65,24 @@ final class World implements Clock {
 
     double processFaults;
 
+    private final long seed;
+
     World(long seed) {
+        this.seed = seed;
         this.random = new SplittableRandom(seed);
         this.groups = List.of(
                 new FakeGroup(this, new Group("c", "config", Group.CONFIG_SHARD, Group.Role.CONFIG)),
                 new FakeGroup(this, new Group("a", "east", "east", Group.Role.SHARD)),
                 new FakeGroup(this, new Group("b", "west", "west", Group.Role.SHARD)));
+    }
+
+    /** Whatever the story throws comes out as an {@link AssertionError} that names the seed. */
+    void run(Runnable story) {
+        try {
+            scheduler.run(story);
+        } catch (Throwable thrown) {
+            throw new AssertionError("seed " + seed + ": " + thrown.getMessage(), thrown);
+        }
     }
 
     static boolean isInjected(RuntimeException e) {

@@ -98,6 +98,19 @@ public final class Sandbox implements AutoCloseable {
         return Folders.create(folder.resolve("agents").resolve(member.name()));
     }
 
+    /** The {@code mongod} that the member's agent runs on its folder during a restore by files. */
+    public Optional<ProcessHandle> standalone(Node member) {
+        String options = "--config=" + stateFolder(member) + "/";
+        return Strays.with(arguments -> arguments.stream().anyMatch(argument -> argument.startsWith(options)))
+                .findAny();
+    }
+
+    /** SIGKILL for whichever {@code mongod} has the member's folder. */
+    public void killServer(Node member) {
+        member.kill();
+        standalone(member).ifPresent(Strays::kill);
+    }
+
     public Child agent(Node member) {
         return Objects.requireNonNull(agents.get(member), () -> member + " has no agent");
     }

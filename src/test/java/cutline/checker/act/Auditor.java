@@ -10,10 +10,12 @@ import cutline.checker.record.Mark;
 import cutline.checker.record.Names;
 import cutline.checker.record.Picture;
 import cutline.checker.record.Reading;
+import cutline.checker.record.State;
 import cutline.checker.record.Times;
 import cutline.lab.sandbox.Folders;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** A second person, who only reads: status, list, get, export, history and verify, whatever else is going on. */
@@ -46,15 +48,16 @@ public final class Auditor implements AutoCloseable {
     }
 
     Reading export(Mark mark, boolean fromStore) {
-        Path dump = Folders.createTemporary(folder, "export");
-        Command command = run(fromStore, "export", "--time", Times.spell(mark.time()), "--out", dump.toString());
         Census census = new Census();
-        if (command.succeeded()) {
-            census.addDump(dump);
-        }
-        Folders.delete(dump);
+        Command command = export(Times.spell(mark.time()), fromStore, census);
         return history.add(
                 new Reading(command, mark, mark.covers(), census.state().only(mark.covers())));
+    }
+
+    /** For a time at which no snapshot was read. */
+    Optional<State> exportUnpictured(String time) {
+        Census census = new Census();
+        return export(time, false, census).succeeded() ? Optional.of(census.state()) : Optional.empty();
     }
 
     @Override
@@ -77,7 +80,7 @@ public final class Auditor implements AutoCloseable {
         switch (dice.below(6)) {
             case 0 -> run(fromStore, "verify");
             case 1 -> {
-                Command versions = run(fromStore, "history", key.namespace(), "--id", "" + key.id());
+                Command versions = run(fromStore, "history", key.namespace(), "--id", Ids.typed(key));
                 history.add(new Biography(key, list, versions, run(fromStore, "list")));
             }
             default -> {
@@ -87,9 +90,19 @@ public final class Auditor implements AutoCloseable {
         }
     }
 
+    private Command export(String time, boolean fromStore, Census into) {
+        Path dump = Folders.createTemporary(folder, "export");
+        Command command = run(fromStore, "export", "--time", time, "--out", dump.toString());
+        if (command.succeeded()) {
+            into.addDump(dump);
+        }
+        Folders.delete(dump);
+        return command;
+    }
+
     private Reading get(Mark mark, Key key, boolean fromStore) {
         Command command =
-                run(fromStore, "get", key.namespace(), "--id", "" + key.id(), "--time", Times.spell(mark.time()));
+                run(fromStore, "get", key.namespace(), "--id", Ids.typed(key), "--time", Times.spell(mark.time()));
         Census census = new Census();
         if (command.succeeded()) {
             census.add(key.namespace(), command.json());

@@ -19,9 +19,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** What an operator does with backups. */
-public record Backups(Terminal terminal, Camera camera, Auditor auditor, History history) {
-    /** About ten seconds, so that faults meet it. */
-    private static final String[] SLOW = {"backup", "--full", "--max-rate", "150KB", "--no-wait"};
+public record Backups(Terminal terminal, Camera camera, Auditor auditor, History history, long bytesEach) {
+    /** So that faults meet it. */
+    private static final int SLOW_SECONDS = 10;
     /** Hours. */
     private static final String[] ENDLESS = {"backup", "--full", "--max-rate", "200", "--no-wait"};
 
@@ -40,13 +40,13 @@ public record Backups(Terminal terminal, Camera camera, Auditor auditor, History
 
     public void full() {
         terminal.awaitIdle();
-        finish(terminal.run(SLOW), false);
+        finish(startSlow(), false);
     }
 
     /** The cancel races the backup's end. */
     public void cancelled(Dice dice) {
         terminal.awaitIdle();
-        Command request = terminal.run(SLOW);
+        Command request = startSlow();
         sleepUninterruptibly(dice.seconds(0, 14));
         terminal.run("cancel");
         finish(request, true);
@@ -56,7 +56,7 @@ public record Backups(Terminal terminal, Camera camera, Auditor auditor, History
         terminal.awaitIdle();
         List<Command> request = new ArrayList<>();
         nemesis.blackOutAfter(() -> {
-            request.add(terminal.run(SLOW));
+            request.add(startSlow());
             sleepUninterruptibly(dice.seconds(0, 10));
         });
         finish(request.getFirst(), false);
@@ -103,6 +103,10 @@ public record Backups(Terminal terminal, Camera camera, Auditor auditor, History
         older.map(Picture::backup).ifPresent(id -> terminal.run("delete", id));
         terminal.run("prune");
         older.ifPresent(picture -> auditor.export(picture.mark(), false));
+    }
+
+    private Command startSlow() {
+        return terminal.run("backup", "--full", "--max-rate", "" + bytesEach / SLOW_SECONDS, "--no-wait");
     }
 
     private void cancelAll() {

@@ -1,10 +1,7 @@
 package cutline.checker.act;
 
-import com.mongodb.ClientSessionOptions;
 import com.mongodb.MongoException;
 import com.mongodb.MongoNamespace;
-import com.mongodb.client.ClientSession;
-import com.mongodb.client.MongoDatabase;
 import cutline.checker.record.History;
 import cutline.checker.record.Mark;
 import cutline.checker.record.Names;
@@ -13,7 +10,6 @@ import cutline.checker.record.Times;
 import cutline.lab.judge.Judge;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Await;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
@@ -21,15 +17,11 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
-import org.bson.BsonDocument;
 import org.bson.BsonTimestamp;
-import org.bson.Document;
-import org.bson.RawBsonDocument;
 
 /** Takes snapshot reads through mongos, and keeps the newest as times to restore to. */
 public final class Camera {
     private static final int PICTURES_KEPT = 40;
-    private static final int WHOLE_COLLECTION = 1_000_000;
     private static final int ATTEMPTS_FOR_A_BACKUP = 3;
 
     private final Database database;
@@ -49,16 +41,16 @@ public final class Camera {
         return Await.value("a snapshot read", () -> tryNow(false));
     }
 
+    /** For a cluster other than the one that the history is about. */
+    public Picture nowOffTheRecord() {
+        return Await.value("a snapshot read", () -> Optional.of(picture(judge.time())));
+    }
+
     Optional<Picture> tryNow(boolean atEndOfSecond) {
         catalog.lock();
         try {
             BsonTimestamp time = atEndOfSecond ? Times.endOfSecond(judge.time()) : judge.time();
-            Snapshot judged = judge.at(time);
-            List<String> collections = judged.namespaces().entrySet().stream()
-                    .filter(entry -> entry.getValue().count() > 0)
-                    .map(entry -> entry.getKey())
-                    .toList();
-            return Optional.of(keep(new Picture(mark(time, collections, true), judged, null)));
+            return Optional.of(keep(picture(time)));
         } catch (MongoException e) {
             history.note("a snapshot read failed: " + e.getMessage());
             return Optional.empty();
@@ -68,11 +60,9 @@ public final class Camera {
     }
 
     Optional<Picture> tryBackup(String id, BsonTimestamp time) {
-        List<String> steady = new ArrayList<>(Names.BUSY);
-        steady.add(Names.LATE);
         for (int attempt = 0; attempt < ATTEMPTS_FOR_A_BACKUP; attempt++) {
             try {
-                return Optional.of(keep(new Picture(mark(time, steady, false), null, id)));
+                return Optional.of(keep(new Picture(mark(time, Names.STEADY_COLLECTIONS, false), null, id)));
             } catch (MongoException e) {
                 history.note("a snapshot read at backup " + id + " failed: " + e.getMessage());
             }
@@ -93,6 +83,15 @@ public final class Camera {
         }
     }
 
+    private Picture picture(BsonTimestamp time) {
+        Snapshot judged = judge.at(time);
+        List<String> collections = judged.namespaces().entrySet().stream()
+                .filter(entry -> entry.getValue().count() > 0)
+                .map(entry -> entry.getKey())
+                .toList();
+        return new Picture(mark(time, collections, true), judged, null);
+    }
+
     private Picture keep(Picture picture) {
         history.add(picture.mark());
         album.add(picture);
@@ -104,27 +103,7 @@ public final class Camera {
 
     private Mark mark(BsonTimestamp time, Collection<String> namespaces, boolean whole) {
         Census census = new Census();
-        namespaces.forEach(namespace -> read(new MongoNamespace(namespace), time, census));
+        namespaces.forEach(namespace -> census.addSnapshot(database.client(), new MongoNamespace(namespace), time));
         return new Mark(time, census.state(), whole);
-    }
-
-    private void read(MongoNamespace name, BsonTimestamp time, Census census) {
-        MongoDatabase owner = database.client().getDatabase(name.getDatabaseName());
-        Document request = new Document("find", name.getCollectionName())
-                .append("batchSize", WHOLE_COLLECTION)
-                .append("readConcern", new Document("level", "snapshot").append("atClusterTime", time));
-        try (ClientSession session = database.client()
-                .startSession(
-                        ClientSessionOptions.builder().causallyConsistent(false).build())) {
-            for (String batch = "firstBatch"; ; batch = "nextBatch") {
-                BsonDocument cursor = owner.runCommand(session, request, RawBsonDocument.class)
-                        .getDocument("cursor");
-                cursor.getArray(batch).forEach(document -> census.add(name.getFullName(), document.asDocument()));
-                if (cursor.getInt64("id").getValue() == 0) {
-                    return;
-                }
-                request = new Document("getMore", cursor.get("id")).append("collection", name.getCollectionName());
-            }
-        }
     }
 }

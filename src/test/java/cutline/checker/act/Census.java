@@ -1,5 +1,10 @@
 package cutline.checker.act;
 
+import com.mongodb.ClientSessionOptions;
+import com.mongodb.MongoNamespace;
+import com.mongodb.client.ClientSession;
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoDatabase;
 import cutline.checker.record.Key;
 import cutline.checker.record.Seen;
 import cutline.checker.record.State;
@@ -15,19 +20,41 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
+import org.bson.BsonTimestamp;
+import org.bson.Document;
 import org.bson.RawBsonDocument;
 
 /** Gathers documents into a state. */
 final class Census {
     private static final String DUMP_SUFFIX = ".bson";
+    private static final int WHOLE_COLLECTION = 1_000_000;
 
     private final Map<Key, Seen> documents = new HashMap<>();
     private final List<Key> twice = new ArrayList<>();
 
     void add(String namespace, BsonDocument document) {
-        Key key = new Key(namespace, document.getInt32("_id").getValue());
+        Key key = new Key(namespace, document.getInt32(Seen.NUMBER).getValue());
         if (documents.put(key, Seen.of(document)) != null) {
             twice.add(key);
+        }
+    }
+
+    void addSnapshot(MongoClient client, MongoNamespace name, BsonTimestamp time) {
+        MongoDatabase owner = client.getDatabase(name.getDatabaseName());
+        Document request = new Document("find", name.getCollectionName())
+                .append("batchSize", WHOLE_COLLECTION)
+                .append("readConcern", new Document("level", "snapshot").append("atClusterTime", time));
+        try (ClientSession session = client.startSession(
+                ClientSessionOptions.builder().causallyConsistent(false).build())) {
+            for (String batch = "firstBatch"; ; batch = "nextBatch") {
+                BsonDocument cursor = owner.runCommand(session, request, RawBsonDocument.class)
+                        .getDocument("cursor");
+                cursor.getArray(batch).forEach(document -> add(name.getFullName(), document.asDocument()));
+                if (cursor.getInt64("id").getValue() == 0) {
+                    return;
+                }
+                request = new Document("getMore", cursor.get("id")).append("collection", name.getCollectionName());
+            }
         }
     }
 

@@ -8,6 +8,7 @@ import com.mongodb.client.model.CreateCollectionOptions;
 import com.mongodb.client.model.IndexOptions;
 import cutline.checker.Dice;
 import cutline.checker.record.History;
+import cutline.checker.record.Key;
 import cutline.checker.record.Names;
 import cutline.checker.record.Seen;
 import cutline.lab.sandbox.Await;
@@ -21,7 +22,7 @@ final class Churn {
     private static final List<String> NAMES = List.of("a", "b", "c");
     private static final int BATCH = 30;
     private static final int CAPPED_BYTES = 8_192;
-    private static final int CHUNK_KEYS = 500;
+    private static final int CHUNKS = 12;
     /** IllegalOperation, NamespaceNotFound, AlreadyInitialized, IndexNotFound, NamespaceExists, InvalidOptions. */
     private static final Set<Integer> DID_NOTHING = Set.of(20, 26, 23, 27, 48, 72);
 
@@ -35,6 +36,7 @@ final class Churn {
         DROP_INDEXES,
         VALIDATOR,
         VIEW,
+        MOVE_PRIMARY,
         DROP,
         DROP_DATABASE
     }
@@ -50,11 +52,13 @@ final class Churn {
     }
 
     void moveChunk(Dice dice) {
-        int from = dice.below(Database.keys(Names.PARCELS) / CHUNK_KEYS) * CHUNK_KEYS;
+        boolean parcels = !dice.oneIn(3);
+        String namespace = parcels ? Names.PARCELS : Names.ROUTES;
+        int from = dice.below(CHUNKS) * (parcels ? database.keys(Names.PARCELS) : Database.DEPOT_COUNT) / CHUNKS;
         try {
             String shard = dice.pick(database.shards());
-            database.moveParcels(from, shard);
-            history.note("moved parcels from " + from + " to " + shard);
+            database.moveRange(namespace, parcels ? "_id" : Database.DEPOT, from, shard);
+            history.note("moved " + namespace + " from " + from + " to " + shard);
         } catch (MongoException e) {
             history.note("a chunk move failed: " + e.getMessage());
         }
@@ -88,9 +92,11 @@ final class Churn {
                 fill(collection, dice);
             }
             case CAPPED -> {
-                churn.createCollection(
-                        "capped", new CreateCollectionOptions().capped(true).sizeInBytes(CAPPED_BYTES));
-                fill(churn.getCollection("capped"), dice);
+                if (database.showsCappedCollections()) {
+                    churn.createCollection(
+                            "capped", new CreateCollectionOptions().capped(true).sizeInBytes(CAPPED_BYTES));
+                    fill(churn.getCollection("capped"), dice);
+                }
             }
             case RENAME ->
                 database.admin(new Document("renameCollection", Names.CHURN + "." + name)
@@ -109,6 +115,8 @@ final class Churn {
                 churn.getCollection("view").drop();
                 churn.createView("view", name, List.of(new Document("$limit", 1 + dice.below(100))));
             }
+            case MOVE_PRIMARY ->
+                database.admin(new Document("movePrimary", Names.CHURN).append("to", dice.pick(database.shards())));
             case DROP -> collection.drop();
             case DROP_DATABASE -> churn.drop();
         }
@@ -117,7 +125,7 @@ final class Churn {
     private static void fill(MongoCollection<Document> collection, Dice dice) {
         int first = dice.below(Integer.MAX_VALUE - BATCH);
         collection.insertMany(IntStream.range(first, first + BATCH)
-                .mapToObj(id -> Database.document(id, 0, dice))
+                .mapToObj(id -> Database.document(new Key(Names.CHURN, id), 0, dice))
                 .toList());
     }
 }

@@ -1,25 +1,35 @@
 package cutline.checker.act;
 
+import com.google.common.base.Splitter;
 import com.mongodb.MongoNamespace;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoCollection;
+import com.mongodb.client.model.IndexOptions;
 import cutline.checker.Dice;
+import cutline.checker.record.Key;
 import cutline.checker.record.Names;
 import cutline.checker.record.Seen;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.bson.Document;
 
 /** The checker's collections, and their first contents. */
-public record Database(MongoClient client) {
+public record Database(MongoClient client, int megabytes) {
+    static final String DEPOT = "depot";
+    static final int DEPOT_COUNT = 100;
+    static final String BADGE = "badge";
+
     private static final Map<String, Integer> KEYS =
-            Map.of(Names.PARCELS, 6_000, Names.SCANS, 600, Names.DEPOTS, 60, Names.ACCOUNTS, 120);
+            Map.of(Names.PARCELS, 6_000, Names.SCANS, 600, Names.DEPOTS, 60, Names.ACCOUNTS, 120, Names.ROUTES, 200);
     private static final Set<String> INTERNAL = Set.of("admin", "config", "local");
-    private static final int FILLER_BYTES = 200;
+    private static final int FILLER_BYTES = 400;
+    private static final int PHOTO_BYTES = 20_000;
+    private static final int MEGABYTE = 1_000_000;
+    private static final int MEGABYTES_BESIDE_PHOTOS = 3;
 
     /** Refuses a cluster that holds data, which a restore would destroy. */
     public void seed(Dice dice) {
@@ -29,30 +39,51 @@ public record Database(MongoClient client) {
             }
         }
         shard(Names.PARCELS, 1);
-        List.of(Names.SCANS, Names.ACCOUNTS, Names.LATE).forEach(namespace -> shard(namespace, "hashed"));
+        List.of(Names.SCANS, Names.ACCOUNTS, Names.PHOTOS, Names.LATE).forEach(namespace -> shard(namespace, "hashed"));
+        admin(new Document("shardCollection", Names.ROUTES).append("key", new Document(DEPOT, 1)));
         List<String> shards = shards();
         for (int i = shards.size() - 1; i >= 0; i--) {
-            moveParcels(i * keys(Names.PARCELS) / shards.size(), shards.get(i));
+            moveRange(Names.PARCELS, "_id", i * keys(Names.PARCELS) / shards.size(), shards.get(i));
+            moveRange(Names.ROUTES, DEPOT, i * DEPOT_COUNT / shards.size(), shards.get(i));
         }
         for (String namespace : Names.BUSY) {
             collection(namespace)
                     .insertMany(IntStream.range(0, keys(namespace))
-                            .mapToObj(id -> document(id, 0, dice))
+                            .mapToObj(id -> document(new Key(namespace, id), 0, dice))
                             .toList());
         }
         collection(Names.PARCELS).createIndex(new Document(Seen.WRITE, 1));
+        collection(Names.DEPOTS)
+                .createIndex(
+                        new Document(BADGE, 1), new IndexOptions().unique(true).sparse(true));
     }
 
-    static int keys(String namespace) {
-        return Objects.requireNonNull(KEYS.get(namespace));
+    /** A shard's share of the data. */
+    public long bytesEach() {
+        return (long) megabytes * MEGABYTE / shards().size();
     }
 
-    static Document document(int id, int write, Dice dice) {
-        byte[] filler = new byte[FILLER_BYTES];
+    int keys(String namespace) {
+        int photos = (megabytes - MEGABYTES_BESIDE_PHOTOS) * MEGABYTE / PHOTO_BYTES;
+        return KEYS.getOrDefault(namespace, Math.max(Writer.HOT_KEYS, photos));
+    }
+
+    static Document document(Key key, int write, Dice dice) {
+        byte[] filler = new byte[(key.namespace().equals(Names.PHOTOS) ? PHOTO_BYTES : FILLER_BYTES) / 2];
         dice.random().nextBytes(filler);
-        return new Document("_id", id)
+        return new Document("_id", Ids.of(key))
+                .append(Seen.NUMBER, key.id())
+                .append(DEPOT, dice.below(DEPOT_COUNT))
                 .append(Seen.WRITE, write)
                 .append("filler", HexFormat.of().formatHex(filler));
+    }
+
+    /** MongoDB 7.0 has no snapshot reads of capped collections. */
+    boolean showsCappedCollections() {
+        return !client.getDatabase("admin")
+                .runCommand(new Document("buildInfo", 1))
+                .getString("version")
+                .startsWith("7.");
     }
 
     MongoCollection<Document> collection(String namespace) {
@@ -68,20 +99,29 @@ public record Database(MongoClient client) {
         admin(new Document("shardCollection", namespace).append("key", new Document("_id", kind)));
     }
 
-    void moveParcels(int from, String shard) {
-        admin(new Document("moveRange", Names.PARCELS)
-                .append("min", new Document("_id", from))
+    void moveRange(String namespace, String field, int from, String shard) {
+        admin(new Document("moveRange", namespace)
+                .append("min", new Document(field, from))
                 .append("toShard", shard));
     }
 
     List<String> shards() {
+        return listShards("_id").sorted().toList();
+    }
+
+    /** Each shard's members, as {@code HOST:PORT}. */
+    List<List<String>> members() {
+        return listShards("host")
+                .map(hosts -> Splitter.on(',').splitToList(hosts.substring(hosts.indexOf('/') + 1)))
+                .toList();
+    }
+
+    private Stream<String> listShards(String field) {
         return client
                 .getDatabase("admin")
                 .runCommand(new Document("listShards", 1))
                 .getList("shards", Document.class)
                 .stream()
-                .map(shard -> shard.getString("_id"))
-                .sorted()
-                .toList();
+                .map(shard -> shard.getString(field));
     }
 }

@@ -8,10 +8,13 @@ import cutline.checker.Loops;
 import cutline.checker.record.Command;
 import cutline.checker.record.Era;
 import cutline.checker.record.History;
+import cutline.checker.record.Key;
 import cutline.checker.record.Names;
 import cutline.checker.record.Operation;
 import cutline.checker.record.Picture;
 import cutline.checker.record.Restore;
+import cutline.checker.record.Restore.Scope;
+import cutline.checker.record.State;
 import cutline.checker.record.Times;
 import cutline.checker.record.Write;
 import java.time.Duration;
@@ -21,69 +24,117 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.bson.BsonTimestamp;
 import org.jspecify.annotations.Nullable;
 
-/** Restores to a pictured time. All clients stop but one, which keeps inserting through the switch. */
+/**
+ * Restores to a pictured time. One client keeps inserting through the switch. Half of the time the other writers and the
+ * chunk moves go on too, though they leave alone a collection that is restored by itself.
+ */
 public record Restores(
-        Terminal terminal, Database database, Clients clients, Camera camera, History history, Duration retain) {
+        Terminal terminal,
+        Database database,
+        Clients clients,
+        Camera camera,
+        Auditor auditor,
+        Members members,
+        History history,
+        Duration retain,
+        List<String> methods) {
     private static final Duration BETWEEN_LATE_WRITES = Duration.ofMillis(20);
     private static final int LONGEST_WAIT_TO_CANCEL_S = 12;
+    private static final int MOST_DOCUMENTS = 5;
+    private static final Pattern UNDO_TIME = Pattern.compile("To undo it, restore to (\\d+,\\d+)");
 
     /** {@code surround} is given the command that starts the restore, and must run it. */
-    private record Plan(
-            String method, @Nullable String only, @Nullable String as, boolean cancels, Consumer<Runnable> surround) {}
-
-    public void whole(String method, Dice dice) {
-        restore(new Plan(method, null, null, false, Runnable::run), dice);
-    }
-
-    public void part(Dice dice) {
-        String only = dice.pick(List.of(Names.PARCELS, Names.SCANS, Names.DEPOTS));
-        if (dice.oneIn(3)) {
-            String as = Names.CHURN + "." + new MongoNamespace(only).getCollectionName() + dice.below(1_000_000);
-            restore(new Plan("auto", only, as, false, Runnable::run), dice);
-        } else {
-            restore(new Plan(anyMethod(dice), only, only, false, Runnable::run), dice);
+    private record Plan(String method, Scope scope, boolean cancels, Consumer<Runnable> surround) {
+        Plan(String method, Scope scope) {
+            this(method, scope, false, Runnable::run);
         }
     }
 
+    public void whole(String method, Dice dice) {
+        restore(new Plan(method, Scope.WHOLE), dice);
+    }
+
+    public void part(Dice dice) {
+        String only = dice.pick(Names.WITHOUT_MONEY);
+        if (dice.oneIn(3)) {
+            String as = Names.CHURN + "." + new MongoNamespace(only).getCollectionName() + dice.below(1_000_000);
+            restore(new Plan("auto", new Scope(only, as, List.of())), dice);
+        } else {
+            restore(new Plan(dice.pick(List.of("auto", "load", "rewind")), new Scope(only, only, List.of())), dice);
+        }
+    }
+
+    public void documents(Dice dice) {
+        String only = dice.pick(List.of(Names.PARCELS, Names.SCANS, Names.ROUTES, Names.PHOTOS));
+        List<Key> keys = Stream.generate(() -> new Key(only, dice.below(Writer.HOT_KEYS)))
+                .limit(1 + dice.below(MOST_DOCUMENTS))
+                .distinct()
+                .toList();
+        restore(new Plan("auto", new Scope(only, only, keys)), dice);
+    }
+
     public void cancelled(Dice dice) {
-        restore(new Plan(anyMethod(dice), null, null, true, Runnable::run), dice);
+        restore(new Plan(dice.pick(methods), Scope.WHOLE, true, Runnable::run), dice);
     }
 
     public void throughBlackout(Consumer<Runnable> blackOutAfter, Dice dice) {
-        Duration delay = dice.seconds(0, LONGEST_WAIT_TO_CANCEL_S);
+        Duration delay = beforeInterrupting(dice);
         Consumer<Runnable> surround = start -> blackOutAfter.accept(() -> {
             start.run();
             sleepUninterruptibly(delay);
         });
-        restore(new Plan(anyMethod(dice), null, null, false, surround), dice);
+        restore(new Plan(dice.pick(methods), Scope.WHOLE, false, surround), dice);
     }
 
     /** A restore that leaves the cluster dirty is repaired as the manual says: by restoring again. */
     private void restore(Plan plan, Dice dice) {
         terminal.awaitIdle();
         clients.close();
-        if (!attempt(plan, dice)) {
-            Plan repair = new Plan("load", null, null, false, Runnable::run);
-            terminal.until("a restore to repair the cluster", () -> attempt(repair, dice), clean -> clean);
+        if (!attempt(plan, dice.oneIn(2), dice)) {
+            Plan repair = new Plan("load", Scope.WHOLE);
+            terminal.until("a restore to repair the cluster", () -> attempt(repair, false, dice), clean -> clean);
         }
+        if (plan.method().equals("files")) {
+            awaitNewImages();
+        }
+        members.compare();
         clients.start();
     }
 
+    /** After a restore by files the agents back up by themselves, and hold the lock meanwhile. */
+    private void awaitNewImages() {
+        BsonTimestamp ended = camera.album().getLast().mark().time();
+        terminal.until(
+                "a time after a restore by files to be restorable",
+                () -> terminal.run("list"),
+                list -> list.rows("restorable").stream()
+                        .anyMatch(span -> Times.isBefore(ended, Times.parse(Command.text(span, "to")))));
+        terminal.awaitIdle();
+    }
+
     /** Returns whether the cluster is said to be clean afterwards. */
-    private boolean attempt(Plan plan, Dice dice) {
+    private boolean attempt(Plan plan, boolean amidWrites, Dice dice) {
         Picture before = camera.now();
-        Picture target = target(dice);
         List<Write> late = Collections.synchronizedList(new ArrayList<>());
-        Writer writer = new Writer(database, 0, dice.split());
+        List<Write> busy = Collections.synchronizedList(new ArrayList<>());
+        Writer writer = new Writer(database, 0, null, dice.split());
         Supplier<Write> insert = () -> {
             late.add(writer.insertLate());
             return late.getLast();
         };
+        Picture target = target(dice);
         Operation operation;
         try (Loops loops = new Loops()) {
             loops.repeat(() -> BETWEEN_LATE_WRITES, () -> late.add(writer.insertLate()));
+            if (amidWrites) {
+                clients.write(loops, plan.scope().as(), write -> busy.add(history.add(write)));
+            }
             operation = run(plan, target, dice);
             terminal.awaitIdle();
         }
@@ -92,8 +143,9 @@ public record Restores(
             terminal.until("writes to be let in after " + operation, insert, Write::isAcknowledged);
         }
         Picture after = camera.now();
-        history.add(new Restore(operation, plan.only(), plan.as(), target, before, after, List.copyOf(late)));
         history.add(new Era(after.mark()));
+        history.add(new Restore(
+                operation, plan.scope(), target, before, after, List.copyOf(late), List.copyOf(busy), undo(operation)));
         return clean;
     }
 
@@ -103,19 +155,28 @@ public record Restores(
                 target.backup() == null
                         ? List.of("--time", Times.spell(target.mark().time()))
                         : List.of("--backup", target.backup()));
-        if (plan.only() != null) {
-            arguments.addAll(List.of("--only", plan.only()));
+        Scope scope = plan.scope();
+        if (scope.only() != null) {
+            arguments.addAll(List.of("--only", scope.only()));
         }
-        if (plan.as() != null && !plan.as().equals(plan.only())) {
-            arguments.addAll(List.of("--as", plan.as()));
+        if (scope.as() != null && !scope.as().equals(scope.only())) {
+            arguments.addAll(List.of("--as", scope.as()));
         }
+        scope.documents().forEach(key -> arguments.addAll(List.of("--id", Ids.typed(key))));
         List<Command> request = new ArrayList<>();
         plan.surround().accept(() -> request.add(terminal.run(arguments.toArray(String[]::new))));
         if (plan.cancels()) {
-            sleepUninterruptibly(dice.seconds(0, LONGEST_WAIT_TO_CANCEL_S));
+            sleepUninterruptibly(beforeInterrupting(dice));
             terminal.run("cancel");
         }
         return terminal.follow(request.getFirst(), plan.cancels());
+    }
+
+    private @Nullable State undo(Operation operation) {
+        Matcher time = UNDO_TIME.matcher(operation.outcome().text("reason"));
+        return operation.isDone() && time.find()
+                ? auditor.exportUnpictured(time.group(1)).orElse(null)
+                : null;
     }
 
     /** A listed time that is not about to expire. It may be from before an earlier restore, and so undo that. */
@@ -136,7 +197,8 @@ public record Restores(
         return dice.pick(listed);
     }
 
-    private static String anyMethod(Dice dice) {
-        return dice.pick(List.of("auto", "load", "rewind"));
+    /** An undisturbed restore takes about 3 s, so half of these are that short. */
+    private static Duration beforeInterrupting(Dice dice) {
+        return dice.seconds(0, dice.oneIn(2) ? 3 : LONGEST_WAIT_TO_CANCEL_S);
     }
 }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Types commands and records their answers. Like a person, it asks again when it gets none. */
 public final class Terminal {
     /** No speed is promised under faults, so this only tells slow from never. */
-    static final Duration PATIENCE = Duration.ofMinutes(6);
+    public static final Duration PATIENCE = Duration.ofMinutes(6);
 
     private static final Duration BETWEEN_ATTEMPTS = Duration.ofMillis(500);
 
@@ -41,6 +41,11 @@ public final class Terminal {
         this.cli = cli.limitedTo(PATIENCE);
         this.history = history;
         this.store = store;
+    }
+
+    /** The same store, and another cluster. */
+    public Terminal at(Cli other) {
+        return new Terminal(other, history, store);
     }
 
     public String[] withStore(String option, String... arguments) {
@@ -86,7 +91,7 @@ public final class Terminal {
     }
 
     /** Follows a request to its end. One that got no answer may have begun all the same, so it looks in status. */
-    Operation follow(Command request, boolean cancelSent) {
+    public Operation follow(Command request, boolean cancelSent) {
         Optional<String> id = Optional.of(request.text("id")).filter(text -> !text.isEmpty());
         if (id.isEmpty() && request.status() != Command.REFUSED) {
             id = insist("status").part("operation").map(running -> Command.text(running, "id"));

@@ -1,5 +1,6 @@
 package cutline.checker.act;
 
+import static com.mongodb.client.model.Filters.and;
 import static com.mongodb.client.model.Filters.eq;
 
 import com.mongodb.MongoException;
@@ -17,58 +18,111 @@ import cutline.checker.record.Names;
 import cutline.checker.record.Seen;
 import cutline.checker.record.Write;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.bson.BsonTimestamp;
 import org.bson.Document;
 import org.bson.conversions.Bson;
+import org.jspecify.annotations.Nullable;
 
 /** One client, with one request at a time. No other client writes its keys, so each key's writes have one order. */
 final class Writer {
     static final int COUNT = 4;
     static final int HOT_KEYS = 40;
     private static final int TRAIL_LENGTH = 5;
+    private static final int BADGES_EACH = 5;
     private static final AtomicInteger IDS = new AtomicInteger();
     private static final TransactionOptions MAJORITY =
             TransactionOptions.builder().writeConcern(WriteConcern.MAJORITY).build();
 
     private final Database database;
     private final int number;
+    private final List<String> collections;
     private final Dice dice;
 
-    Writer(Database database, int number, Dice dice) {
+    /** It writes nothing to {@code spared}. */
+    Writer(Database database, int number, @Nullable String spared, Dice dice) {
         this.database = database;
         this.number = number;
+        this.collections = Stream.concat(Stream.of(Names.PARCELS), Names.WITHOUT_MONEY.stream())
+                .filter(namespace -> !namespace.equals(spared))
+                .toList();
         this.dice = dice;
     }
 
     Write writeAny() {
-        Key key = ownKey(dice.pick(List.of(Names.PARCELS, Names.PARCELS, Names.SCANS, Names.DEPOTS)));
+        Key key = ownKey(dice.pick(collections));
+        if (key.namespace().equals(Names.ROUTES)) {
+            return reroute(key);
+        }
         MongoCollection<Document> collection = database.collection(key.namespace());
         return switch (dice.below(8)) {
-            case 0 -> send(List.of(key), true, (session, _) -> collection.deleteOne(session, eq(key.id())));
+            case 0 -> send(List.of(key), true, (session, _) -> collection.deleteOne(session, Ids.filter(key)));
             case 1 ->
                 send(
                         List.of(key),
                         false,
                         (session, id) -> collection.replaceOne(
                                 session,
-                                eq(key.id()),
-                                Database.document(key.id(), id, dice),
+                                Ids.filter(key),
+                                Database.document(key, id, dice),
                                 new ReplaceOptions().upsert(true)));
-            case 2, 3 -> transfer(key);
-            default -> send(List.of(key), false, (session, id) -> edit(session, key, id, Updates.inc("edits", 1L)));
+            // Photos stay out of transactions: they fill several batches, and only the first waits for a prepared one.
+            case 2, 3 -> key.namespace().equals(Names.PHOTOS) ? touch(key) : transfer(key);
+            case 4, 5 -> key.namespace().equals(Names.DEPOTS) ? takeBadge(key) : touch(key);
+            default -> touch(key);
         };
     }
 
     Write insertLate() {
         int id = IDS.incrementAndGet();
+        Key key = new Key(Names.LATE, id);
         return send(
                 id,
-                List.of(new Key(Names.LATE, id)),
+                List.of(key),
                 false,
-                (session, _) -> database.collection(Names.LATE).insertOne(session, Database.document(id, id, dice)));
+                (session, _) -> database.collection(Names.LATE).insertOne(session, Database.document(key, id, dice)));
+    }
+
+    private Write touch(Key key) {
+        return send(List.of(key), false, (session, id) -> edit(session, key, id, Updates.inc("edits", 1L)));
+    }
+
+    /** Changes a shard key, which often moves the document to another shard. */
+    private Write reroute(Key key) {
+        MongoCollection<Document> routes = database.collection(Names.ROUTES);
+        int depot = dice.below(Database.DEPOT_COUNT);
+        return send(List.of(key), false, (session, id) -> {
+            session.startTransaction(MAJORITY);
+            for (Document route : routes.find(session, Ids.filter(key)).into(new ArrayList<>())) {
+                routes.updateOne(
+                        session,
+                        and(Ids.filter(key), eq(Database.DEPOT, route.get(Database.DEPOT))),
+                        Updates.combine(Updates.set(Seen.WRITE, id), Updates.set(Database.DEPOT, depot)));
+            }
+            session.commitTransaction();
+        });
+    }
+
+    /** Moves a value under a unique index from one document to another, so a restore must not hold both at once. */
+    private Write takeBadge(Key key) {
+        int badge = dice.below(BADGES_EACH) * COUNT + number;
+        List<Key> keys = new ArrayList<>(List.of(key));
+        return send(keys, false, (session, id) -> {
+            session.startTransaction(MAJORITY);
+            Document holder = database.collection(Names.DEPOTS)
+                    .find(session, eq(Database.BADGE, badge))
+                    .first();
+            if (holder != null) {
+                keys.add(new Key(Names.DEPOTS, holder.getInteger(Seen.NUMBER)));
+                edit(session, keys.getLast(), id, Updates.unset(Database.BADGE));
+            }
+            edit(session, key, id, Updates.set(Database.BADGE, badge));
+            session.commitTransaction();
+        });
     }
 
     /** Moves money between two accounts and edits a third document, usually on two shards. */
@@ -96,8 +150,8 @@ final class Writer {
         database.collection(key.namespace())
                 .updateOne(
                         session,
-                        eq(key.id()),
-                        Updates.combine(Updates.set(Seen.WRITE, id), change, trail),
+                        Ids.filter(key),
+                        Updates.combine(Updates.set(Seen.NUMBER, key.id()), Updates.set(Seen.WRITE, id), change, trail),
                         new UpdateOptions().upsert(true));
     }
 
@@ -118,7 +172,7 @@ final class Writer {
     }
 
     private Key ownKey(String namespace) {
-        int keys = dice.oneIn(4) ? HOT_KEYS : Database.keys(namespace);
+        int keys = dice.oneIn(4) ? HOT_KEYS : database.keys(namespace);
         return new Key(namespace, dice.below(keys / COUNT) * COUNT + number);
     }
 }

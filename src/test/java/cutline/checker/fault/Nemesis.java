@@ -22,20 +22,24 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 
-/** Keeps breaking the store and one node of each group, all at once. A majority goes only when the operator asks. */
+/** Keeps breaking the store, the router and one node of each group, all at once. A majority goes only when the operator asks. */
 public final class Nemesis implements AutoCloseable {
     private static final int LONGEST_FAULT_S = 16;
     private static final int LONGEST_GROUP_REST_S = 24;
     private static final int LONGEST_STORE_REST_S = 50;
 
+    private static final int LONGEST_ROUTER_REST_S = 120;
+
     private final Rig rig;
+    private final List<NodeFaults.Kind> kinds;
     private final History history;
     private final Dice dice;
     private final Map<ReplicaSet, NodeFaults> groups = new LinkedHashMap<>();
     private final ReadWriteLock turn = new ReentrantReadWriteLock(true);
     private final Loops loops = new Loops();
 
-    public Nemesis(Rig rig, History history, Dice dice) {
+    public Nemesis(Rig rig, List<NodeFaults.Kind> kinds, History history, Dice dice) {
+        this.kinds = kinds;
         this.rig = rig;
         this.history = history;
         this.dice = dice;
@@ -45,6 +49,7 @@ public final class Nemesis implements AutoCloseable {
     public void start() {
         groups.forEach((group, faults) -> lane(LONGEST_GROUP_REST_S, own -> breakNode(group, faults, own)));
         lane(LONGEST_STORE_REST_S, this::breakStore);
+        lane(LONGEST_ROUTER_REST_S, this::breakRouter);
     }
 
     /** Kills two members of one group for as long as {@code meanwhile} runs. It is told the group's name. */
@@ -52,8 +57,10 @@ public final class Nemesis implements AutoCloseable {
         holding(turn.writeLock(), () -> {
             ReplicaSet group = own.pick(List.copyOf(groups.keySet()));
             Instant from = Instant.now();
-            own.shuffled(group.members()).stream().skip(1).forEach(Node::kill);
+            List<Node> killed = own.shuffled(group.members()).stream().skip(1).toList();
+            killed.forEach(Node::kill);
             meanwhile.accept(group.name());
+            killed.forEach(member -> member.process().start());
             groups.values().forEach(NodeFaults::heal);
             history.add(new Outage("KILL_MAJORITY", group.name(), from, Instant.now(), true));
         });
@@ -67,9 +74,10 @@ public final class Nemesis implements AutoCloseable {
             rig.sandbox().store().process().kill();
             rig.sandbox().agents().forEach(Child::kill);
             List<Node> members = rig.sandbox().cluster().members();
-            members.forEach(Node::kill);
+            members.forEach(rig.sandbox()::killServer);
             members.forEach(member -> member.process().start());
             rig.sandbox().store().start();
+            rig.sandbox().agents().forEach(Child::start);
             groups.values().forEach(NodeFaults::heal);
             history.add(new Outage("KILL_EVERYTHING", "all", from, Instant.now(), true));
         });
@@ -79,6 +87,7 @@ public final class Nemesis implements AutoCloseable {
     @Override
     public void close() {
         loops.close();
+        groups.values().forEach(NodeFaults::heal);
     }
 
     private void lane(int longestRestSeconds, Consumer<Dice> fault) {
@@ -87,7 +96,7 @@ public final class Nemesis implements AutoCloseable {
     }
 
     private void breakNode(ReplicaSet group, NodeFaults faults, Dice own) {
-        NodeFaults.Kind kind = own.pick(List.of(NodeFaults.Kind.values()));
+        NodeFaults.Kind kind = own.pick(kinds);
         Node anyone = own.pick(group.members());
         Node chosen = switch (own.below(4)) {
             case 0 -> anyone;
@@ -105,6 +114,20 @@ public final class Nemesis implements AutoCloseable {
         new StoreFaults(rig).inject(kind, own.seconds(1, LONGEST_FAULT_S), new Random(own.below(Integer.MAX_VALUE)));
         history.add(new Outage(kind.name(), "store", from, Instant.now(), false));
         sleepUninterruptibly(Duration.ofSeconds(1));
+    }
+
+    private void breakRouter(Dice own) {
+        Node router = rig.sandbox().cluster().routers().getFirst();
+        boolean kills = own.oneIn(2);
+        Duration span = own.seconds(1, LONGEST_FAULT_S);
+        Instant from = Instant.now();
+        history.note((kills ? "killing" : "pausing") + " the router for " + span);
+        if (kills) {
+            NodeFaults.during(span, router::kill, router::start);
+        } else {
+            NodeFaults.during(span, router::pause, router::resume);
+        }
+        history.add(new Outage(kills ? "KILL_ROUTER" : "PAUSE_ROUTER", router.name(), from, Instant.now(), false));
     }
 
     private Optional<Node> holder(ReplicaSet group) {

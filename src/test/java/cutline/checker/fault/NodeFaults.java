@@ -3,6 +3,8 @@ package cutline.checker.fault;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import com.mongodb.MongoException;
+import cutline.checker.act.Terminal;
+import cutline.checker.record.Crash;
 import cutline.checker.record.History;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Child;
@@ -16,16 +18,22 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.bson.Document;
 import org.jspecify.annotations.Nullable;
 
 /** The ways to break one member of a group, or its agent. Each returns once the group is whole again. */
-final class NodeFaults {
+public final class NodeFaults {
     private static final Duration UNREPLICATED = Duration.ofSeconds(2);
 
-    enum Kind {
+    /** For a command that an agent had already sent to its service manager. */
+    private static final Duration SERVICE_SETTLES = Duration.ofMillis(500);
+
+    public enum Kind {
         KILL_AGENT,
         STOP_AGENT,
         PAUSE_AGENT,
@@ -33,6 +41,7 @@ final class NodeFaults {
         CUT_AGENT_FROM_DATABASE,
         CUT_AGENT_FROM_BOTH,
         KILL_MEMBER,
+        KILL_MACHINE,
         PAUSE_MEMBER,
         ROLL_BACK_PRIMARY,
         EMPTY_DISK,
@@ -42,6 +51,7 @@ final class NodeFaults {
     private final Rig rig;
     private final ReplicaSet group;
     private final History history;
+    private final Set<Node> hadOldDisk = new HashSet<>();
     private @Nullable Node copied;
 
     NodeFaults(Rig rig, ReplicaSet group, History history) {
@@ -52,6 +62,8 @@ final class NodeFaults {
 
     /** Returns the member that was hit, as some faults choose their own. */
     Node inject(Kind kind, Node chosen, Duration span) {
+        // A member with an old disk may have seemed well, and exited since.
+        heal();
         Node member = switch (kind) {
             case ROLL_BACK_PRIMARY -> group.primary();
             case OLD_DISK -> copied == null ? chosen : copied;
@@ -66,37 +78,46 @@ final class NodeFaults {
             case CUT_AGENT_FROM_STORE -> withoutStore(agent, () -> sleepUninterruptibly(span));
             case CUT_AGENT_FROM_DATABASE -> withoutDatabase(member, span);
             case CUT_AGENT_FROM_BOTH -> withoutStore(agent, () -> withoutDatabase(member, span));
-            case KILL_MEMBER -> during(span, member::kill, member::start);
+            case KILL_MEMBER -> during(span, () -> rig.sandbox().killServer(member), member.process()::start);
+            case KILL_MACHINE -> during(span, () -> killMachine(member), member.process()::start);
             case PAUSE_MEMBER -> during(span, member::pause, member::resume);
             case ROLL_BACK_PRIMARY -> rollBack(member, span);
-            case EMPTY_DISK -> emptyDisk(member, agent);
-            case OLD_DISK -> oldDisk(member);
+            case EMPTY_DISK -> emptyDisk(member);
+            case OLD_DISK -> oldDisk(member, agent);
         }
         heal();
         return member;
     }
 
-    /** Starts whatever is down, and waits for every member to serve. */
+    /** Starts the agents, and waits for every member to serve. A member that its agent stopped is left to that agent. */
     void heal() {
-        group.members().forEach(member -> member.process().start());
         Await.until(
                 "all of " + group.name() + " to be well",
-                () -> group.members().stream().allMatch(this::isWell));
+                Terminal.PATIENCE,
+                () -> group.members().stream()
+                        .filter(member -> !isWell(member))
+                        .toList()
+                        .isEmpty());
         group.primary();
     }
 
+    void killMachine(Node member) {
+        rig.sandbox().agent(member).kill();
+        sleepUninterruptibly(SERVICE_SETTLES);
+        rig.sandbox().killServer(member);
+    }
+
     private boolean isWell(Node member) {
-        if (!member.process().isAlive()) {
-            history.note(member + " ended by itself, so it gets a new disk");
-            awaitSuccessor();
-            member.wipe();
-            member.start();
+        Optional<String> crash = rig.crashOf(member);
+        if (crash.isPresent()) {
+            history.add(new Crash(member.name(), crash.get(), hadOldDisk.remove(member)));
+            emptyDisk(member);
         }
         rig.sandbox().agent(member).start();
         return member.isPrimary() || member.isSecondary();
     }
 
-    private static void during(Duration span, Runnable begin, Runnable end) {
+    static void during(Duration span, Runnable begin, Runnable end) {
         begin.run();
         sleepUninterruptibly(span);
         end.run();
@@ -122,6 +143,7 @@ final class NodeFaults {
         others.forEach(other -> stopReplication(other, "off"));
         sleepUninterruptibly(span);
         awaitSuccessor();
+        primary.process().start();
     }
 
     private static void stopReplication(Node member, String mode) {
@@ -130,18 +152,21 @@ final class NodeFaults {
                 member + " to take a fail point", () -> member.admin(command).containsKey("ok"));
     }
 
-    private void emptyDisk(Node member, Child agent) {
-        agent.kill();
+    private void emptyDisk(Node member) {
+        killMachine(member);
         member.wipe();
         Folders.delete(rig.sandbox().stateFolder(member));
-        Folders.create(rig.sandbox().stateFolder(member));
         awaitSuccessor();
+        member.process().start();
+        rig.startAgent(member);
     }
 
-    /** The first time it copies a member's disk, and the next time it puts that copy back. */
-    private void oldDisk(Node member) {
+    /** The first time it copies a member's disk, and the next time it puts that copy back. The agent sleeps through it. */
+    private void oldDisk(Node member, Child agent) {
         Path copy = rig.oldDisk(group.name());
-        member.kill();
+        agent.pause();
+        sleepUninterruptibly(SERVICE_SETTLES);
+        rig.sandbox().killServer(member);
         if (copied == null) {
             copy(member.dataFolder(), copy);
             copied = member;
@@ -150,8 +175,11 @@ final class NodeFaults {
             copy(copy, member.dataFolder());
             Folders.delete(copy);
             copied = null;
+            hadOldDisk.add(member);
             awaitSuccessor();
         }
+        member.process().start();
+        agent.resume();
     }
 
     /** A member that forgot what it acknowledged must not vote until both others hold it, or MongoDB itself loses it. */

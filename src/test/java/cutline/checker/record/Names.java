@@ -13,10 +13,17 @@ public final class Names {
     public static final String SCANS = STEADY + ".scans";
     public static final String DEPOTS = STEADY + ".depots";
     public static final String ACCOUNTS = STEADY + ".accounts";
+    /** Sharded by a field that updates change, so documents move between shards. */
+    public static final String ROUTES = STEADY + ".routes";
+    /** Large documents, as many as {@code --megabytes} asks for. */
+    public static final String PHOTOS = STEADY + ".photos";
     /** Written only while a restore runs. */
     public static final String LATE = STEADY + ".late";
 
-    public static final List<String> BUSY = List.of(PARCELS, SCANS, DEPOTS, ACCOUNTS);
+    public static final List<String> BUSY = List.of(PARCELS, SCANS, DEPOTS, ACCOUNTS, ROUTES, PHOTOS);
+    public static final List<String> WITHOUT_MONEY = List.of(PARCELS, SCANS, DEPOTS, ROUTES, PHOTOS);
+    public static final List<String> STEADY_COLLECTIONS =
+            List.of(PARCELS, SCANS, DEPOTS, ACCOUNTS, ROUTES, PHOTOS, LATE);
 
     private Names() {}
 

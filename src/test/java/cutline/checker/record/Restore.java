@@ -4,21 +4,40 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A restore with the cluster before and after it. Meanwhile one client made the {@code late} inserts, in order.
+ * A restore with the cluster before and after it.
  *
- * @param only the one collection restored, or null for all
- * @param as the name that it was restored under
+ * @param late one client's inserts meanwhile, in order
+ * @param busy the other clients' writes meanwhile, if they were left running
+ * @param undo an export at the time that was named for undoing it, if there is one
  */
 public record Restore(
         Operation operation,
-        @Nullable String only,
-        @Nullable String as,
+        Scope scope,
         Picture target,
         Picture before,
         Picture after,
-        List<Write> late) {
+        List<Write> late,
+        List<Write> busy,
+        @Nullable State undo) {
+    /**
+     * @param only the one collection restored, or null for all
+     * @param as the name that it was restored under
+     * @param documents the only keys restored, if there are any
+     */
+    public record Scope(@Nullable String only, @Nullable String as, List<Key> documents) {
+        public static final Scope WHOLE = new Scope(null, null, List.of());
+
+        public boolean isWhole() {
+            return only == null;
+        }
+    }
+
+    public boolean isBy(String method) {
+        return operation.request().arguments().contains(method);
+    }
+
     @Override
     public String toString() {
-        return "restore to " + target + ": " + operation;
+        return "restore to " + target + " amid " + busy.size() + " writes: " + operation;
     }
 }

@@ -8,6 +8,7 @@ import org.bson.codecs.BsonDocumentCodec;
 
 /** A document, reduced to the write that last touched it, its balance and a hash of its bytes. */
 public record Seen(int write, int balance, long hash) {
+    public static final String NUMBER = "n";
     public static final String WRITE = "write";
     public static final String BALANCE = "balance";
     public static final Seen ABSENT = new Seen(-1, 0, 0);

@@ -47,7 +47,7 @@ final class ClientRecord {
                         .filter(write -> !write.isAcknowledged() || !write.isPossibleAt(start.time()))
                         .filter(write -> write.isPossibleAt(time))
                         .toList();
-                Set<Integer> allowed = allowed(start.state().at(key), since, time);
+                Set<Integer> allowed = allowed(start.state().at(key), since, write -> write.isCertainAt(time));
                 if (!allowed.contains(state.at(key).write())) {
                     objections.add(key + " is " + state.at(key) + " but the clients allow only writes " + allowed
                             + (since.isEmpty() ? "" : "; the last was " + since.getLast()));
@@ -58,11 +58,11 @@ final class ClientRecord {
     }
 
     /** A write with an unknown outcome may land at any later time, even after the next one. */
-    private static Set<Integer> allowed(Seen atStart, List<Write> since, BsonTimestamp time) {
+    static Set<Integer> allowed(Seen atStart, List<Write> since, Predicate<Write> certain) {
         Set<Integer> acknowledged = new HashSet<>(Set.of(atStart.write()));
         Set<Integer> unknown = new HashSet<>();
         for (Write write : since) {
-            if (write.isCertainAt(time)) {
+            if (certain.test(write)) {
                 acknowledged.clear();
             }
             (write.isAcknowledged() ? acknowledged : unknown).add(write.leaves());

@@ -49,6 +49,7 @@ final class DataRules {
 
     private void checkLive(Mark mark) {
         verdict.requireNone(Promise.LIVE_DATA, clients.objectionsTo(mark.state(), _ -> true, mark.time()), mark);
+        checkMoney(Promise.LIVE_DATA, mark.state(), mark);
     }
 
     private void checkReading(Reading reading) {
@@ -63,12 +64,15 @@ final class DataRules {
                 clients.objectionsTo(state, reading.scope(), mark.time()),
                 reading + ", against the clients' record");
         if (reading.command().verb().equals("export")) {
-            int money = state.only(key -> key.namespace().equals(Names.ACCOUNTS)).documents().values().stream()
-                    .mapToInt(Seen::balance)
-                    .sum();
-            verdict.require(
-                    Promise.EXACT_TIME, money == 0, () -> reading + " splits a transaction: the sum is " + money);
+            checkMoney(Promise.EXACT_TIME, state, reading);
         }
+    }
+
+    private void checkMoney(Promise promise, State state, Object subject) {
+        int money = state.only(key -> key.namespace().equals(Names.ACCOUNTS)).documents().values().stream()
+                .mapToInt(Seen::balance)
+                .sum();
+        verdict.require(promise, money == 0, () -> subject + " splits a transaction: the sum is " + money);
     }
 
     private void checkCutIsFresh(Operation backup) {

@@ -95,6 +95,8 @@ record OperationRules(History history, Verdict verdict, boolean majorityMayFail)
         boolean known =
                 Set.of(0, Command.FAILED, Command.REFUSED, Command.NO_DOCUMENT).contains(command.status());
         boolean agrees = !Set.of("backup", "restore", "wait").contains(command.verb())
+                || (command.status() == Command.NO_DOCUMENT
+                        && command.arguments().contains("--id"))
                 || Integer.valueOf(command.status()).equals(STATUS_BY_STATE.get(command.text("state")));
         boolean explained =
                 command.status() != Command.REFUSED || !command.text("reason").isEmpty();

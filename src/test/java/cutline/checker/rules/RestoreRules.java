@@ -1,123 +1,139 @@
 package cutline.checker.rules;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import cutline.checker.record.Command;
+import cutline.checker.record.Crash;
+import cutline.checker.record.Elsewhere;
 import cutline.checker.record.History;
 import cutline.checker.record.Key;
-import cutline.checker.record.Names;
+import cutline.checker.record.MemberCopy;
 import cutline.checker.record.Operation;
 import cutline.checker.record.Picture;
 import cutline.checker.record.Restore;
 import cutline.checker.record.Seen;
 import cutline.checker.record.State;
 import cutline.checker.record.Times;
-import cutline.checker.record.Write;
+import cutline.lab.judge.Contents;
 import cutline.lab.judge.Snapshot;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.bson.BsonTimestamp;
+import org.jspecify.annotations.Nullable;
 
 /** After a restore the cluster is as at T, or as it was, or the restore has said that it is neither. */
 record RestoreRules(History history, Verdict verdict) {
+    /** What the cluster must hold, apart from the writes made meanwhile. It is known only for keys in {@code covers}. */
+    private record Expected(
+            State state, Predicate<Key> covers, @Nullable Snapshot judged) {
+        static Expected of(Picture picture) {
+            return new Expected(picture.mark().state(), picture.mark().covers(), picture.judged());
+        }
+    }
+
     void check() {
         for (Restore restore : history.all(Restore.class)) {
             Operation operation = restore.operation();
             if (operation.isDone()) {
                 checkDone(restore);
             } else if (operation.changedNothing()) {
-                verdict.requireNone(Promise.RESTORE, differences(restore.before(), restore.after()), restore);
-                verdict.requireNone(Promise.RESTORE, lateObjections(restore, restore.before(), false), restore);
+                checkAfter(restore, Expected.of(restore.before()), false);
+            }
+            if (operation.request().status() == Command.NO_DOCUMENT) {
+                Map<Key, Seen> then = restore.target().mark().state().documents();
+                verdict.require(
+                        Promise.RESTORE,
+                        !then.keySet().containsAll(restore.scope().documents()),
+                        () -> "every document existed: " + restore);
             }
         }
+        history.all(Elsewhere.class).forEach(this::checkElsewhere);
+        history.all(MemberCopy.class).forEach(this::checkMember);
+        history.all(Crash.class)
+                .forEach(crash -> verdict.require(Promise.EVERY_MEMBER, crash.hadOldDisk(), crash::toString));
     }
 
     private void checkDone(Restore restore) {
-        boolean whole = restore.only() == null;
+        boolean whole = restore.scope().isWhole();
         BsonTimestamp reported = Times.parse(restore.operation().outcome().text("time"));
         verdict.require(
                 Promise.RESTORE, reported.equals(restore.target().mark().time()), () -> "another time: " + restore);
-        List<String> differences = whole ? differences(restore.target(), restore.after()) : partDifferences(restore);
-        verdict.requireNone(Promise.RESTORE, differences, restore);
-        Picture base = whole ? restore.target() : restore.before();
-        verdict.requireNone(Promise.RESTORE, lateObjections(restore, base, whole), restore);
-    }
-
-    private static List<String> differences(Picture expected, Picture actual) {
-        Predicate<Key> compared = expected.mark().covers().and(key -> isQuiet(key.namespace()));
-        List<String> differences = new ArrayList<>(expected.mark()
-                .state()
-                .only(compared)
-                .differencesTo(actual.mark().state().only(compared)));
-        if (expected.judged() != null) {
-            differences.addAll(0, judged(expected).differencesTo(judged(actual)));
+        checkAfter(restore, whole ? Expected.of(restore.target()) : afterPart(restore), whole);
+        State undo = restore.undo();
+        if (undo != null && whole) {
+            verdict.requireNone(Promise.UNDO, new Meanwhile(restore).objectionsToUndo(undo), restore);
         }
-        return differences;
     }
 
-    private static List<String> partDifferences(Restore restore) {
-        String only = Objects.requireNonNull(restore.only());
-        String as = Objects.requireNonNull(restore.as());
-        Map<Key, Seen> expected = new HashMap<>(restore.before()
+    private void checkAfter(Restore restore, Expected expected, boolean switched) {
+        Meanwhile meanwhile = new Meanwhile(restore);
+        Predicate<Key> compared = expected.covers().and(meanwhile::leftAlone);
+        List<String> differences = new ArrayList<>();
+        if (expected.judged() != null) {
+            Snapshot after = Objects.requireNonNull(restore.after().judged());
+            differences.addAll(
+                    withoutWritten(expected.judged(), meanwhile).differencesTo(withoutWritten(after, meanwhile)));
+        }
+        differences.addAll(expected.state()
+                .only(compared)
+                .differencesTo(restore.after().mark().state().only(compared)));
+        verdict.requireNone(Promise.RESTORE, differences, restore);
+        verdict.requireNone(Promise.RESTORE, meanwhile.objections(expected.state(), switched), restore);
+    }
+
+    private static Expected afterPart(Restore restore) {
+        String only = Objects.requireNonNull(restore.scope().only());
+        String as = Objects.requireNonNull(restore.scope().as());
+        List<Key> documents = restore.scope().documents();
+        Predicate<Key> chosen = key -> documents.isEmpty() || documents.contains(key);
+        Map<Key, Seen> state = new HashMap<>(restore.before()
                 .mark()
                 .state()
-                .only(key -> !key.namespace().equals(as))
+                .only(key -> !(key.namespace().equals(as) && chosen.test(key)))
                 .documents());
         restore.target()
                 .mark()
                 .state()
-                .only(key -> key.namespace().equals(only))
+                .only(chosen.and(key -> key.namespace().equals(only)))
                 .documents()
-                .forEach((key, seen) -> expected.put(new Key(as, key.id()), seen));
-        Predicate<Key> quiet = key -> isQuiet(key.namespace());
-        List<String> differences = new ArrayList<>(new State(expected, List.of())
-                .only(quiet)
-                .differencesTo(restore.after().mark().state().only(quiet)));
-        Snapshot after = judged(restore.after());
-        Snapshot wanted = restore.target().judged() == null
-                ? judged(restore.before()).with(as, after, as)
-                : judged(restore.before()).with(as, judged(restore.target()), only);
-        differences.addAll(0, wanted.differencesTo(after));
-        return differences;
+                .forEach((key, seen) -> state.put(new Key(as, key.id()), seen));
+        Snapshot before = Objects.requireNonNull(restore.before().judged());
+        Snapshot source = restore.target().judged();
+        Snapshot judged = source == null || !documents.isEmpty()
+                ? before.with(as, Objects.requireNonNull(restore.after().judged()), as)
+                : before.with(as, source, only);
+        return new Expected(new State(state, List.of()), _ -> true, judged);
     }
 
-    /** The switch is one moment. It may undo the inserts before it, but none after it, and must not undo only some. */
-    private static List<String> lateObjections(Restore restore, Picture base, boolean switched) {
-        Predicate<Key> inLate = key -> key.namespace().equals(Names.LATE);
-        Set<Key> inserted =
-                restore.late().stream().map(write -> write.keys().getFirst()).collect(Collectors.toSet());
-        State after = restore.after().mark().state();
-        List<String> objections = new ArrayList<>(
-                base.mark().state().only(inLate).differencesTo(after.only(inLate.and(key -> !inserted.contains(key)))));
-        Set<Key> kept = Sets.intersection(inserted, after.documents().keySet());
-        boolean mustStay = !switched;
-        for (Write write : restore.late()) {
-            boolean present = kept.contains(write.keys().getFirst());
-            // The last insert is sent once the restore has ended.
-            mustStay |= write.equals(restore.late().getLast());
-            if (write.isAcknowledged() && mustStay && !present) {
-                objections.add(write + " is lost, though it came after the switch or after an insert that was kept");
-            }
-            if (switched
-                    && present
-                    && write.isAcknowledged()
-                    && write.answered().isBefore(restore.operation().request().started())) {
-                objections.add(write + " came between T and the restore, and is still there");
-            }
-            mustStay |= present && write.isAcknowledged();
-        }
-        return objections;
+    /** Of a collection that clients wrote to meanwhile, the judge compares only the options, indexes and shard key. */
+    private static Snapshot withoutWritten(Snapshot snapshot, Meanwhile meanwhile) {
+        return new Snapshot(
+                snapshot.time(),
+                Map.copyOf(Maps.transformEntries(
+                        snapshot.namespaces(),
+                        (namespace, contents) -> meanwhile.wroteTo(namespace)
+                                ? new Contents(contents.facts(), 0, 0, "", "", List.of())
+                                : contents)));
     }
 
-    private static boolean isQuiet(String namespace) {
-        return !namespace.equals(Names.LATE);
+    private void checkElsewhere(Elsewhere restore) {
+        Picture target = restore.target();
+        List<String> differences = new ArrayList<>(Objects.requireNonNull(target.judged())
+                .differencesTo(Objects.requireNonNull(restore.after().judged())));
+        differences.addAll(
+                target.mark().state().differencesTo(restore.after().mark().state()));
+        verdict.requireNone(Promise.STORE_ALONE, differences, restore);
     }
 
-    private static Snapshot judged(Picture picture) {
-        return Objects.requireNonNull(picture.judged()).only(RestoreRules::isQuiet);
+    private void checkMember(MemberCopy copy) {
+        List<String> differences = new ArrayList<>(
+                copy.primary().state().differencesTo(copy.secondary().state()));
+        Sets.symmetricDifference(copy.primary().catalog(), copy.secondary().catalog())
+                .forEach(line -> differences.add("only one of them has " + line));
+        verdict.requireNone(Promise.EVERY_MEMBER, differences, copy);
     }
 }

@@ -53,7 +53,9 @@ final class RetentionRules {
                 .forEach(reading ->
                         checkNotRefused(reading.command(), reading.mark().time()));
         history.all(Restore.class).stream()
-                .filter(restore -> !restore.operation().request().arguments().contains("rewind"))
+                .filter(restore -> !restore.isBy("rewind"))
+                .filter(restore -> !(restore.isBy("files")
+                        && restore.operation().outcome().text("reason").contains("agent")))
                 .filter(restore -> !wasDeleted(String.valueOf(restore.target().backup())))
                 .forEach(restore -> checkNotRefused(
                         restore.operation().outcome(), restore.target().mark().time()));
@@ -64,9 +66,17 @@ final class RetentionRules {
         List<Instant> moments = new ArrayList<>();
         lists.stream().filter(list -> list.listsRestorable(time)).forEach(list -> moments.add(list.ended()));
         backups.stream()
-                .filter(backup -> !Times.isBefore(cut(backup), time))
+                .filter(backup -> !Times.isBefore(cut(backup), time) && !followsFiles(time))
                 .forEach(backup -> moments.add(backup.outcome().ended()));
         moments.stream().min(Instant::compareTo).ifPresent(first -> confirmed.put(time, first));
+    }
+
+    /** The moment after a restore by files lies before the shards' new images. */
+    private boolean followsFiles(BsonTimestamp time) {
+        return history.all(Restore.class).stream()
+                .anyMatch(restore -> restore.isBy("files")
+                        && restore.operation().began()
+                        && restore.after().mark().time().equals(time));
     }
 
     private boolean isOwed(BsonTimestamp time, Command command) {

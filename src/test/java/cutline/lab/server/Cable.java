@@ -1,4 +1,4 @@
-package cutline.checker.fault;
+package cutline.lab.server;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.DataInputStream;
@@ -6,37 +6,46 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 
-/** One agent's way to MongoDB, as a SOCKS5 relay to loopback. While it is cut, bytes wait; then they arrive late. */
-final class Cable implements AutoCloseable {
+/**
+ * One agent's way to MongoDB, as a SOCKS5 relay to loopback. While it is cut, bytes wait; then they arrive late. Closing
+ * it ends every connection.
+ */
+public final class Cable implements AutoCloseable {
     private static final byte[] NO_LOGIN = {5, 0};
     private static final byte[] CONNECTED = {5, 0, 0, 1, 0, 0, 0, 0, 0, 0};
     private static final int IPV4 = 1;
     private static final int BUFFER_BYTES = 16_384;
 
     private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+    private final Set<Socket> agents = ConcurrentHashMap.newKeySet();
     private volatile CountDownLatch mended = new CountDownLatch(0);
 
-    Cable() throws IOException {
+    public Cable() throws IOException {
         Thread.startVirtualThread(this::accept);
     }
 
-    String uriOptions() {
+    public String uriOptions() {
         return "/?proxyHost=127.0.0.1&proxyPort=" + listener.getLocalPort();
     }
 
-    void cut() {
+    public void cut() {
         mended = new CountDownLatch(1);
     }
 
-    void mend() {
+    public void mend() {
         mended.countDown();
     }
 
     @Override
     public void close() throws IOException {
         listener.close();
+        for (Socket agent : agents) {
+            agent.close();
+        }
         mend();
     }
 
@@ -44,6 +53,7 @@ final class Cable implements AutoCloseable {
         try {
             while (true) {
                 Socket agent = listener.accept();
+                agents.add(agent);
                 Thread.startVirtualThread(() -> serve(agent));
             }
         } catch (IOException e) {
@@ -59,6 +69,8 @@ final class Cable implements AutoCloseable {
             copy(agent, server);
         } catch (IOException e) {
             // The server is down, which the agent learns from its closed socket.
+        } finally {
+            agents.remove(agent);
         }
     }
 
