@@ -96,9 +96,12 @@ public record Restores(
     private void restore(Plan plan, Dice dice) {
         terminal.awaitIdle();
         clients.close();
-        if (!attempt(plan, dice.oneIn(2), dice)) {
+        if (!attempt(plan, dice.oneIn(2), () -> recentTarget(dice), dice)) {
             Plan repair = new Plan("load", Scope.WHOLE);
-            terminal.until("a restore to repair the cluster", () -> attempt(repair, false, dice), clean -> clean);
+            terminal.until(
+                    "a restore to repair the cluster",
+                    () -> attempt(repair, false, this::newestTarget, dice),
+                    clean -> clean);
         }
         if (plan.method().equals("files")) {
             awaitNewImages();
@@ -119,7 +122,7 @@ public record Restores(
     }
 
     /** Returns whether the cluster is said to be clean afterwards. */
-    private boolean attempt(Plan plan, boolean amidWrites, Dice dice) {
+    private boolean attempt(Plan plan, boolean amidWrites, Supplier<Picture> chooseTarget, Dice dice) {
         Picture before = camera.now();
         List<Write> late = Collections.synchronizedList(new ArrayList<>());
         List<Write> busy = Collections.synchronizedList(new ArrayList<>());
@@ -128,7 +131,7 @@ public record Restores(
             late.add(writer.insertLate());
             return late.getLast();
         };
-        Picture target = target(dice);
+        Picture target = chooseTarget.get();
         Operation operation;
         try (Loops loops = new Loops()) {
             loops.repeat(() -> BETWEEN_LATE_WRITES, () -> late.add(writer.insertLate()));
@@ -180,10 +183,18 @@ public record Restores(
     }
 
     /** A listed time that is not about to expire. It may be from before an earlier restore, and so undo that. */
-    private Picture target(Dice dice) {
-        Instant oldest = Instant.now().minus(retain.multipliedBy(3).dividedBy(4));
-        List<Picture> listed = terminal.until(
-                "a recent time to be restorable",
+    private Picture recentTarget(Dice dice) {
+        return dice.pick(listedSince(Instant.now().minus(retain.multipliedBy(3).dividedBy(4))));
+    }
+
+    /** No new time becomes restorable while the cluster is dirty. */
+    private Picture newestTarget() {
+        return listedSince(Instant.EPOCH).getLast();
+    }
+
+    private List<Picture> listedSince(Instant oldest) {
+        return terminal.until(
+                "a time after " + oldest + " to be restorable",
                 () -> {
                     Command list = terminal.run("list");
                     return camera.album().stream()
@@ -194,7 +205,6 @@ public record Restores(
                             .toList();
                 },
                 pictures -> !pictures.isEmpty());
-        return dice.pick(listed);
     }
 
     /** An undisturbed restore takes about 3 s, so half of these are that short. */
