@@ -19,6 +19,11 @@ public record Fingerprint(long documents, long bytes, long hash) {
         return sum.getPlain();
     }
 
+    /** Of both sets of documents together, if neither's order counts. */
+    public Fingerprint plus(Fingerprint other) {
+        return new Fingerprint(documents + other.documents, bytes + other.bytes, hash + other.hash);
+    }
+
     /** With {@code ordered}, as for a capped collection, the result also depends on the documents' order. */
     public Fingerprint with(RawDocument document, boolean ordered) {
         long added = HASH.hashBytes(document.bytes(), document.offset(), document.length())

@@ -11,6 +11,7 @@ import cutline.archive.ArchiveView;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.InFlight;
+import cutline.base.Parallel;
 import cutline.bson.Fingerprint;
 import cutline.fold.Folded;
 import cutline.mongo.ErrorCodes;
@@ -19,7 +20,6 @@ import cutline.mongo.Server;
 import cutline.oplog.Namespaces;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
-import cutline.past.CollectionAt.Part;
 import cutline.run.Cursor;
 import cutline.store.MissingObject;
 import java.time.Duration;
@@ -44,6 +44,7 @@ public final class LiveComparison {
     private static final Duration TIME_STAYS_FRESH = Duration.ofSeconds(30);
     private static final Duration UNTIL_A_NEWER_TIME = Duration.ofSeconds(3);
     private static final int TRIES = 3;
+    private static final int PARTS_AT_ONCE = 4;
 
     /** Each is a scan on the primaries, which also serve clients. */
     private static final int RANGES_AT_ONCE = 4;
@@ -151,7 +152,7 @@ public final class LiveComparison {
     private Optional<String> compare(ClusterAt cluster, MongoNamespace name, IdRange range) {
         Fingerprint live = read(name, range, cluster.time());
         Fingerprint folded = find(cluster, name)
-                .map(collection -> Fingerprint.of(visitor -> fold(cluster, collection, range, visitor), false))
+                .map(collection -> fold(cluster, collection, range))
                 .orElse(Fingerprint.NOTHING);
         if (live.equals(folded)) {
             documents.add(live.documents());
@@ -166,12 +167,16 @@ public final class LiveComparison {
                         live.documents() == folded.documents() ? "as many with other content" : folded.documents()));
     }
 
-    private static void fold(ClusterAt cluster, CollectionAt collection, IdRange range, Consumer<byte[]> visitor) {
-        for (Part part : collection.parts()) {
-            try (Cursor<Folded> cursor = cluster.documents(collection, part, range.keysIn(part.uuid()))) {
-                cursor.forEachRemaining(document -> visitor.accept(document.bytes()));
-            }
-        }
+    private static Fingerprint fold(ClusterAt cluster, CollectionAt collection, IdRange range) {
+        return Parallel.map(PARTS_AT_ONCE, collection.parts(), part -> {
+                    try (Cursor<Folded> cursor = cluster.documents(collection, part, range.keysIn(part.uuid()))) {
+                        return Fingerprint.of(
+                                visitor -> cursor.forEachRemaining(document -> visitor.accept(document.bytes())),
+                                false);
+                    }
+                })
+                .stream()
+                .reduce(Fingerprint.NOTHING, Fingerprint::plus);
     }
 
     private Fingerprint read(MongoNamespace name, IdRange range, ClusterTime time) {

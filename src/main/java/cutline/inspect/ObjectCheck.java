@@ -30,6 +30,7 @@ import java.util.function.Supplier;
 /** Reads every stored object that some times need, and says of each bad one which of those times it spoils. */
 public final class ObjectCheck {
     private static final int RUNS_AT_ONCE = 4;
+    private static final int GROUPS_AT_ONCE = 4;
 
     private final SlotSet sound = new SlotSet();
     private final AtomicLong soundBytes = new AtomicLong();
@@ -49,22 +50,27 @@ public final class ObjectCheck {
         List<Damage> damage = Collections.synchronizedList(new ArrayList<>());
         // The runs of a large cluster do not fit in memory together, so each group's are listed twice.
         long total = soundBytes.get()
-                + view.groups().stream()
-                        .mapToLong(group -> RunRef.storedBytes(
-                                Lists.transform(unchecked(group, times, new ArrayList<>()), Needed::run)))
+                + Parallel.map(
+                                GROUPS_AT_ONCE,
+                                view.groups(),
+                                group -> RunRef.storedBytes(
+                                        Lists.transform(unchecked(group, times, new ArrayList<>()), Needed::run)))
+                        .stream()
+                        .mapToLong(Long::longValue)
                         .sum();
         RunReader reader = new RunReader(view.store());
-        for (GroupView group : view.groups()) {
-            Parallel.forEach(
-                    RUNS_AT_ONCE,
-                    unchecked(group, times, damage),
-                    each -> read(each.group(), each.times(), damage, () -> {
-                        reader.check(each.run());
-                        sound.add(each.run().object());
-                        onProgress.accept(soundBytes.addAndGet(each.run().storedBytes()), total);
-                        return List.of();
-                    }));
-        }
+        Parallel.forEach(
+                GROUPS_AT_ONCE,
+                view.groups(),
+                group -> Parallel.forEach(
+                        RUNS_AT_ONCE,
+                        unchecked(group, times, damage),
+                        each -> read(each.group(), each.times(), damage, () -> {
+                            reader.check(each.run());
+                            sound.add(each.run().object());
+                            onProgress.accept(soundBytes.addAndGet(each.run().storedBytes()), total);
+                            return List.of();
+                        })));
         return damage.stream().sorted(Comparator.comparing(Damage::object)).toList();
     }
 
