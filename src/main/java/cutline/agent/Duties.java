@@ -1,6 +1,7 @@
 package cutline.agent;
 
 import cutline.archive.Archive;
+import cutline.archive.Group;
 import cutline.backup.BackupJob;
 import cutline.backup.MongoSource;
 import cutline.compaction.CompactionJob;
@@ -26,31 +27,42 @@ import org.jspecify.annotations.Nullable;
 record Duties(Site site, BooleanSupplier inCluster, Optional<MemberService> service) {
     /**
      * @param store a standing job starts afresh when this changes
-     * @param readsMember whether the job must move to a peer when the agent's member is unfit
      */
-    record Duty(String job, @Nullable StoreAddress store, boolean readsMember) {}
+    record Duty(String job, @Nullable StoreAddress store, Needs needs) {}
+
+    enum Needs {
+        /** It must move to a peer when the agent's member is unfit. */
+        FIT_MEMBER,
+        /** It sends the primary every document and reads them back, which beside the primary crosses no network. */
+        NEARBY_PRIMARY,
+        NOTHING
+    }
 
     Map<Duty, Supplier<Job>> on(Board board) {
         Map<Duty, Supplier<Job>> duties = new HashMap<>();
         Settings settings = board.settings() == null ? null : board.settings().value();
         if (settings != null && settings.keepLog()) {
             duties.put(
-                    new Duty(Lease.LOG, settings.store(), true), () -> new LogJob(site, archive(settings), inCluster));
-            duties.put(new Duty(Lease.COMPACTION, settings.store(), false), () -> new CompactionJob(site, settings));
+                    new Duty(Lease.LOG, settings.store(), Needs.FIT_MEMBER),
+                    () -> new LogJob(site, archive(settings), inCluster));
+            duties.put(
+                    new Duty(Lease.COMPACTION, settings.store(), Needs.NOTHING),
+                    () -> new CompactionJob(site, settings));
         }
         Operation operation = board.operation();
         if (operation == null || !inCluster.getAsBoolean()) {
             return duties;
         }
         if (operation.kind() == Operation.Kind.BACKUP && settings != null) {
-            duties.put(new Duty(operation.id(), null, true), () -> backup(operation, archive(settings)));
+            duties.put(new Duty(operation.id(), null, Needs.FIT_MEMBER), () -> backup(operation, archive(settings)));
         }
         if (operation.kind() == Operation.Kind.RESTORE) {
-            duties.put(new Duty(operation.id(), null, false), () -> new RestoreJob(site, operation));
+            Needs needs = site.group().role() == Group.Role.CONFIG ? Needs.NOTHING : Needs.NEARBY_PRIMARY;
+            duties.put(new Duty(operation.id(), null, needs), () -> new RestoreJob(site, operation));
         }
         if (service.isPresent() && !site.group().leads() && MemberJob.isNeededFor(operation)) {
             duties.put(
-                    new Duty(Lease.ofMember(operation.id(), site.member().host()), null, false),
+                    new Duty(Lease.ofMember(operation.id(), site.member().host()), null, Needs.NOTHING),
                     () -> new MemberJob(site, service.get(), operation));
         }
         return duties;

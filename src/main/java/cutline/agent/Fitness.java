@@ -15,7 +15,7 @@ final class Fitness {
     /** A member's view of its peers is up to a heartbeat old, so one bad reading takes no work away. */
     private static final Duration BENEFIT_OF_DOUBT = Duration.ofSeconds(2);
 
-    private static final Duration PRIMARY_WAITS = Duration.ofMillis(400);
+    private static final Duration SECOND_CHOICE_WAITS = Duration.ofMillis(400);
     private static final Duration WAIT_PER_SECOND_BEHIND = Duration.ofMillis(100);
 
     private final Member member;
@@ -67,14 +67,14 @@ final class Fitness {
         return problem().filter(_ -> clock.since(lastFit).compareTo(BENEFIT_OF_DOUBT) > 0);
     }
 
-    /** Fresh secondaries go first, and the primary last. */
-    Duration waitBeforeClaiming() {
+    /** Fresh secondaries go before stale ones, and the primary goes either first or last. */
+    Duration waitBeforeClaiming(boolean primaryFirst) {
         MemberStatus now = status;
         if (now == null || now.peers().isEmpty()) {
             return Duration.ZERO;
         }
-        return now.isPrimary()
-                ? PRIMARY_WAITS
-                : WAIT_PER_SECOND_BEHIND.multipliedBy(now.behindMajority().toSeconds());
+        Duration forRole = now.isPrimary() == primaryFirst ? Duration.ZERO : SECOND_CHOICE_WAITS;
+        return forRole.plus(
+                WAIT_PER_SECOND_BEHIND.multipliedBy(now.behindMajority().toSeconds()));
     }
 }

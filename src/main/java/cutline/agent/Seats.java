@@ -1,6 +1,7 @@
 package cutline.agent;
 
 import cutline.agent.Duties.Duty;
+import cutline.agent.Duties.Needs;
 import cutline.base.Parallel;
 import cutline.control.Board;
 import cutline.control.Lease;
@@ -72,7 +73,9 @@ final class Seats {
         seat.noteEnd();
         Optional<RunningTurn> turn = seat.turn();
         if (turn.isPresent()) {
-            fitness.lastingProblem().filter(_ -> duty.readsMember()).ifPresent(turn.get()::stop);
+            fitness.lastingProblem()
+                    .filter(_ -> duty.needs() == Needs.FIT_MEMBER)
+                    .ifPresent(turn.get()::stop);
             return false;
         }
         reader.board()
@@ -83,7 +86,7 @@ final class Seats {
             seat.noteTaken();
             return false;
         }
-        if (!seat.isItsTurn(fitness.waitBeforeClaiming()
+        if (!seat.isItsTurn(fitness.waitBeforeClaiming(duty.needs() == Needs.NEARBY_PRIMARY)
                 .plus(WAIT_PER_RUNNING_TURN.multipliedBy(running().size())))) {
             return true;
         }

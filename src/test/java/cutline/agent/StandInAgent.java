@@ -2,6 +2,7 @@ package cutline.agent;
 
 import com.mongodb.MongoException;
 import cutline.agent.Duties.Duty;
+import cutline.agent.Duties.Needs;
 import cutline.base.Clock;
 import cutline.base.SystemClock;
 import cutline.control.AgentInfo;
@@ -88,10 +89,10 @@ final class StandInAgent implements AutoCloseable {
 
     private static Map<Duty, Supplier<Job>> duties(Board board) {
         Map<Duty, Supplier<Job>> duties = new HashMap<>();
-        duties.put(new Duty(Lease.LOG, null, true), () -> StandInAgent::work);
-        duties.put(new Duty(Lease.COMPACTION, null, false), () -> StandInAgent::work);
+        duties.put(new Duty(Lease.LOG, null, Needs.FIT_MEMBER), () -> StandInAgent::work);
+        duties.put(new Duty(Lease.COMPACTION, null, Needs.NOTHING), () -> StandInAgent::work);
         if (board.operation() != null) {
-            duties.put(new Duty(board.operation().id(), null, true), () -> StandInAgent::work);
+            duties.put(new Duty(board.operation().id(), null, Needs.FIT_MEMBER), () -> StandInAgent::work);
         }
         return duties;
     }
