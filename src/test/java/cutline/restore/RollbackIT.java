@@ -54,6 +54,12 @@ class RollbackIT {
                 .longValue();
         cluster.assertHolds(good);
         assertThat(read).isBetween(good.bytes() + 1, good.bytes() * 3 / 2);
+
+        // The only record of these collections is the log of that load, whose full slices were stored side by side.
+        Snapshot loaded = cluster.remember();
+        Menagerie.insert(cluster.client(), "newer", "things", 1, _ -> "{}");
+        cluster.restore(loaded);
+        cluster.assertHolds(good);
     }
 
     /** Leaves the test time to step in. */
