@@ -30,7 +30,7 @@ import org.bson.BsonTimestamp;
 import org.bson.Document;
 
 /**
- * Writers, migrations and backups run side by side while the DDL deck is played. The seed fixes each thread's choices,
+ * Writers, migrations, backups and {@code verify} run side by side while the DDL deck is played. The seed fixes each thread's choices,
  * but not how the threads interleave.
  */
 final class MixedWorkload {
@@ -108,6 +108,7 @@ final class MixedWorkload {
             } else if (i == MOST_CARDS_BEFORE_A_BACKUP) {
                 Await.until(
                         "the first backup", () -> backedUp || threads.getLast().isDone());
+                threads.add(repeat(() -> sandbox.cli().json("verify"), Duration.ofSeconds(1)));
             }
             boolean restorable = backedUp;
             writeTimes.clear();

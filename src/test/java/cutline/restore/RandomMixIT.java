@@ -8,6 +8,7 @@ import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.base.ClusterTime;
 import cutline.kit.Lab;
+import cutline.lab.judge.Contents;
 import cutline.lab.judge.Judge;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Cli;
@@ -21,9 +22,12 @@ import cutline.store.StoreAddress;
 import cutline.store.Stores;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.bson.Document;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -40,6 +44,7 @@ class RandomMixIT {
     static final Lab LAB = new Lab();
 
     private static final int FOLDS_PER_MOMENT = 20;
+    private static final String NEWEST_VERSION = "8.3.7";
 
     private final List<String> differences = new ArrayList<>();
 
@@ -88,15 +93,20 @@ class RandomMixIT {
 
         // Rewinds come first, as nothing that a load has replaced can be rewound in place.
         Collections.shuffle(moments, random);
+        moments.subList(0, count / 3).forEach(moment -> restoreDatabase(source, moment, random, "rewind"));
         moments.forEach(moment -> restore(source, moment, "--method", "rewind"));
         unseen.subList(0, count / 3).forEach(time -> compareRoutes(source, time));
         moments.forEach(moment -> restore(source, moment, "--method", "load"));
+        moments.subList(0, count / 3).forEach(moment -> restoreDatabase(source, moment, random, "load"));
+        if (!hasConfigShard(seed, version)) {
+            moments.subList(0, count / 3).forEach(moment -> restore(source, moment, "--method", "files"));
+        }
         source.destroyCluster();
 
         Sandbox target = LAB.sandbox(otherShape(seed)
                 .members(1)
                 .prefix("other-")
-                .version(version)
+                .version(random.nextBoolean() ? version : NEWEST_VERSION)
                 .mongodArguments("--setParameter=ttlMonitorEnabled=false"));
         moments.subList(0, count / 3).forEach(moment -> restore(target, moment, new Restoring(source).asSource()));
         assertThat(differences).isEmpty();
@@ -104,7 +114,11 @@ class RandomMixIT {
 
     private static ClusterSpec sourceShape(int seed, String version) {
         ClusterSpec spec = ClusterSpec.sharded(2);
-        return seed % 2 == 0 && !version.startsWith("7") ? spec.configShard() : spec;
+        return hasConfigShard(seed, version) ? spec.configShard() : spec;
+    }
+
+    private static boolean hasConfigShard(int seed, String version) {
+        return seed % 2 == 0 && !version.startsWith("7");
     }
 
     private static ClusterSpec otherShape(int seed) {
@@ -137,18 +151,29 @@ class RandomMixIT {
         restore(source, time, judge -> judge.compare(rewound), "--method", "load");
     }
 
+    /** One database goes back, and the others stay as they are. */
+    private void restoreDatabase(Sandbox source, Moment moment, Random random, String method) {
+        String db = random.nextBoolean() ? "shop" : Menagerie.DB;
+        Predicate<String> inside = namespace -> namespace.startsWith(db + ".");
+        Map<String, Contents> expected = new HashMap<>(
+                new Restoring(source).judge().now().only(inside.negate()).namespaces());
+        expected.putAll(moment.data().only(inside).namespaces());
+        Snapshot mixed = new Snapshot(moment.data().time(), expected);
+        restore(source, ClusterTime.of(mixed.time()), judge -> judge.compare(mixed), "--method", method, "--only", db);
+    }
+
     private void restore(Sandbox target, Moment moment, String... options) {
         Snapshot data = target.cluster().routers().isEmpty() ? moment.data().withoutShardKeys() : moment.data();
         restore(
                 target,
                 ClusterTime.of(data.time()),
                 judge -> Iterables.concat(judge.compare(data), moment.accounts().differencesTo(judge.accounts())),
-                options);
+                ObjectArrays.concat("--users", options));
     }
 
     /** It goes on after a difference, because a run takes minutes and cannot be repeated exactly. */
     private void restore(Sandbox target, ClusterTime time, Function<Judge, Iterable<String>> check, String... options) {
-        String[] always = {"restore", "--time", time.toString(), "--yes", "--json", "--users"};
+        String[] always = {"restore", "--time", time.toString(), "--yes", "--json"};
         Cli.Result result = target.cli().run(ObjectArrays.concat(always, options, String.class));
         List<String> found = new ArrayList<>();
         if (result.status() == 0) {
