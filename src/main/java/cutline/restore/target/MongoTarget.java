@@ -1,5 +1,6 @@
 package cutline.restore.target;
 
+import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
@@ -8,6 +9,8 @@ import cutline.mongo.NoOp;
 import cutline.mongo.Server;
 import cutline.restore.plan.Name;
 import cutline.restore.steps.Target;
+import dev.failsafe.Failsafe;
+import dev.failsafe.RetryPolicy;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -18,13 +21,16 @@ import java.util.UUID;
 import java.util.function.Predicate;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The real {@link Target}. */
 public record MongoTarget(Hosts hosts) implements Target {
-    private static final Logger LOG = LoggerFactory.getLogger(MongoTarget.class);
-    private static final Duration TIME_TO_FINISH = Duration.ofSeconds(2);
+    private static final RetryPolicy<Object> AFTER_AN_EARLIER_REQUEST = RetryPolicy.builder()
+            .handleIf(thrown ->
+                    thrown instanceof MongoException e && e.getCode() == ErrorCodes.CONFLICTING_OPERATION_IN_PROGRESS)
+            .withDelay(Duration.ofMillis(200))
+            .withMaxAttempts(-1)
+            .withMaxDuration(Duration.ofSeconds(30))
+            .build();
 
     @Override
     public int parallelism() {
@@ -40,29 +46,15 @@ public record MongoTarget(Hosts hosts) implements Target {
 
     @Override
     public void blockWrites(boolean blocked) {
-        Thread usher = Thread.startVirtualThread(blocked ? this::abortIdleTransactions : () -> {});
+        // Also for lifting it: that has to wait for an earlier leader's request to set it.
+        List<Usher> ushers =
+                Parallel.map(hosts.dataGroups().size(), hosts.dataGroups(), group -> Usher.start(group, blocked));
         try {
-            hosts.router().send(Server.ADMIN, Fields.of("setUserWriteBlockMode", 1, "global", blocked));
+            Failsafe.with(AFTER_AN_EARLIER_REQUEST)
+                    .get(() -> hosts.router()
+                            .send(Server.ADMIN, Fields.of("setUserWriteBlockMode", 1, "global", blocked)));
         } finally {
-            usher.interrupt();
-        }
-    }
-
-    /**
-     * The block waits for open transactions, and all other writes queue behind it. One that is idle on a shard may be in
-     * such a queue on another, and so never end.
-     */
-    private void abortIdleTransactions() {
-        try {
-            while (true) {
-                Thread.sleep(TIME_TO_FINISH);
-                Parallel.forEach(
-                        Hosts.SIDE_BY_SIDE,
-                        hosts.dataGroups(),
-                        group -> Sessions.abortTransactions(group, Fields.of("active", false)));
-            }
-        } catch (InterruptedException | RuntimeException e) {
-            LOG.debug("stopped ending transactions", e);
+            ushers.forEach(Usher::close);
         }
     }
 

@@ -11,15 +11,26 @@ public final class Sessions {
 
     /** Aborts the transactions whose {@code $currentOp} entry matches. A prepared one is left to its coordinator. */
     public static void abortTransactions(Endpoint group, BsonDocument match) {
+        BsonDocument unprepared = Fields.of(
+                "transaction.parameters.autocommit",
+                false,
+                "transaction.timePreparedMicros",
+                Fields.of("$exists", false));
+        end(group, operations(group, Fields.of("$and", List.of(unprepared, match))));
+    }
+
+    /** The entries of {@code $currentOp} that match, those of idle transactions included. */
+    static List<BsonDocument> operations(Endpoint group, BsonDocument match) {
         List<BsonDocument> pipeline = List.of(
-                Fields.of("$currentOp", Fields.of("allUsers", true, "idleSessions", true)),
-                Fields.of("$match", Fields.of("transaction.parameters.autocommit", false)),
-                Fields.of("$match", Fields.of("transaction.timePreparedMicros", Fields.of("$exists", false))),
-                Fields.of("$match", match));
-        List<BsonDocument> sessions =
-                group.all(Server.ADMIN, Fields.of("aggregate", 1, "pipeline", pipeline, "cursor", Fields.of())).stream()
-                        .map(operation -> Fields.of("lsid", owner(operation.getDocument("lsid"))))
-                        .toList();
+                Fields.of("$currentOp", Fields.of("allUsers", true, "idleSessions", true)), Fields.of("$match", match));
+        return group.all(Server.ADMIN, Fields.of("aggregate", 1, "pipeline", pipeline, "cursor", Fields.of()));
+    }
+
+    static void end(Endpoint group, List<BsonDocument> operations) {
+        List<BsonDocument> sessions = operations.stream()
+                .filter(operation -> operation.isDocument("lsid"))
+                .map(operation -> Fields.of("lsid", owner(operation.getDocument("lsid"))))
+                .toList();
         // An empty list of patterns would end every session.
         if (!sessions.isEmpty()) {
             group.run(Server.ADMIN, Fields.of("killAllSessionsByPattern", sessions));
