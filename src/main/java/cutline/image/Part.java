@@ -50,11 +50,7 @@ sealed interface Part {
             AtomicLong ordinal = new AtomicLong(copying.committed.versions());
             Scanner.Sink sink = chunker.sink(source, ordinal::getAndIncrement, List::of);
             RecordRange.of(copying.scanner, source).map(RecordWalk::new).ifPresent(walk -> {
-                if (copying.scanner.readsAtSnapshot(source)) {
-                    copying.scanner.scan(source, walk, batchSize(copying, size), sink);
-                } else {
-                    new UntimedScan(copying.scanner, source).scan(walk, batchSize(copying, size), sink);
-                }
+                copying.scanner.scan(source, walk, batchSize(copying, size), sink);
             });
             copying.requireSameRecordIds();
             chunker.end(IdRange.allCopied(source.uuid()));

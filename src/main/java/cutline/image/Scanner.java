@@ -41,6 +41,10 @@ record Scanner(Snapshots snapshots, Retries retries, Release release, Clock cloc
 
     /** Returns when the walk is done or the collection has been dropped. */
     void scan(Source source, Walk walk, BatchSize batchSize, Sink sink) {
+        if (!readsAtSnapshot(source)) {
+            new UntimedScan(this, source).scan(walk, batchSize, sink);
+            return;
+        }
         boolean exists = true;
         while (exists && !walk.isDone()) {
             exists = attempt(source, () -> readPiece(source, walk, batchSize, sink))
@@ -58,7 +62,7 @@ record Scanner(Snapshots snapshots, Retries retries, Release release, Clock cloc
                 .orElse(List.of());
     }
 
-    boolean readsAtSnapshot(Source source) {
+    private boolean readsAtSnapshot(Source source) {
         return !source.capped() || release.readsCappedAtSnapshot();
     }
 

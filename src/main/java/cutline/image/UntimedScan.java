@@ -59,7 +59,11 @@ record UntimedScan(Scanner scanner, Source source) {
         batchSize.learn(
                 reading.batch().size(),
                 reading.batch().stream().mapToLong(bytes -> bytes.length).sum());
-        walk.advance(Lists.transform(reading.batch(), RawDocument::of), reading.reply(), reading.more());
+        List<RawDocument> batch = Lists.transform(reading.batch(), RawDocument::of);
+        if (walk.advance(batch, reading.reply(), reading.more()).size() < batch.size()) {
+            Key repeated = keyOf(reading.batch().getFirst()); // A walk by id starts at the last one that it read.
+            piece.removeIf(dated -> keyOf(dated.document()).equals(repeated));
+        }
         return piece;
     }
 

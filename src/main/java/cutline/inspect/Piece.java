@@ -36,7 +36,7 @@ record Piece(ClusterAt cluster, CollectionAt collection, Part part, KeyRange ran
     }
 
     Cursor<Folded> inLoadOrder() {
-        return collection.isCapped() ? InsertionOrder.of(documents()) : documents();
+        return collection.keepsInsertionOrder() ? InsertionOrder.of(documents()) : documents();
     }
 
     private static List<Piece> cut(ClusterAt cluster, CollectionAt collection) {
@@ -48,7 +48,7 @@ record Piece(ClusterAt cluster, CollectionAt collection, Part part, KeyRange ran
 
     private static List<KeyRange> ranges(ClusterAt cluster, CollectionAt collection, Part part) {
         KeyRange whole = KeyRange.of(part.uuid());
-        if (collection.isCapped()) {
+        if (collection.keepsInsertionOrder()) {
             return List.of(whole);
         }
         long bytes = Math.max(LEAST_BYTES, cluster.estimateBytes(part) / MOST_IN_A_PART);

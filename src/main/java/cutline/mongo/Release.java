@@ -46,6 +46,11 @@ public record Release(int major, int minor, int patch) {
         return major >= 8;
     }
 
+    /** From 8.0 a shard will not do it alone. Before that, a router cannot pass it on through the write block. */
+    public boolean convertsToCappedByRouter() {
+        return major >= 8;
+    }
+
     private boolean resumesScans() {
         return major == 7
                 ? patch >= FIRST_SOUND_7_0

@@ -47,6 +47,7 @@ class RandomMixIT {
     private static final String NEWEST_VERSION = "8.3.7";
 
     private final List<String> differences = new ArrayList<>();
+    private boolean upgraded;
 
     @Test
     void oneShortRun() {
@@ -98,27 +99,26 @@ class RandomMixIT {
         unseen.subList(0, count / 3).forEach(time -> compareRoutes(source, time));
         moments.forEach(moment -> restore(source, moment, "--method", "load"));
         moments.subList(0, count / 3).forEach(moment -> restoreDatabase(source, moment, random, "load"));
-        if (!hasConfigShard(seed, version)) {
-            moments.subList(0, count / 3).forEach(moment -> restore(source, moment, "--method", "files"));
-        }
         source.destroyCluster();
 
+        upgraded = random.nextBoolean() && !version.equals(NEWEST_VERSION);
         Sandbox target = LAB.sandbox(otherShape(seed)
                 .members(1)
                 .prefix("other-")
-                .version(random.nextBoolean() ? version : NEWEST_VERSION)
+                .version(upgraded ? NEWEST_VERSION : version)
                 .mongodArguments("--setParameter=ttlMonitorEnabled=false"));
         moments.subList(0, count / 3).forEach(moment -> restore(target, moment, new Restoring(source).asSource()));
+        // Not on the source, whose members would come back from it with TTL expiry running.
+        if (!target.cluster().routers().isEmpty()) {
+            String[] byFiles = ObjectArrays.concat("--method=files", new Restoring(source).asSource());
+            moments.reversed().subList(0, count / 3).forEach(moment -> restore(target, moment, byFiles));
+        }
         assertThat(differences).isEmpty();
     }
 
     private static ClusterSpec sourceShape(int seed, String version) {
         ClusterSpec spec = ClusterSpec.sharded(2);
-        return hasConfigShard(seed, version) ? spec.configShard() : spec;
-    }
-
-    private static boolean hasConfigShard(int seed, String version) {
-        return seed % 2 == 0 && !version.startsWith("7");
+        return seed % 2 == 0 && !version.startsWith("7") ? spec.configShard() : spec;
     }
 
     private static ClusterSpec otherShape(int seed) {
@@ -167,8 +167,16 @@ class RandomMixIT {
         restore(
                 target,
                 ClusterTime.of(data.time()),
-                judge -> Iterables.concat(judge.compare(data), moment.accounts().differencesTo(judge.accounts())),
+                judge ->
+                        Iterables.concat(compare(data, judge), moment.accounts().differencesTo(judge.accounts())),
                 ObjectArrays.concat("--users", options));
+    }
+
+    /** A collation takes the version of the target's library. */
+    private List<String> compare(Snapshot expected, Judge judge) {
+        return upgraded
+                ? expected.withoutCollationVersions().differencesTo(judge.now().withoutCollationVersions())
+                : judge.compare(expected);
     }
 
     /** It goes on after a difference, because a run takes minutes and cannot be repeated exactly. */

@@ -17,6 +17,9 @@ record Rarities(MongoClient client) {
         run("{create: 'shrunk', capped: true, size: 100000}");
         insert("shrunk", 50, i -> "{_id: %d, pad: '%s'}".formatted(-i, "z".repeat(200)));
         run("{collMod: 'shrunk', cappedSize: 4096, cappedMax: 5}");
+        run("{create: 'ring', clusteredIndex: {key: {_id: 1}, unique: true}, collation: {locale: 'de'}}");
+        run("{convertToCapped: 'ring', size: 4096}");
+        insert("ring", 6, i -> "{_id: '%s'}".formatted("zaYbXc".charAt(i)));
     }
 
     private void shardKeys() {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.bson.BsonTimestamp;
 import org.bson.RawBsonDocument;
 import org.bson.codecs.Codec;
@@ -52,13 +53,23 @@ public record Snapshot(BsonTimestamp time, Map<String, Contents> namespaces) {
                 fact -> !(fact.getKey().startsWith(INDEX) && fact.getValue().equals(DISPUTED)));
     }
 
+    /** For comparing servers that were built with different collation libraries. */
+    public Snapshot withoutCollationVersions() {
+        return withFacts(
+                facts -> Maps.transformValues(facts, fact -> fact.replaceAll(", \"version\": \"[0-9.]+\"", "")));
+    }
+
     private Snapshot keeping(Predicate<Map.Entry<String, String>> fact) {
+        return withFacts(facts -> Maps.filterEntries(facts, fact::test));
+    }
+
+    private Snapshot withFacts(UnaryOperator<Map<String, String>> change) {
         return new Snapshot(
                 time,
                 Map.copyOf(Maps.transformValues(
                         namespaces,
                         contents -> new Contents(
-                                Maps.filterEntries(contents.facts(), fact::test),
+                                change.apply(contents.facts()),
                                 contents.count(),
                                 contents.bytes(),
                                 contents.digest(),

@@ -34,7 +34,7 @@ final class Batches implements Cursor<List<byte[]>> {
     }
 
     static Batches of(ClusterAt past, CollectionAt collection, Part part, Open from) {
-        if (collection.isCapped()) {
+        if (collection.keepsInsertionOrder()) {
             return new Batches(InsertionOrder.of(past.documents(collection, part)), true, from);
         }
         KeyRange all = KeyRange.of(part.uuid());

@@ -24,7 +24,7 @@ final class Pipeline implements AutoCloseable {
 
     /** A capped collection takes its documents in order, so it is filled one batch at a time, and never resumed. */
     Pipeline(StagingCopy copy, FillTracker tracker) {
-        boolean inOrder = copy.planned().source().isCapped();
+        boolean inOrder = copy.planned().source().keepsInsertionOrder();
         this.barrier = new Barrier(copy.group());
         this.inserts = new InFlight<>(inOrder ? 1 : BATCHES_AHEAD, this::acknowledged);
         this.barriers = new InFlight<>(BARRIERS_AT_ONCE, inOrder ? _ -> {} : tracker::reached);

@@ -4,6 +4,7 @@ import cutline.base.Parallel;
 import cutline.bson.Fields;
 import cutline.bson.ShardKey;
 import cutline.mongo.ErrorCodes;
+import cutline.mongo.Release;
 import cutline.mongo.Server;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Chunk;
@@ -74,6 +75,10 @@ final class Stager {
         Name staging = collection.staging(job.operation());
         BsonDocument create = Fields.of("create", staging.visible().collection());
         create.putAll(options(collection.source()));
+        if (collection.source().isCapped() && !collection.source().keepsInsertionOrder()) {
+            createClusteredCapped(staging, create);
+            return;
+        }
         if (!collection.isSharded()) {
             create(staging, create);
             return;
@@ -94,6 +99,27 @@ final class Stager {
         // The cluster keeps no record of a new unsharded collection, so there is nothing for a router to coordinate.
         Endpoint endpoint = staging.holdsBuckets() ? hosts.router() : hosts.homeOf(staging.db());
         Rejected.unless(() -> endpoint.change(staging.db(), create), ErrorCodes.NAMESPACE_EXISTS);
+    }
+
+    /** Only a conversion makes these. That is done under another name, so that a late one cannot replace a filled copy. */
+    private void createClusteredCapped(Name staging, BsonDocument create) {
+        Name mould = new Name(staging.db(), staging.collection() + ".mould");
+        create.keySet().removeAll(List.of("capped", "size"));
+        create.putAll(Fields.of("create", mould.collection()));
+        create(mould, create);
+        Endpoint router = hosts.router();
+        Endpoint home = hosts.homeOf(mould.db());
+        Endpoint converter = Release.of(home.server()).convertsToCappedByRouter() ? router : home;
+        converter.change(mould.db(), Fields.of("convertToCapped", mould.collection(), "size", NO_CAP));
+        BsonDocument rename = Fields.of("renameCollection", mould, "to", staging);
+        if (!Rejected.unless(
+                () -> router.change(Server.ADMIN, rename),
+                ErrorCodes.NAMESPACE_EXISTS,
+                ErrorCodes.NAMESPACE_NOT_FOUND)) {
+            Rejected.unless(
+                    () -> router.change(mould.db(), Fields.of("drop", mould.collection())),
+                    ErrorCodes.NAMESPACE_NOT_FOUND);
+        }
     }
 
     /** Zones that cover every value give exactly those ranges on those shards, and no migration runs. */

@@ -68,7 +68,8 @@ record StagingCopy(Assignment job, Endpoint group, Planned planned, UUID uuid) {
         long batchSize = Math.max(1, READ_BYTES / Math.max(1, expected.bytes() / Math.max(1, expected.documents())));
         BsonDocument find =
                 command("find").append("hint", Fields.of("$natural", 1)).append("batchSize", new BsonInt64(batchSize));
-        Fingerprint found = Fingerprint.of(visitor -> group.scan(name().db(), find, visitor), source().isCapped());
+        Fingerprint found =
+                Fingerprint.of(visitor -> group.scan(name().db(), find, visitor), source().keepsInsertionOrder());
         if (!found.equals(expected)) {
             throw new Failure("the staging copy of " + planned.name() + " differs from the backup: it holds "
                     + found.documents() + " documents of " + found.bytes() + " bytes, and should hold "

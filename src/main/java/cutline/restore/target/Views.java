@@ -15,6 +15,7 @@ import java.util.Set;
 import org.bson.BsonDocument;
 import org.bson.BsonNull;
 import org.bson.BsonString;
+import org.bson.BsonValue;
 
 /**
  * Brings the target's views to the blueprint. A late {@code drop} of a view would remove a restored collection that has
@@ -22,6 +23,7 @@ import org.bson.BsonString;
  */
 record Views(Hosts hosts, Blueprint blueprint, String operation, Runnable stillLeading) {
     static final String TABLE = "system.views";
+    private static final String COLLATION = "collation";
 
     /** Removes the views that did not exist, which frees their names. */
     void removeSurplus() {
@@ -38,13 +40,21 @@ record Views(Hosts hosts, Blueprint blueprint, String operation, Runnable stillL
         Map<Name, BsonDocument> present = present();
         Map<Name, BsonDocument> absent = new HashMap<>();
         blueprint.views().forEach((name, view) -> {
-            if (!present.containsKey(name)) {
-                absent.put(name, Indexes.withoutCollationVersion(view.options()));
-            } else if (!identified(name, view.definition())
-                    .toJson()
-                    .equals(present.get(name).toJson())) {
-                replace(name, view.definition());
+            BsonDocument namesake = present.get(name);
+            if (namesake != null && meaning(namesake).equals(meaning(view.definition()))) {
+                return;
             }
+            if (namesake != null && collation(namesake).equals(collation(view.definition()))) {
+                // The target's own version of the collation: with another, it refuses to list the database.
+                BsonDocument definition = view.definition().clone();
+                definition.computeIfPresent(COLLATION, (_, _) -> namesake.get(COLLATION));
+                replace(name, definition);
+                return;
+            }
+            if (namesake != null) {
+                remove(name);
+            }
+            absent.put(name, Indexes.withoutCollationVersion(view.options()));
         });
         absent.forEach(this::create);
         for (Planned collection : blueprint.collections()) {
@@ -70,12 +80,18 @@ record Views(Hosts hosts, Blueprint blueprint, String operation, Runnable stillL
 
     /** As text, because the order of a pipeline's fields counts. */
     private static String meaning(BsonDocument options) {
-        BsonDocument portable = Indexes.withoutCollationVersion(options);
-        BsonDocument meaning = new BsonDocument();
-        for (String field : List.of("viewOn", "pipeline", "collation")) {
-            meaning.put(field, portable.get(field, BsonNull.VALUE));
-        }
-        return meaning.toJson();
+        return Fields.of(
+                        "on",
+                        options.get("viewOn", BsonNull.VALUE),
+                        "by",
+                        options.get("pipeline", BsonNull.VALUE),
+                        COLLATION,
+                        collation(options))
+                .toJson();
+    }
+
+    private static BsonValue collation(BsonDocument options) {
+        return Indexes.withoutCollationVersion(options).get(COLLATION, BsonNull.VALUE);
     }
 
     Set<Name> wantedNames() {

@@ -1,0 +1,41 @@
+package cutline.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import cutline.kit.Lab;
+import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Sandbox;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** The tested 7.0 and 8.3 are built with different versions of the collation library. */
+class OtherCollationLibraryIT {
+    @RegisterExtension
+    static final Lab LAB = new Lab();
+
+    private static final String VIEW = "{create: '%s', viewOn: 'c', pipeline: [%s], collation: {locale: '%s'}}";
+
+    @Test
+    void viewsThatTheTargetAlreadyHasTakeItsVersion() {
+        Sandbox old = LAB.sandbox(ClusterSpec.replicaSet().members(1).version("7.0.34"));
+        Restoring source = new Restoring(old);
+        Restoring target = new Restoring(
+                LAB.sandbox(ClusterSpec.replicaSet().members(1).prefix("new-").version("8.3.7")));
+        for (String name : new String[] {"same", "otherPipeline", "otherLocale"}) {
+            Menagerie.run(source.client(), "db", VIEW.formatted(name, "", "fr"));
+        }
+        Menagerie.run(target.client(), "db", VIEW.formatted("same", "", "fr"));
+        Menagerie.run(target.client(), "db", VIEW.formatted("otherPipeline", "{$limit: 1}", "fr"));
+        Menagerie.run(target.client(), "db", VIEW.formatted("otherLocale", "", "de"));
+        old.init();
+        old.cli().json("backup");
+        Snapshot good = source.remember();
+
+        target.restore(good, source.asSource());
+
+        assertThat(good.withoutCollationVersions()
+                        .differencesTo(target.judge().now().withoutCollationVersions()))
+                .isEmpty();
+    }
+}
