@@ -44,7 +44,7 @@ final class Draft {
             workload.load(blueprint.placement().targetOf(part.shard()), sizes.of(part));
             total = total.plus(sizes.of(part));
         }
-        workload.swap();
+        workload.stage(collection.isSharded());
         account(collection.name());
         lines.add(new Line(collection.name().visible(), Action.LOAD, total.documents(), total.bytes(), why));
     }
@@ -62,7 +62,7 @@ final class Draft {
             details.addAll(indexWork(collection.indexChanges(part.shard()), part));
         }
         if (collection.isRenamed()) {
-            workload.swap();
+            workload.swap(collection.wanted().isSharded());
             details.add("rename back from " + collection.name());
         }
         account(collection.name());
@@ -83,7 +83,7 @@ final class Draft {
                 .filter(name -> name.ordinary() && isSurplus(name))
                 .toList()
                 .forEach(name -> {
-                    workload.swap();
+                    workload.swap(false);
                     account(name);
                     lines.add(new Line(name.visible(), Action.DROP, 0, 0, "it did not exist then"));
                 });

@@ -8,7 +8,7 @@ import java.util.Map;
 final class Workload {
     // For one shard, fitted to the runs in docs/rewind.md. The choice of route depends only on the ratios.
     private static final double LOADED_BYTES_PER_SECOND = 100e6;
-    private static final double REWRITTEN_BYTES_PER_SECOND = 35e6;
+    private static final double REWRITTEN_BYTES_PER_SECOND = 28e6;
     private static final double INDEXED_BYTES_PER_SECOND = 300e6;
     private static final double DECODED_BYTES_PER_SECOND = 300e6;
     /** Looking a document up decodes its whole block. */
@@ -16,15 +16,25 @@ final class Workload {
     /** A document costs as much as this many more bytes of it would. */
     private static final long DOCUMENT_OVERHEAD_BYTES = 1000;
 
-    private static final double SECONDS_PER_SWAP = 0.15;
+    // The config group has no part in an unsharded collection's staging or renaming.
+    private static final double SECONDS_TO_STAGE_SHARDED = 0.15;
+    private static final double SECONDS_TO_SWAP_SHARDED = 0.15;
+    private static final double SECONDS_TO_STAGE = 0.02;
+    private static final double SECONDS_TO_SWAP = 0.002;
+
+    /** Each damaged collection takes a lookup and a transaction of its own. */
+    private static final double SECONDS_TO_VISIT = 0.005;
+
     private static final double SECONDS_TO_START = 2;
+    private static final double SECONDS_TO_BEGIN_STAGING = 0.3;
     private static final double SECONDS_TO_BLOCK_AND_PROVE = 1;
     private static final int MILLIS_IN_SECOND = 1000;
 
     private final Map<String, Double> secondsBeside = new HashMap<>();
     private final Map<String, Double> secondsLive = new HashMap<>();
     private final Map<String, Long> stagedBytes = new HashMap<>();
-    private int swaps;
+    private double secondsStaging;
+    private double secondsSwapping;
 
     void load(String shard, Amount amount) {
         secondsBeside.merge(shard, weight(amount) / LOADED_BYTES_PER_SECOND, Double::sum);
@@ -37,16 +47,23 @@ final class Workload {
 
     void rewrite(String shard, Amount amount, Amount among) {
         decode(shard, Math.min(amount.documents() * BLOCK_BYTES, among.bytes()));
-        secondsLive.merge(shard, weight(amount) / REWRITTEN_BYTES_PER_SECOND, Double::sum);
+        if (amount.documents() > 0) {
+            secondsLive.merge(shard, SECONDS_TO_VISIT + weight(amount) / REWRITTEN_BYTES_PER_SECOND, Double::sum);
+        }
     }
 
     void buildIndexes(String shard, Amount amount) {
         secondsLive.merge(shard, weight(amount) / INDEXED_BYTES_PER_SECOND, Double::sum);
     }
 
+    void stage(boolean sharded) {
+        secondsStaging += sharded ? SECONDS_TO_STAGE_SHARDED : SECONDS_TO_STAGE;
+        swap(sharded);
+    }
+
     /** A rename or drop. */
-    void swap() {
-        swaps++;
+    void swap(boolean sharded) {
+        secondsSwapping += sharded ? SECONDS_TO_SWAP_SHARDED : SECONDS_TO_SWAP;
     }
 
     long diskBytes() {
@@ -55,11 +72,12 @@ final class Workload {
 
     /** While live data is changing. */
     Duration live() {
-        return duration(SECONDS_TO_BLOCK_AND_PROVE + swaps * SECONDS_PER_SWAP + busiest(secondsLive));
+        return duration(SECONDS_TO_BLOCK_AND_PROVE + secondsSwapping + busiest(secondsLive));
     }
 
     Duration total() {
-        return live().plus(duration(SECONDS_TO_START + swaps * SECONDS_PER_SWAP + busiest(secondsBeside)));
+        double staging = secondsStaging == 0 ? 0 : SECONDS_TO_BEGIN_STAGING + secondsStaging;
+        return live().plus(duration(SECONDS_TO_START + staging + busiest(secondsBeside)));
     }
 
     private static long weight(Amount amount) {
