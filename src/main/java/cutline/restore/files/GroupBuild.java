@@ -18,7 +18,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.bson.BsonDocument;
 
 /** A shard's holder sets its members building, and vouches for the result once every one of them is back with it. */
 final class GroupBuild {
@@ -77,23 +76,24 @@ final class GroupBuild {
      */
     private Optional<FillProgress> confirm() {
         List<String> hosts = Roster.of(primary).hosts();
-        List<Optional<BsonDocument>> results = Parallel.map(hosts.size(), hosts, this::resultOn);
-        if (results.contains(Optional.empty())) {
+        List<FillProgress> results = Parallel.map(hosts.size(), hosts, this::resultOn).stream()
+                .flatMap(Optional::stream)
+                .toList();
+        if (results.size() < hosts.size()) {
             return Optional.empty();
         }
-        if (results.stream().distinct().count() > 1) {
+        if (!results.stream().allMatch(results.getFirst()::hasSameResultAs)) {
             throw new Failure("the members built different files");
         }
-        return results.getFirst()
-                .filter(_ -> tripwire.arm(primary))
-                .map(saved -> Records.fromDocument(saved, FillProgress.class));
+        return tripwire.arm(primary) ? Optional.of(results.getFirst()) : Optional.empty();
     }
 
-    private Optional<BsonDocument> resultOn(String host) {
+    private Optional<FillProgress> resultOn(String host) {
         try {
             return tripwire.on(job.site().member().connector().direct(host))
                     .filter(Tripwire.Mark::built)
-                    .map(Tripwire.Mark::progress);
+                    .map(Tripwire.Mark::progress)
+                    .map(saved -> Records.fromDocument(saved, FillProgress.class));
         } catch (MongoException away) {
             return Optional.empty();
         }
