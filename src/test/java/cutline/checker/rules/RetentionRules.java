@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.bson.BsonTimestamp;
 
 /** A time is confirmed once a backup is done at it or later, or a list shows it. It must then stay until it expires. */
@@ -26,6 +28,7 @@ final class RetentionRules {
     private final Verdict verdict;
     private final Duration retain;
     private final List<Command> lists;
+    private final Set<BsonTimestamp> listedCuts;
     private final List<Operation> backups;
     private final Map<BsonTimestamp, Instant> confirmed = new HashMap<>();
 
@@ -34,6 +37,11 @@ final class RetentionRules {
         this.verdict = verdict;
         this.retain = retain;
         lists = history.answers("list");
+        listedCuts = lists.stream()
+                .flatMap(list -> list.rows("backups").stream())
+                .filter(row -> Command.text(row, "state").equals("done"))
+                .map(row -> Times.parse(Command.text(row, "time")))
+                .collect(Collectors.toSet());
         backups = history.all(Operation.class).stream()
                 .filter(operation ->
                         operation.isDone() && operation.request().verb().equals("backup"))
@@ -87,12 +95,21 @@ final class RetentionRules {
     /** The floor never passes the last good backup. */
     private boolean isRetained(BsonTimestamp time, Command command) {
         return Times.second(time).isAfter(command.ended().minus(retain).plus(CLOCK_SLACK))
-                || history.all(Command.class).stream()
-                        .filter(other ->
-                                other.verb().equals("backup") && other.started().isBefore(command.ended()))
-                        .allMatch(request -> backups.stream()
-                                .anyMatch(backup ->
-                                        backup.request().equals(request) && !Times.isBefore(time, cut(backup))));
+                || (noBackupAskedForAfter(time, command) && noneOfTheAgentsOwnAfter(time, command));
+    }
+
+    private boolean noBackupAskedForAfter(BsonTimestamp time, Command command) {
+        return history.all(Command.class).stream()
+                .filter(other ->
+                        other.verb().equals("backup") && other.started().isBefore(command.ended()))
+                .allMatch(request -> backups.stream()
+                        .anyMatch(backup -> backup.request().equals(request) && !Times.isBefore(time, cut(backup))));
+    }
+
+    /** The agents back up unasked after a restore by files, which only {@code list} shows. */
+    private boolean noneOfTheAgentsOwnAfter(BsonTimestamp time, Command command) {
+        return listedCuts.stream()
+                .noneMatch(cut -> Times.isBefore(time, cut) && Times.second(cut).isBefore(command.ended()));
     }
 
     private void checkList(Command list) {
