@@ -110,11 +110,16 @@ public final class NodeFaults {
     private boolean isWell(Node member) {
         Optional<String> crash = rig.crashOf(member);
         if (crash.isPresent()) {
-            history.add(new Crash(member.name(), crash.get(), hadOldDisk.remove(member)));
+            history.add(new Crash(member.name(), crash.get(), hadOldDisk.contains(member)));
             emptyDisk(member);
         }
         rig.sandbox().agent(member).start();
-        return member.isPrimary() || member.isSecondary();
+        boolean serves = member.isPrimary() || member.isSecondary();
+        if (!serves && hadOldDisk.contains(member) && rig.isTooStale(member)) {
+            history.note(member + " is too stale for MongoDB to catch it up, so it gets an empty disk");
+            emptyDisk(member);
+        }
+        return serves;
     }
 
     static void during(Duration span, Runnable begin, Runnable end) {
@@ -155,6 +160,7 @@ public final class NodeFaults {
     private void emptyDisk(Node member) {
         killMachine(member);
         member.wipe();
+        hadOldDisk.remove(member);
         Folders.delete(rig.sandbox().stateFolder(member));
         awaitSuccessor();
         member.process().start();

@@ -83,10 +83,19 @@ public final class Rig implements AutoCloseable {
         if (member.process().isAlive() || sandbox.standalone(member).isPresent()) {
             return Optional.empty();
         }
+        return firstOfLastRun(member, "\"s\":\"F\"");
+    }
+
+    /** Whether its peers' oplogs begin after its own ends, as when both have been emptied since its disk was copied. */
+    boolean isTooStale(Node member) {
+        return firstOfLastRun(member, "Too stale to catch up").isPresent();
+    }
+
+    private static Optional<String> firstOfLastRun(Node member, String words) {
         String log = member.process().log();
         return log.substring(Math.max(0, log.lastIndexOf("\"MongoDB starting\"")))
                 .lines()
-                .filter(line -> line.contains("\"s\":\"F\""))
+                .filter(line -> line.contains(words))
                 .findFirst();
     }
 
