@@ -46,6 +46,9 @@ I first tested the second case with a dropped *collection*, and the old code pas
 | Fail on any `collMod` or write to `system.views` in the oplog | The restore sends those itself |
 | Options from the oplog, where each entry must be one that the plan calls for; views, scripts and shard keys by comparing with the plan | Chosen |
 
+**A primary without the start of the switch.** The outside checker had a member synced and elected during a switch, and the proof
+that no client wrote failed for lack of oplog. A peer now supplies the missing start, read at majority.
+
 ## An unreadable log link
 It used to stop all of its group's restores. The links on either side bound what it held, so a stand-in run now covers those times and
 every key. That reuses what a damaged slice already gets from the fold, `verify` and compaction, and an older release fails on it too

@@ -22,8 +22,7 @@ a difference.
 
 ## What it found
 Ten runs reached their restores (seeds 1 to 5 and 8, on 7.0.34, 8.0.23 and 8.3.7), with nine restores each. Two runs failed, on the first
-two findings below; the other eight passed, in 76 to 175 s on a busy shared machine. The deck grew between runs. The longer soak cases, with
-eight snapshots each, have not been run.
+two findings below; the other eight passed, in 76 to 175 s on a busy shared machine. The deck grew between runs. The later soaks are below.
 
 | Finding | Kind | Outcome |
 |---|---|---|
@@ -38,6 +37,20 @@ It also stopped MongoDB twice, and the workload now steps round both:
   empty field name.
 - MongoDB 8.0.23 crashed once with a reshard left waiting.
 - A 7.0.34 shard aborted while cloning for `movePrimary`, apparently a capped collection left over its cap by `collMod`.
+
+## The soaks
+Thirty more runs of eight snapshots each, ten on each version, took 5 to 8 minutes each, three at a time on 8 cores. The last 18 also
+ran `verify` throughout the deck, restored single databases, restored by files, and half the time restored into 8.3. `verify` raised no
+alarm in them.
+
+| Finding | Kind | Outcome |
+|---|---|---|
+| `convertToCapped` on a clustered collection gives options that `create` refuses. On 7.0 its image was also asked for at a snapshot, for ever. | No restore possible; a backup that never ends | Staging makes it by conversion too. A copy with `cloneCollectionAsCapped` was tried first, and 8.0 refuses that on a shard |
+| A view that the target already had was rewritten with the source's collation version. 8.3 then refused to list the database. | Cluster left dirty | The target's version is kept |
+| A `createIndexes` that failed on one shard left an index that the judge expected back. | The test's mistake | It now expects what the manual says: such an index is left out |
+| After a restore by files documents were missing, from collections that I took to have a TTL. Members restart in that route, and so lose the setting that had stopped expiry. | The test's mistake | That route runs on the other cluster, which starts with expiry off |
+| A rename across databases retries for ever if a `prepareUnique` index holds duplicates. | MongoDB 8.3.7 hangs | The deck steps round it |
+| The workload once put one `_id` on two shards, and a restore into a replica set was rightly refused. | The test's mistake | Not mended, so a soak can still fail that way |
 
 ## Wrong guesses
 - For the first finding I suspected an exotic `_id` that `$in` does not match. The agents' log named the index.

@@ -26,7 +26,7 @@ public record MemberStatus(
         ClusterTime newest,
         @Nullable ClusterTime majorityApplied,
         List<String> peers) {
-    static MemberStatus parse(BsonDocument status) {
+    public static MemberStatus parse(BsonDocument status) {
         List<BsonDocument> members =
                 status.getArray("members").stream().map(BsonValue::asDocument).toList();
         BsonDocument self = members.stream()

@@ -54,7 +54,7 @@ public final class FinalCheck {
         List<List<BsonDocument>> entries = Parallel.map(
                 Hosts.SIDE_BY_SIDE,
                 hosts.dataGroups(),
-                group -> OplogWrites.optionChanges(group, since, restored.keySet()));
+                group -> OplogWrites.optionChanges(new OplogSince(hosts, group, since), restored.keySet()));
         for (BsonDocument entry : entries.stream().flatMap(List::stream).toList()) {
             Planned planned = restored.get(entry.getBinary("ui").asUuid());
             if (planned != null
@@ -63,7 +63,7 @@ public final class FinalCheck {
                             planned.source(),
                             job.request().keepTtlPaused())) {
                 return Optional.of("a change to the options or indexes of "
-                        + planned.name().visible() + " at " + ClusterTime.of(entry.getTimestamp("ts")));
+                        + planned.name().visible() + " at " + OplogSince.timeOf(entry));
             }
         }
         return Optional.empty();

@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import cutline.base.Failure;
 import cutline.bson.Fields;
 import cutline.mongo.Cluster;
+import cutline.mongo.MemberStatus;
 import cutline.mongo.Server;
 import cutline.mongo.Shard;
 import java.util.List;
@@ -66,6 +67,13 @@ public final class Hosts {
     /** The primary of every group that can hold user data. */
     public List<Endpoint> dataGroups() {
         return isSharded() ? shards().stream().map(shard -> shard(shard.name())).toList() : List.of(leading);
+    }
+
+    /** The other members that hold data, in the group of {@code primary}. */
+    List<Endpoint> peersOf(Endpoint primary) {
+        return MemberStatus.parse(primary.run(Server.ADMIN, Server.command("replSetGetStatus"))).peers().stream()
+                .map(peer -> new Endpoint(cluster.connector().direct(peer), pulse))
+                .toList();
     }
 
     public List<Endpoint> allGroups() {

@@ -47,14 +47,10 @@ public record MongoTarget(Hosts hosts) implements Target {
     @Override
     public void blockWrites(boolean blocked) {
         // Also for lifting it: that has to wait for an earlier leader's request to set it.
-        List<Usher> ushers =
-                Parallel.map(hosts.dataGroups().size(), hosts.dataGroups(), group -> Usher.start(group, blocked));
-        try {
+        try (Usher _ = Usher.start(hosts, blocked)) {
             Failsafe.with(AFTER_AN_EARLIER_REQUEST)
                     .get(() -> hosts.router()
                             .send(Server.ADMIN, Fields.of("setUserWriteBlockMode", 1, "global", blocked)));
-        } finally {
-            ushers.forEach(Usher::close);
         }
     }
 
@@ -127,7 +123,9 @@ public record MongoTarget(Hosts hosts) implements Target {
     @Override
     public Optional<String> writeSince(ClusterTime time, Set<UUID> collections) {
         return Parallel.map(
-                        Hosts.SIDE_BY_SIDE, hosts.dataGroups(), group -> OplogWrites.first(group, time, collections))
+                        Hosts.SIDE_BY_SIDE,
+                        hosts.dataGroups(),
+                        group -> OplogWrites.first(new OplogSince(hosts, group, time), collections))
                 .stream()
                 .flatMap(Optional::stream)
                 .findFirst();

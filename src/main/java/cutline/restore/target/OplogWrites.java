@@ -1,7 +1,5 @@
 package cutline.restore.target;
 
-import cutline.base.ClusterTime;
-import cutline.base.Failure;
 import cutline.bson.Fields;
 import cutline.oplog.Namespaces;
 import java.util.ArrayList;
@@ -15,15 +13,13 @@ import org.bson.BsonRegularExpression;
 
 /** Looks in a group's oplog for writes that should not be there. */
 final class OplogWrites {
-    private static final String LOCAL = "local";
-    private static final String OPLOG = "oplog.rs";
     private static final List<String> INDEX_COMMANDS =
             List.of("createIndexes", "startIndexBuild", "commitIndexBuild", "dropIndexes");
 
     private OplogWrites() {}
 
-    /** Describes the first write after {@code time} to the documents or indexes of {@code collections}, migrations aside. */
-    static Optional<String> first(Endpoint group, ClusterTime time, Set<UUID> collections) {
+    /** Describes the first write to the documents or indexes of {@code collections}, migrations aside. */
+    static Optional<String> first(OplogSince oplog, Set<UUID> collections) {
         BsonDocument write = Fields.of(
                 "op", new BsonRegularExpression("^[iud]$"),
                 "ui", Fields.of("$in", collections),
@@ -34,31 +30,21 @@ final class OplogWrites {
         BsonDocument indexChange =
                 Fields.of("ui", Fields.of("$in", collections), "op", "c", "$or", ofIndexes, "$nor", builtLast());
         BsonDocument filter = Fields.of(
-                "ts", Fields.of("$gt", time.bson()),
                 "fromMigrate", Fields.of("$ne", true),
                 "$or", List.of(write, indexChange, Fields.of("o.applyOps", Fields.of("$elemMatch", write))));
         BsonDocument names = Fields.of("ts", 1, "ns", 1, "o.applyOps.ns", 1);
-        Optional<BsonDocument> found = oldest(group, filter, names);
-        if (found.isEmpty()
-                && timeOf(oldest(group, new BsonDocument(), names).orElseThrow())
-                        .isAfter(time)) {
-            throw new Failure("an oplog wrapped during the switch, so it cannot show that no client wrote");
-        }
-        return found.map(entry -> "a write to " + namespace(entry) + " at " + timeOf(entry));
+        return oplog.find(filter, names, 1).stream()
+                .findFirst()
+                .map(entry -> "a write to " + namespace(entry) + " at " + OplogSince.timeOf(entry));
     }
 
     /** The commands that {@link #first} passes over, because the restore sends their like: it is for the caller to judge them. */
-    static List<BsonDocument> optionChanges(Endpoint group, ClusterTime time, Set<UUID> collections) {
+    static List<BsonDocument> optionChanges(OplogSince oplog, Set<UUID> collections) {
         List<BsonDocument> kinds = new ArrayList<>(builtLast());
         kinds.add(Fields.of("o.collMod", Fields.of("$exists", true)));
         BsonDocument filter = Fields.of(
-                "ts", Fields.of("$gt", time.bson()),
-                "op", "c",
-                "ui", Fields.of("$in", collections),
-                "fromMigrate", Fields.of("$ne", true),
-                "$or", kinds);
-        return group.all(
-                LOCAL, Fields.of("find", OPLOG, "filter", filter, "projection", Fields.of("ts", 1, "ui", 1, "o", 1)));
+                "op", "c", "ui", Fields.of("$in", collections), "fromMigrate", Fields.of("$ne", true), "$or", kinds);
+        return oplog.find(filter, Fields.of("ts", 1, "ui", 1, "o", 1), 0);
     }
 
     /** The one kind of index that the restore itself builds during the switch; see {@link Expiry#isBuiltLast}. */
@@ -70,17 +56,6 @@ final class OplogWrites {
                 Fields.of("o.createIndexes", buckets, "o.spec." + Expiry.SECONDS, present),
                 Fields.of("o.startIndexBuild", buckets, "o.indexes." + Expiry.SECONDS, present),
                 Fields.of("o.commitIndexBuild", buckets, "o.indexes." + Expiry.SECONDS, present));
-    }
-
-    private static Optional<BsonDocument> oldest(Endpoint group, BsonDocument filter, BsonDocument projection) {
-        return group
-                .all(LOCAL, Fields.of("find", OPLOG, "filter", filter, "projection", projection, "limit", 1))
-                .stream()
-                .findFirst();
-    }
-
-    private static ClusterTime timeOf(BsonDocument entry) {
-        return ClusterTime.of(entry.getTimestamp("ts"));
     }
 
     private static String namespace(BsonDocument entry) {

@@ -39,10 +39,10 @@ final class Turnstile implements AutoCloseable {
     }
 
     /** Returns at once, as its own commands may be queued behind the write block. It opens by itself after {@code limit}. */
-    static Turnstile lock(Endpoint group, Duration limit) {
+    static Turnstile lock(Endpoint group, Endpoint router, Duration limit) {
         Turnstile turnstile = new Turnstile(group);
         Thread holder = Thread.startVirtualThread(turnstile::hold);
-        Thread.startVirtualThread(() -> turnstile.release(holder, limit));
+        Thread.startVirtualThread(() -> turnstile.release(holder, router, limit));
         return turnstile;
     }
 
@@ -73,11 +73,11 @@ final class Turnstile implements AutoCloseable {
         }
     }
 
-    /** By ending the session: an {@code abortTransaction} would queue behind the write block. */
-    private void release(Thread holder, Duration limit) {
+    /** By ending the session through a router: an {@code abortTransaction} would queue behind the write block. */
+    private void release(Thread holder, Endpoint router, Duration limit) {
         opened.completeOnTimeout(true, limit.toMillis(), TimeUnit.MILLISECONDS).join();
         try (session) {
-            group.server().run(Server.ADMIN, Fields.of("killSessions", List.of(sessionId)));
+            router.server().run(Server.ADMIN, Fields.of("killSessions", List.of(sessionId)));
             Uninterruptibles.joinUninterruptibly(holder);
         } catch (RuntimeException e) {
             LOG.debug("left a transaction for the server to end", e);

@@ -4,29 +4,37 @@ import cutline.bson.Fields;
 import dev.failsafe.Failsafe;
 import dev.failsafe.RetryPolicy;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.bson.BsonDocument;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gets one group's transactions out of the write block's way. The block waits for a lock that every open transaction
+ * Gets transactions out of the write block's way. The block waits for a lock that every open transaction
  * holds, and everything else queues behind it, including the commands that would end those transactions.
  *
  * <p>A prepared transaction cannot be aborted, so a {@link Turnstile} lets those finish before the block is asked for. If
  * one is caught all the same, the block's request is ended, and the config group sends it again. Other transactions get a
  * moment, and are then aborted.
+ *
+ * <p>It looks and ends sessions through a router. On 7.0 the block makes a shard forget its users just before it asks for
+ * the lock, so that a direct command would queue too.
  */
 final class Usher implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Usher.class);
     private static final Duration LOOK_EVERY = Duration.ofMillis(50);
     private static final Duration UNTIL_THE_NEXT_REQUEST = Duration.ofSeconds(30);
     private static final Duration TIME_TO_FINISH = Duration.ofSeconds(2);
+    private static final int ENDINGS_AT_ONCE = 32;
     private static final BsonDocument PRESENT = Fields.of("$exists", true);
-    private static final BsonDocument REQUEST = Fields.of(
+    private static final BsonDocument WAITING_REQUEST = Fields.of(
+            "waitingForLock",
+            true,
             "$or",
             List.of(
                     Fields.of("command._shardsvrSetUserWriteBlockMode", PRESENT),
@@ -42,16 +50,17 @@ final class Usher implements AutoCloseable {
             .withMaxDuration(TIME_TO_FINISH)
             .build();
 
-    private final Endpoint group;
+    private final Hosts hosts;
     private final CountDownLatch closed = new CountDownLatch(1);
-    private @Nullable Turnstile turnstile;
+    private final Semaphore endings = new Semaphore(ENDINGS_AT_ONCE);
+    private final Map<Endpoint, Turnstile> turnstiles = new HashMap<>();
 
-    private Usher(Endpoint group) {
-        this.group = group;
+    private Usher(Hosts hosts) {
+        this.hosts = hosts;
     }
 
-    static Usher start(Endpoint group, boolean blocking) {
-        Usher usher = new Usher(group);
+    static Usher start(Hosts hosts, boolean blocking) {
+        Usher usher = new Usher(hosts);
         if (blocking) {
             usher.attempt(usher::drain);
         }
@@ -72,7 +81,7 @@ final class Usher implements AutoCloseable {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         } finally {
-            openTurnstile();
+            openTurnstiles();
         }
     }
 
@@ -84,45 +93,56 @@ final class Usher implements AutoCloseable {
         }
     }
 
-    /** Not for long, as the block first waits for DDL commands, which the turnstile holds back too. */
+    /** Not for long, as the block first waits for DDL commands, which a turnstile holds back too. */
     private void drain() {
-        if (!Sessions.operations(group, OPEN).isEmpty()) {
-            Turnstile locking = Turnstile.lock(group, TIME_TO_FINISH.multipliedBy(2));
-            turnstile = locking;
-            Failsafe.with(FOR_A_MOMENT).get(() -> locking.isLocked() && !hasPrepared());
+        if (hosts.isSharded() && !operations(OPEN).isEmpty()) {
+            lockTurnstiles(TIME_TO_FINISH.multipliedBy(2));
+            Failsafe.with(FOR_A_MOMENT)
+                    .get(() -> turnstiles.values().stream().allMatch(Turnstile::isLocked)
+                            && operations(PREPARED).isEmpty());
         }
     }
 
     private void look() {
-        List<BsonDocument> waiting = Sessions.operations(group, REQUEST).stream()
-                .filter(request -> Fields.flag(request, "waitingForLock", false))
-                .toList();
+        List<BsonDocument> waiting = operations(WAITING_REQUEST);
         if (waiting.isEmpty()) {
             return;
         }
-        if (hasPrepared()) {
-            if (turnstile == null || turnstile.hasOpened()) {
-                LOG.info("a prepared transaction and the write block wait for each other; the transaction goes first");
-                turnstile = Turnstile.lock(group, UNTIL_THE_NEXT_REQUEST);
-            }
-            Sessions.end(group, waiting);
+        if (!operations(PREPARED).isEmpty()) {
+            lockTurnstiles(UNTIL_THE_NEXT_REQUEST);
+            inBackground(() -> Sessions.end(hosts.router(), waiting));
             return;
         }
-        openTurnstile(); // The request now keeps new transactions out by itself.
+        openTurnstiles(); // The requests now keep new transactions out by themselves.
         long micros = waiting.getFirst().getNumber("microsecs_running").longValue();
         if (micros > TimeUnit.MICROSECONDS.convert(TIME_TO_FINISH)) {
-            Sessions.abortTransactions(group, STUCK);
+            inBackground(() -> Sessions.abortTransactions(hosts.router(), STUCK));
         }
     }
 
-    private boolean hasPrepared() {
-        return !Sessions.operations(group, PREPARED).isEmpty();
+    /** A router passes the end of a session on to every member, and waits for one that is frozen. */
+    private void inBackground(Runnable ending) {
+        if (endings.tryAcquire()) {
+            Thread.startVirtualThread(() -> {
+                attempt(ending);
+                endings.release();
+            });
+        }
     }
 
-    private void openTurnstile() {
-        if (turnstile != null) {
-            turnstile.close();
-            turnstile = null;
+    private List<BsonDocument> operations(BsonDocument match) {
+        return Sessions.operations(hosts.router(), match);
+    }
+
+    private void lockTurnstiles(Duration limit) {
+        turnstiles.values().removeIf(Turnstile::hasOpened);
+        for (Endpoint group : hosts.dataGroups()) {
+            turnstiles.computeIfAbsent(group, _ -> Turnstile.lock(group, hosts.router(), limit));
         }
+    }
+
+    private void openTurnstiles() {
+        turnstiles.values().forEach(Turnstile::close);
+        turnstiles.clear();
     }
 }

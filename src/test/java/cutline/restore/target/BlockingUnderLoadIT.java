@@ -11,6 +11,7 @@ import cutline.base.SystemClock;
 import cutline.kit.Lab;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Folders;
 import cutline.lab.sandbox.LocalCluster;
 import cutline.mongo.Cluster;
 import java.time.Duration;
@@ -38,11 +39,12 @@ class BlockingUnderLoadIT {
     @ParameterizedTest
     @ValueSource(strings = {"7.0.34", "8.0.23", "8.3.7"})
     void crossShardTransactionsDoNotLockTheClusterUp(String version) {
-        LocalCluster servers = LAB.cluster(ClusterSpec.sharded(3).members(1).version(version));
+        LocalCluster servers =
+                LAB.cluster(ClusterSpec.sharded(3).members(1).version(version).keyFile());
         List<String> databases = List.of("bank", "shop");
         databases.forEach(
                 db -> servers.admin(Document.parse("{shardCollection: '%s.c', key: {_id: 'hashed'}}".formatted(db))));
-        Cluster cluster = LAB.closing(Cluster.connect(new ConnectionString(servers.uri())));
+        Cluster cluster = LAB.closing(Cluster.connect(asAgent(servers)));
         MongoTarget target =
                 new MongoTarget(new Hosts(cluster, cluster.connector().hosts(), () -> {}));
         for (int i = 0; i < CLIENTS; i++) {
@@ -71,6 +73,17 @@ class BlockingUnderLoadIT {
         } finally {
             running = false;
         }
+    }
+
+    /** A user with the restore role and no more, on the config group and on each shard. */
+    private static ConnectionString asAgent(LocalCluster servers) {
+        String router = servers.routers().getFirst().address();
+        LAB.cli()
+                .with("CUTLINE_CLUSTER", "mongodb://sandbox:" + Folders.read(servers.keyFile()) + "@" + router)
+                .with("CUTLINE_PASSWORD", "secret")
+                .run("roles", "--user", "agent", "--key-file", servers.keyFile().toString())
+                .succeeded();
+        return new ConnectionString("mongodb://agent:secret@" + router);
     }
 
     private void commitForEver(MongoClient client, String db) {
