@@ -14,6 +14,7 @@ import cutline.base.SystemClock;
 import cutline.cli.ClusterOption;
 import cutline.cli.output.Json;
 import cutline.cli.output.Output;
+import cutline.control.Lease;
 import cutline.mongo.Cluster;
 import cutline.mongo.Server;
 import cutline.store.ObjectStore;
@@ -23,7 +24,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import org.bson.BsonDocument;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -80,7 +80,7 @@ final class WatchCommand implements Runnable {
         return age(view.window().spans().getLast().to());
     }
 
-    /** Tells a slow log holder from a prepared transaction, and from a group whose own majority lags. */
+    /** Tells a slow log holder from a prepared transaction, and from a lagging member or majority. */
     private String laggard(Cluster cluster, ArchiveView view) {
         GroupView last = Collections.min(
                 view.groups(), Comparator.comparing(group -> group.log().settled()));
@@ -95,15 +95,28 @@ final class WatchCommand implements Runnable {
                     .map(cluster::primaryOf)
                     .findAny()
                     .orElseGet(() -> ConfigPrimary.of(cluster).server());
-            BsonDocument majority = primary.run(Server.ADMIN, Server.command("hello"))
-                    .getDocument("lastWrite")
-                    .getDocument("majorityOpTime");
+            String holder = cluster.control()
+                    .leases()
+                    .get(Lease.LOG, last.group())
+                    .orElseThrow()
+                    .value()
+                    .claimed()
+                    .host();
             return log
-                    + "; its majority has reached %.1f s ago"
-                            .formatted(age(ClusterTime.of(majority.getTimestamp("ts"))));
+                    + "; its majority is %.1f s behind, and the holder's member %.1f s"
+                            .formatted(
+                                    majorityAge(primary),
+                                    majorityAge(cluster.connector().direct(holder)));
         } catch (MongoException e) {
-            return log + "; it has no primary";
+            return log + "; a member does not answer";
         }
+    }
+
+    private double majorityAge(Server member) {
+        return age(ClusterTime.of(member.run(Server.ADMIN, Server.command("hello"))
+                .getDocument("lastWrite")
+                .getDocument("majorityOpTime")
+                .getTimestamp("ts")));
     }
 
     private double age(ClusterTime time) {
