@@ -70,6 +70,5 @@ they hold still. A successor copies a capped collection again from its start, wi
 
 ## Not done
 
-- The harm to an application's write latency was not measured. It needs members on separate, quiet machines.
 - A manifest is one object of at most 64 MB. By arithmetic that is about 190,000 runs: 1.4 TB of 1 KB documents in a group, and
   less with small ones. Beyond it the backup fails by name.

@@ -47,4 +47,16 @@ were pauses. G1 needs no code of ours but idles 20 MB higher, and C1 alone would
 
 Agents in a small sandbox idle at 115 MB with no job and at 141 to 148 MB holding a log. After a large backup they miss the goal by about
 20 MB. The heap is then 35 MB; most of the rest is the mapped cache (58 MB, of which 33 MB is read-only and shared), compiled code and
-the JVM itself. A cache trained for the agent alone is the next thing to try.
+the JVM itself.
+
+Later tries, 20 s after a 450 MB backup, one run each, in MB:
+
+| | RSS | Of which private to the process |
+|---|---|---|
+| As shipped | 169 to 174 | 108 to 113 |
+| A cache without class linking | 168 | 105 |
+| No cache | 160 | 136 |
+| C1 only, and a cache without class linking | 154 | 93 |
+
+None reaches 150, and dropping the cache lowers RSS while it uses more of the host's memory. Turning off the replay of the cache's
+profiles, or compiling later, gained nothing. The flags stay. A cache trained for the agent alone is still untried.
