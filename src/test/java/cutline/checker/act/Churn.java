@@ -115,8 +115,11 @@ final class Churn {
                 churn.getCollection("view").drop();
                 churn.createView("view", name, List.of(new Document("$limit", 1 + dice.below(100))));
             }
-            case MOVE_PRIMARY ->
+            case MOVE_PRIMARY -> {
+                // MongoDB 8.0.23 has ended one primary after another on an assertion while it cloned this one.
+                churn.getCollection("capped").drop();
                 database.admin(new Document("movePrimary", Names.CHURN).append("to", dice.pick(database.shards())));
+            }
             case DROP -> collection.drop();
             case DROP_DATABASE -> churn.drop();
         }
