@@ -77,10 +77,15 @@ public final class LiveComparison {
                 onCollection.accept(namespace);
                 MongoNamespace name = new MongoNamespace(namespace);
                 ClusterAt cluster = recent();
-                for (IdRange range : find(cluster, name)
-                        .map(found -> IdRange.cut(cluster, found, pieceBytes))
+                Optional<CollectionAt> stored = find(cluster, name);
+                boolean alone = stored.filter(found -> Piece.hasLargeDocuments(cluster, found))
+                        .isPresent();
+                for (IdRange range : stored.map(found -> IdRange.cut(cluster, found, pieceBytes))
                         .orElse(List.of(IdRange.ALL))) {
                     comparisons.add(() -> compareWithRetries(name, range), true);
+                    if (alone) {
+                        comparisons.drain();
+                    }
                 }
             }
             comparisons.drain();

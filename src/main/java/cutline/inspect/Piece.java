@@ -1,5 +1,7 @@
 package cutline.inspect;
 
+import static java.util.Objects.requireNonNull;
+
 import cutline.base.Parallel;
 import cutline.fold.Folded;
 import cutline.past.ClusterAt;
@@ -9,7 +11,9 @@ import cutline.past.InsertionOrder;
 import cutline.run.Cursor;
 import cutline.run.KeyRange;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 
 /** A share of one collection's documents that can be folded beside the others. A capped collection stays whole. */
 record Piece(ClusterAt cluster, CollectionAt collection, Part part, KeyRange range) {
@@ -21,12 +25,30 @@ record Piece(ClusterAt cluster, CollectionAt collection, Part part, KeyRange ran
 
     private static final long LEAST_BYTES = 32 << 20;
 
+    private static final int LARGE_DOCUMENT_BYTES = 2 << 20;
+    private static final int LARGE_AT_ONCE = 3;
+
     /** Gives every piece of {@code collections} to {@code work}, side by side, and adds up what that returns. */
     static long sum(ClusterAt cluster, List<CollectionAt> collections, ToLongFunction<Piece> work) {
+        Map<Boolean, List<CollectionAt>> large = collections.stream()
+                .collect(Collectors.partitioningBy(collection -> hasLargeDocuments(cluster, collection)));
+        return sum(AT_ONCE, cluster, requireNonNull(large.get(false)), work)
+                + sum(LARGE_AT_ONCE, cluster, requireNonNull(large.get(true)), work);
+    }
+
+    /** Then one cursor can hold over 100 MB. */
+    static boolean hasLargeDocuments(ClusterAt cluster, CollectionAt collection) {
+        return collection.parts().stream()
+                .anyMatch(part ->
+                        cluster.group(part.shard()).largestBlock(KeyRange.of(part.uuid())) > LARGE_DOCUMENT_BYTES);
+    }
+
+    private static long sum(
+            int threads, ClusterAt cluster, List<CollectionAt> collections, ToLongFunction<Piece> work) {
         List<Piece> pieces = Parallel.map(AT_ONCE, collections, collection -> cut(cluster, collection)).stream()
                 .flatMap(List::stream)
                 .toList();
-        return Parallel.map(AT_ONCE, pieces, work::applyAsLong).stream()
+        return Parallel.map(threads, pieces, work::applyAsLong).stream()
                 .mapToLong(Long::longValue)
                 .sum();
     }

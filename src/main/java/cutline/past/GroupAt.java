@@ -84,6 +84,11 @@ public final class GroupAt {
         return reader.estimateBytes(runs.in(range), range);
     }
 
+    /** A reader of the range holds several blocks, and a block is at least one document. */
+    public int largestBlock(KeyRange range) {
+        return runs.in(range).stream().mapToInt(RunRef::largestBlock).max().orElse(0);
+    }
+
     /** Keys that cut {@code range} into pieces of about {@code pieceBytes}. The same sources give the same keys. */
     public List<Key> splitPoints(KeyRange range, long pieceBytes) {
         return reader.splitPoints(runs.in(range), range, pieceBytes);
