@@ -82,8 +82,11 @@ final class Transactions {
                 renew(session, collection, requireNonNull(replaceable.get(false)));
                 return replace(session, collection, requireNonNull(replaceable.get(true)));
             });
-        } catch (Rejected _) {
-            return false;
+        } catch (Rejected rejected) {
+            if (rejected.code() == ErrorCodes.TOO_LARGE_FOR_CACHE || rejected.code() == ErrorCodes.DUPLICATE_KEY) {
+                return false;
+            }
+            throw rejected;
         }
     }
 
@@ -131,7 +134,11 @@ final class Transactions {
                 .map(body -> Fields.of("q", new RawBsonDocument(Ids.only(body)), "u", new RawBsonDocument(body)))
                 .toList();
         BsonDocument update = storing("update", collection, "updates", updates);
-        return group.writeIn(session, collection.name().db(), update) == batch.size();
+        try {
+            return group.writeIn(session, collection.name().db(), update) == batch.size();
+        } catch (Rejected _) {
+            return false;
+        }
     }
 
     private BsonDocument storing(String verb, Kept collection, String field, List<? extends BsonDocument> items) {
