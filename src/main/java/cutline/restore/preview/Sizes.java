@@ -24,23 +24,33 @@ final class Sizes {
 
     Sizes(ArchiveView view, Blueprint blueprint) {
         ClusterAt past = blueprint.past();
-        Map<String, RunSet> bases = new ConcurrentHashMap<>();
+        Map<String, RunSet> stored = new ConcurrentHashMap<>();
         Parallel.forEach(
                 READS_AT_ONCE,
                 view.groupsAt(past.time()),
-                group -> bases.put(
-                        group.group().shard(), group.sourcesAt(past.time()).base()));
+                group -> stored.put(
+                        group.group().shard(), group.sourcesAt(past.time()).runs()));
         List<Part> parts = blueprint.collections().stream()
                 .flatMap(collection -> collection.source().parts().stream())
                 .toList();
         Parallel.forEach(READS_AT_ONCE, parts, part -> {
             bytes.put(part, past.estimateBytes(part));
-            List<RunRef> runs = requireNonNull(bases.get(part.shard())).in(KeyRange.of(part.uuid()));
-            long versions = runs.stream().mapToLong(RunRef::versions).sum();
-            if (versions > 0) {
-                documentBytes.put(part, Math.max(1, RunRef.rawBytes(runs) / versions));
+            long usual = usualBytes(requireNonNull(stored.get(part.shard())).in(KeyRange.of(part.uuid())));
+            if (usual > 0) {
+                documentBytes.put(part, usual);
             }
         });
+    }
+
+    /**
+     * A collection that is newer than the image lies in the log, though its keys may fall within some small run of the
+     * image. So each run counts by its bytes.
+     */
+    static long usualBytes(List<RunRef> runs) {
+        double weighted = runs.stream()
+                .mapToDouble(run -> (double) run.rawBytes() * run.rawBytes() / run.versions())
+                .sum();
+        return Math.round(weighted / Math.max(1, RunRef.rawBytes(runs)));
     }
 
     Amount of(Part part) {
