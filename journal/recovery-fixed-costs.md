@@ -6,7 +6,7 @@ Rewinding 1% of 2 GB took 7.7 s, a third of a load where the goal is a tenth, an
 week of layers took 2.4 s against a goal of 2.
 
 To see where it went, a thread sampled the stack of the command and of each holder every 4 ms. For 20,000 documents of 400 MB, on a
-shared 32-core machine at a load of about 10:
+busy shared 32-core machine:
 
 | Seconds | Step |
 |---|---|
@@ -71,7 +71,9 @@ data. Not built.
 A `get` was a chain of about 30 round trips. It now reads the routing tables side by side, and each owner's manifests beside its catalog.
 With more layers than one merge can hold, it first asks all their key filters, so that the few runs that pass need one pass and no local
 file. `history` opened one shard's layers after another's. The requests are as many as before, and so is the processor time.
-[Records](../docs/records.md#cost) has the figures.
+On the 8-core machine, p95 over the four stores of `GetBenchmark` went from between 2.0 and 2.3 s to between 1.5 and 1.8 s, and `history`
+from between 2.6 and 2.8 s to between 1.8 and 2.3 s. The exit is 0.3 s of that. The older build was faster there than on the machine that
+gave 2.4 s, where the newer one has not been timed.
 
 Keeping a layer's only run in the layer's own record would halve the requests. It changes the stored format and makes every link larger,
 so it is still not built.
@@ -80,3 +82,6 @@ so it is still not built.
 
 Both folded a collection on one thread, and the live comparison took one range at a time. They now fold pieces side by side. An export
 gives up `_id` order for it. Keeping the order means holding pieces in memory, so they must be small, and each piece opens every layer.
+
+At 2 GB on the 8-core machine, `export` went from 7.6 to 3.9 s, `verify --store-only` from 6.8 to 4.7 s and `verify` from 24.7 to 10.3 s.
+`status` and `list` stayed at 0.7 s: they are the JVM's start, picocli and building the S3 client.

@@ -67,17 +67,46 @@ Eight lookups at once gained nothing that the noise did not hide.
 
 | Batch | Seconds | Documents/s |
 |---|---|---|
-| **One `$in` delete and one insert, 500 documents** | 2.1, 2.5 | 20,000 to 24,000 |
+| One `$in` delete and one insert, 500 documents | 2.1, 2.5 | 20,000 to 24,000 |
 | The same, 150 documents | 2.2, 3.0 | 17,000 to 23,000 |
-| A replacement for each, 500 documents (`experiments/rewind-replace`) | 1.6, 1.2 | 32,000 to 41,000 |
+| **A replacement for each, 500 documents** | 1.6, 1.2 | 32,000 to 41,000 |
 
 I had guessed that replacing would be slower, as it is without secondary indexes. It is faster when the damage leaves the
-indexed fields alone, though it took only about 0.8 s off a 9 s rewind. I kept delete and insert because one path is right
-for everything. A replacement refuses top-level `$` fields, and logs nothing when a document was edited and edited back,
-which leaves the proof unsatisfied; changed shard keys would need care too. With a fallback for those it is the next gain.
+indexed fields alone, though it took only about 0.8 s off a 9 s rewind. The first version kept delete and insert, because one path is
+right for everything. A replacement refuses top-level `$` fields, changed shard keys and a unique value that is still taken. It also logs
+nothing when a document was edited and edited back, which leaves the proof unsatisfied.
 
-A unique value can change hands between any two batches, so collections with a unique index or a collation take two
-passes: all deletes, then all inserts. They pay for twice the transactions.
+Telling those cases beforehand would need each document's present state, which the survey never works out. So the server decides: a
+batch is tried as replacements, and unless every one modifies its document the transaction is aborted, and the batch deleted and
+inserted. The next 32 batches do not try. A key that is wrong in two surveys, or whose id changed type, is never replaced.
+
+A unique value can change hands between any two batches, so collections with a unique index or a collation take two passes: all deletes,
+then all inserts. Without a collation the first pass now replaces instead, until one batch is refused. A successor does not know what was
+replaced, and does those again.
+
+The fault tests caught two things. At first a unique collection tried again after a refusal, and so put documents back in an order that a
+test did not expect; giving up also bounds what has to be remembered. And any refusal in a tried batch led to the fallback, even that of
+its delete, so an error that should fail the restore was swallowed once.
+
+On an idle 8-core machine with 2 shards of 3 and 2 GB, one run each, with [the fixed costs](recovery-fixed-costs.md) cut as well:
+
+| Damaged | Delete and insert | Replace |
+|---|---|---|
+| 0.1% | 6.2 s | 4.0 s |
+| 1%, three times | 14.2, 9.3, 8.1 s | 10.6, 8.0, 6.9 s |
+| 10% | 54 s | 30 s |
+| 50% | Failed, after rewriting at about 7 MB/s | 99 s, at 11 MB/s |
+
+The failure was real. The switch looked for clients' writes from before the rewriting, and the rewind's own had wrapped the 512 MB oplog,
+so an exact cluster was left dirty. It now looks from the start of the switch.
+
+At 50% the six members took 85% of the cores and the agents under 10%. A third of all time was WiredTiger's eviction, and a little less
+was the secondaries applying. Sending differences instead of whole documents would shrink the oplog but not the pages to evict, and the
+proof would have to apply them. It was not built. The goal of 20,000 documents a second on a shard of three is not shown.
+
+Each survey used to pass every document through a sorted, compressed file again. Documents are now written once, and the surveys sort
+only their places. For 100,000 documents a shard, on the busy machine, the survey under the block went from 0.8 s to about 0.1 s and the
+proof's from 1.6 to 0.5 s.
 
 The fence first ranked workers by token alone, on paper. That is not enough: a worker of a restore that failed has no
 successor, and could wake during the next one. Ranking by horizon and then token orders the workers of all restores, and
@@ -102,3 +131,8 @@ The goal of ten times faster at 1% of 2 GB is missed: it is five to seven times.
 time on ten times the data, and for the same reason: 4 to 5 s is fixed. About 1 to 3 s of that is the command starting
 and checking, and the rest is a chain of sequential steps at majority, three of them waits for the log. The rewriting
 itself took 0.4 to 0.7 s.
+
+Timing `auto` on other shapes found two bad forecasts. Every collection was priced like a sharded one, which made 2,000 small ones ten
+minutes where they take 48 s. And a collection that a load had just made took its document size from an unrelated run of the image, which
+made a 1 GB load three minutes and would have had `auto` rewind any damage. With replacements, 1 GB on three members took 22 s to rewind
+at 10%, 38 s at 25% and 41 s to load, and `Workload` now prices a rewritten document at 3.6 loaded ones.
