@@ -1,7 +1,7 @@
 # What 48 shards showed
 
-The runs and their machines are in `docs/sizing.md`. The machines were ours for about 40 minutes, so most figures are single runs, and
-the builds changed between the first three full backups and the rest.
+The runs and their machines are in `docs/sizing.md`. We had the machines twice, for about 40 minutes each time, so most figures are
+single runs. [The speed curve](scaling-curve.md) has a page of its own.
 
 ## Fixed
 
@@ -12,36 +12,51 @@ passed in the same 512 MB. We noticed only after 11 minutes, which made an unpla
 
 **The judge lost its cursor** when the URI named two routers, as it sends `getMore` by hand. It now keeps to one.
 
+**A store's first backup started late**, at 4.6 to 6.1 s against 1.5 to 2.6 s. Each group added itself to the ledger by compare-and-set, so
+49 of them took 49 rounds. `init` could register them all, but only a group's own members know its id, and the command may not reach them.
+Instead a log holder that finds itself missing adds every shard that holds a log lease. With 12 shards the ledger had 6 versions after
+the first backup instead of 15, and 48 shards started in 2.1 s.
+
+**The leader was replaced 7 to 8 s after it gave up** when the config primary died. Its release failed too, so its peers waited for the lease to
+expire and sat out the grace. An agent now frees a lease that it left behind as soon as it can read the tables again. We kept the
+restart itself, since it takes the same path as every other failure. One run took 0.7 s, but its release may simply have got through,
+so it does not prove the fix.
+
+**`verify` took groups and parts one after another**, and paid each round trip in turn. It now overlaps them. On one busy machine that
+changed nothing. With 48 shards, 4.8 GB and 20 ms of delay it took 75 s; 0.1.0 had not ended when we stopped it at 138 s.
+
+**The idle load only looked too high.** We had counted 1.44 commands a second for each agent without telling senders apart. By the
+application name in the primary's log, agents send 0.95: 0.40 writes, 0.28 reads, 0.20 for the driver's monitoring and 0.07 for the
+doorbell. The rest is `mongod` and `mongos` themselves. We changed nothing.
+
 ## Found and not fixed
 
-**Every restore holder reads every group.** It works out the plan for itself, and that needs each shard's catalog to find the indexes
-common to all. Each holder makes up to 64 requests at a time, which would explain those connections. Requests grow with the square of the shards.
-We read this in the code and did not count them. The leader could store the plan once instead. At 750 GB a shard the cost should be small beside
-the fill, but it is paid by a small rewind too.
+**A shard 30 s behind delays the cut by 75 to 89 s** when transactions cross it. A prepared transaction holds back every shard in it.
+Its prepare, its decision and its commit entry can each wait for the laggard's majority. Until the decision nobody knows whether it
+commits before the cut. Reading decisions from the coordinator's log could save the last of the three waits, at the price of one
+group's log depending on another's. We did not build that.
 
-**Per-shard speed falls.** From 3 to 48 shards a full backup went from 3.4 to 8.6 s and a load from 13.8 to 28.0 s. One store took all
-the traffic, about 400 MB/s at 48 shards, and we had no larger one to tell its limit from Cutline's. That does not explain the load's fall
-to 70% at 12 shards, for which we have no measured cause.
+**The restorable time trails by 8 to 9 s at p99 when updates overload the members.** We first suspected compaction, as it came just after
+loads, but a run just after two loads gave 4.1 s. We then had the watch name the group that was behind. In the run of 8.3 s, the samples that we kept
+showed that group's majority within 1.2 s and no prepared transaction, and no lease changed hands. In a milder run we also asked the
+holder's own member: it was 1.6 to 3.5 s behind while the majority was within 0.9 s. A holder stands back only at 3 s, judged by heartbeats
+up to 2 s old, and after 2 s of doubt. So the slower secondary is the likely cause, though we did not see it in the run that missed.
+A tighter rule would move leases more often just when members are busiest, and we had no time left to measure that.
 
-**A store's first backup starts late**, at 4.6 to 6.1 s against 1.5 to 2.6 s. Each group adds itself to the ledger by compare-and-set, so
-49 of them take 49 rounds, about 3 s. It happens once for each store.
-
-**A shard 30 s behind delays the cut by 75 to 89 s** when transactions cross it. A prepared transaction holds back every shard in it,
-and its prepare and its decision each wait for the laggard's majority.
-
-**The leader restarts when the config primary dies.** Its call fails, it releases its lease, and a successor was at work 7 to 8 s later.
+**A load starts in 2.5 to 3.2 s.** The command reads every catalog so that it can refuse at once, and the leader does so again once the
+time is pinned. Without the first reading the shards would start in about half the time, but a mistyped name would take the lock and leave a failed
+restore behind. We kept it.
 
 **`bytesRead` can fall short after a crash.** A backup whose every agent lost power reported 1.145 GB read of 1.181 GB. The count is saved
 with the lease every 2 s, and chunks are committed apart from it. To rule out lost data we loaded that backup and compared it with a load
 of an earlier time after the last write, which used the previous image and the log. They were equal.
-
-**The restorable time trailed by 9.2 s at p99** during an `updateMany` on 12 shards. It came just after three loads, so compaction was
-probably busy, and a `verify` may still have been running. That `verify`, of 1.2 GB with 20 ms of added delay, had not ended after 50 s, and
-we never saw its result.
 
 ## Mistakes
 
 - We upgraded the agents between a faulted backup and its restore, across a change of the unreleased stored format. The new build refused
   the store by name, and the backup and its faults had to be run again.
 - We expected batched updates by `_id` to reach 7,500 a second on a shard. Four cores with three members on them gave about 3,000, also with
-  three generators and no retryable writes. We did not find out why.
+  three generators and no retryable writes. The cost is MongoDB's: on a busy machine 7,500 a second took 3.4 cores of the primary and 2.9 of
+  each secondary, and at most 0.1 of an agent. Members with 8 cores each reached it.
+- A stale variable in our script set several drivers on one cluster, so backups ran during seeding and digests were taken at the wrong
+  times. Some differed, which that would explain. We threw that round away and ran it again with one driver each, and every digest that was taken matched.
