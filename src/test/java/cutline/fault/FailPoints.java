@@ -33,8 +33,8 @@ final class FailPoints {
     }
 
     /** With an error that no retry would mend. */
-    static void refuseNext(Node server, String command) {
-        set(server, ONCE, List.of(command), new Document("errorCode", UNKNOWN_ERROR));
+    static void refuseAll(Node server, String command) {
+        set(server, "alwaysOn", List.of(command), new Document("errorCode", UNKNOWN_ERROR));
     }
 
     /** Also waits for the commands that are being delayed. */

@@ -85,11 +85,13 @@ class FailedRestoreIT {
     @ValueSource(strings = {RestoreDrill.LOAD, RestoreDrill.REWIND})
     void aFailureHalfwaySaysSoAndRunningItAgainRepairsIt(String method) {
         boolean loads = method.equals(RestoreDrill.LOAD);
-        FailPoints.refuseNext(
-                loads ? restores.router() : restores.home().primary(), loads ? "renameCollection" : "delete");
+        Node server = loads ? restores.router() : restores.home().primary();
+        // Every one: a rewind takes a refusal as the sign to try its other way of writing.
+        FailPoints.refuseAll(server, loads ? "renameCollection" : "delete");
         String failed = restores.start(method);
 
         Cli.Result told = drill.cli().run("wait", failed, "--json");
+        FailPoints.clear(server);
         assertThat(told.status()).as(told.toString()).isEqualTo(FAILED);
         assertThat(told.json().getString("reason"))
                 .contains("mixed state", "writes stay blocked", "Run the restore again");
