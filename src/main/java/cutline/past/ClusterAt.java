@@ -9,6 +9,7 @@ import cutline.archive.GroupView;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Parallel;
+import cutline.bson.Fields;
 import cutline.fold.Folded;
 import cutline.oplog.Namespaces;
 import cutline.past.CollectionAt.Part;
@@ -111,6 +112,15 @@ public final class ClusterAt {
     /** One group's own state, orphans and all. */
     public GroupAt group(String shard) {
         return member(shard).state().get();
+    }
+
+    /** Whether the balancer was on, and had shards to move ranges between. */
+    public boolean isBalancing() {
+        return shards().size() > 1
+                && catalog(leader.shard()).scan("config.settings").toList().stream()
+                        .filter(setting -> new BsonString("balancer").equals(setting.get("_id")))
+                        .noneMatch(balancer -> Fields.flag(balancer, "stopped", false)
+                                || new BsonString("off").equals(balancer.get("mode")));
     }
 
     public List<ShardAt> shards() {

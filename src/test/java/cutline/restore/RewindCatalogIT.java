@@ -132,6 +132,28 @@ final class RewindCatalogIT {
         assertThat(shop.uuid("home")).isEqualTo(home);
     }
 
+    /** A migration after the first live change would leave no way to finish. */
+    @Test
+    void whileTheBalancerIsOnItLoadsWhatItCouldNotFollow() {
+        Rewinding shop = Rewinding.in(
+                Rewinding.backedUp(LAB.sandbox(ClusterSpec.sharded(2).members(1))), "shop");
+        shop.admin("{balancerStop: 1}");
+        shop.run("{create: 'french', collation: {locale: 'fr'}}");
+        shop.admin("{shardCollection: 'shop.french', key: {k: 1}, collation: {locale: 'simple'}}");
+        shop.shardByK("plain");
+        Snapshot good = shop.remember();
+        UUID french = shop.uuid("french");
+        UUID plain = shop.uuid("plain");
+
+        shop.rewindTo(good);
+        assertThat(shop.uuid("french")).isEqualTo(french);
+
+        shop.admin("{balancerStart: 1}");
+        shop.rewindTo(good);
+        assertThat(shop.uuid("french")).isNotEqualTo(french);
+        assertThat(shop.uuid("plain")).isEqualTo(plain);
+    }
+
     @Test
     void rewindsAPlainReplicaSetAndAConfigShard() {
         for (ClusterSpec spec :

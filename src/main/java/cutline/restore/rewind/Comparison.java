@@ -1,6 +1,7 @@
 package cutline.restore.rewind;
 
 import com.google.common.collect.Maps;
+import cutline.bson.Fields;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Sharding;
 import cutline.restore.plan.Blueprint;
@@ -76,7 +77,10 @@ public final class Comparison {
 
     private Optional<String> obstacleOfMoves(Kept collection) {
         if (Ranges.of(collection.then()).equals(Ranges.of(collection.now()))) {
-            return Optional.empty();
+            // The write block does not stop the balancer, and once live data has changed it is too late to load.
+            return (shardsChanged || collection.hasCollation()) && mayBeMoved(collection)
+                    ? Optional.of("the balancer may move its ranges, and then it could not be rewound")
+                    : Optional.empty();
         }
         if (collection.now().sharding() == null) {
             return Optional.of("it moved to another shard");
@@ -86,6 +90,14 @@ public final class Comparison {
         }
         // Ids from two shards could be equal under the collation, which keys do not show.
         return collection.hasCollation() ? Optional.of("its ranges moved, and it has a collation") : Optional.empty();
+    }
+
+    private static boolean mayBeMoved(Kept collection) {
+        Sharding sharding = collection.now().sharding();
+        return sharding != null
+                && Fields.flag(sharding.config(), "permitMigrations", true)
+                && !Fields.flag(sharding.config(), "noBalance", false)
+                && collection.present().isBalancing();
     }
 
     /** Renames run side by side, so none may wait for a name that another frees. */
