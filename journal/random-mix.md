@@ -41,7 +41,7 @@ It also stopped MongoDB twice, and the workload now steps round both:
 ## The soaks
 Thirty more runs of eight snapshots each, ten on each version, took 5 to 8 minutes each, three at a time on 8 cores. The last 18 also
 ran `verify` throughout the deck, restored single databases, restored by files, and half the time restored into 8.3. `verify` raised no
-alarm in them.
+alarm in them. Twelve further runs followed the first fixes: nine passed, and the other three are in the table too.
 
 | Finding | Kind | Outcome |
 |---|---|---|
@@ -52,6 +52,9 @@ alarm in them.
 | After a restore by files documents were missing, from collections that I took to have a TTL. Members restart in that route, and so lose the setting that had stopped expiry. | The test's mistake | That route runs on the other cluster, which starts with expiry off |
 | A rename across databases retries for ever if a `prepareUnique` index holds duplicates. | MongoDB 8.3.7 hangs | The deck steps round it |
 | The workload once put one `_id` on two shards, and a restore into a replica set was rightly refused. | The test's mistake | Not mended, so a soak can still fail that way |
+| A collection that was unsharded while its migrations were forbidden comes back without that ban. | Silent loss of a setting | Not mended: it is restored as a collection that the config group does not list. The manual says so |
+| A 2dsphere index on 8.3 was restored where the judge expected none. Its version came back as a long, so two shards may have held it with different types, which the judge takes for a partial index. | Probably the test's mistake | Not confirmed, and not mended |
+| A client's retryable insert stopped an 8.0.23 shard on an invariant, in `LogRetryableApplyOpsForShardingHandler`. | MongoDB crashes | Not stepped round |
 
 ## Wrong guesses
 - For the first finding I suspected an exotic `_id` that `$in` does not match. The agents' log named the index.
