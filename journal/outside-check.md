@@ -63,3 +63,38 @@ Each break is one line in a scratch copy, run through `CUTLINE_LAUNCHER` with se
 
 - `status`, `list` and `get` through the cluster exit 1 now and then during a config failover, with a message that names the cause.
 - With lost upload replies, three agents took one group's compaction about ten times in 16 s, each plugging the same slots again.
+
+## The second pass
+
+The promises were listed again from the manual and compared with what the checker did. The product's code was not read. These
+gaps were closed:
+
+| Gap | Options | Chosen, and why |
+|---|---|---|
+| Only one client ran during a restore, though the manual says that clients may go on | Trust the time that the restore prints as the switch; place the switch from outside | From outside. It lies between the last of the late inserts that is gone and the first that is kept. Writes on either side are certain, and those between may go either way. |
+| mongos shows only primaries | `dbHash`; a snapshot read of each member | The snapshot read. It takes no lock, and names the document. |
+| No real partitions on one machine | Fail points; a relay before each member; network namespaces | Namespaces, with a wrong hardware address to lose packets in silence. A fail point cannot tell who is calling, and a relay changes the members' addresses. This kernel had no `netem`, so delay was left to separate machines. |
+| The time for undoing, `--id`, and a restore from the store alone were taken on trust | | Each is now checked. |
+| Integer ids, one size, no shard-key changes, no unique index, an unbroken router | | All added. |
+
+Again no loser was built. [The results](../docs/promises.md#results) list every run.
+
+**What it found.** The first gap was the one that mattered. In the first run with clients committing across shards during a restore, the
+write block deadlocked with a prepared transaction, and the cluster stopped answering: see [write-block-deadlock.md](write-block-deadlock.md).
+The earlier choice of one client, made to keep the comparison simple, had hidden it. Ten other runs with that defect
+in them did not hang, so one clean run still proves little. The nine id types and the reads of each
+member found nothing.
+
+**The sixth broken build** was run to its end, and reported as `ONE_OPERATION` and `COMPLETES`. The earlier patch had not been kept, so
+the break was made from outside: a launcher that deletes the lock's row before each `backup`.
+
+**The checker's own mistakes**, each of which spoiled at least one run:
+
+| Mistake | Seen as | Now |
+|---|---|---|
+| It repaired a dirty cluster only to a time under 90 s old | A stall, as no new time is restorable while the cluster is dirty | It takes the newest listed time |
+| It took the last backup that it had asked for as the one that holds the floor | 365 `KEPT` alarms in two runs of restores by files. Of the times that they printed, none was younger than `--retain` | The agents' own backups count too |
+| It put back an old disk after both peers had been emptied | A stall on a member that MongoDB called too stale. Reading every member exposed it | That member is emptied |
+| It ran `movePrimary` with a capped collection | After power losses one held 34 documents, twice its cap, and MongoDB 8.0.23 ended two primaries in turn on assertion 4877100 while cloning it. How it came to hold so many was not found. One made that way with `collMod` was backed up and restored whole | It is dropped first |
+
+Two runs on one 8-core machine drove its load to 60, and each did about half the work.
