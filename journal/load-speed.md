@@ -172,7 +172,9 @@ a file, and replaced ones stay open for five minutes. A load now counts first. T
 ### Huge documents
 
 With collections of 15 MB documents that do not compress, beside 40 of 3.5 MB, the second load by 0.1.0 ran all three agents of a shard out of
-heap. Several collections are folded at once, and a document is held several times over between the store and the socket.
+heap. Six collections were folded at once, and a document is held several times over between the store and the socket. Now
+a collection with a document above 2 MB is filled alone, small ones share 8 MB, and 24 MB may be on the way to the server. Three loads in a row then
+passed, at 456 MB RSS. **One agent that holds the fill, the log and compaction together, as in a group of one, still ran out** on its second load.
 
 ### Not built
 
@@ -184,7 +186,8 @@ heap. Several collections are folded at once, and a document is held several tim
 ### Every shape
 
 `lab bench --shape SHAPE --size SIZE --writes 100 --steps backup,restore`, each run on a fresh cluster of two shards of three, with everything on one
-8-core virtual machine. The three took turns. Those machines' speed drifted by up to 2x, so compare within a turn. One more run of 0.1.0 on the reference shape printed no result, and I did not find out why. Random ids were not reached.
+8-core virtual machine. The three took turns. Those machines' speed drifted by up to 2x, so compare within a turn. "Load" is before the change for
+huge documents. One more run of 0.1.0 on the reference shape printed no result, and I did not find out why. Random ids were not reached.
 
 | Shape | 0.1.0 | Load | mongorestore |
 |---|---|---|---|

@@ -6,6 +6,7 @@ import cutline.bson.Fingerprint;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Part;
 import cutline.restore.load.FillProgress.Open;
+import cutline.restore.load.Turns.Size;
 import cutline.restore.target.Assignment;
 import cutline.restore.target.Indexes;
 import java.util.ArrayList;
@@ -19,17 +20,19 @@ final class CollectionFill {
     private final FillTracker tracker;
     private final Throttle throttle;
     private final Turns turns;
+    private final Size size;
     private final CollectionAt source;
     private final List<Part> parts;
     private final Indexes indexes;
     private final List<BsonDocument> specs;
 
-    CollectionFill(Assignment job, StagingCopy copy, FillTracker tracker, Throttle throttle, Turns turns) {
+    CollectionFill(Assignment job, StagingCopy copy, FillTracker tracker, Throttle throttle, Turns turns, Size size) {
         this.job = job;
         this.copy = copy;
         this.tracker = tracker;
         this.throttle = throttle;
         this.turns = turns;
+        this.size = size;
         this.source = copy.planned().source();
         this.parts = job.blueprint().partsFor(copy.planned(), job.shard());
         this.indexes = copy.indexes();
@@ -38,8 +41,8 @@ final class CollectionFill {
 
     void run(Open from) {
         boolean indexed = !from.inserted() && indexesComeFirst();
-        Open position = from.inserted() ? from : turns.filling().get(() -> insertAll(from, indexed));
-        turns.finishing().run(() -> finish(position.fingerprint(), indexed));
+        Open position = from.inserted() ? from : turns.fill(size, () -> insertAll(from, indexed));
+        turns.finish(size, () -> finish(position.fingerprint(), indexed));
         tracker.verified(
                 position,
                 parts.stream()
@@ -77,7 +80,7 @@ final class CollectionFill {
      * index that is being made unique refuses new duplicates, though it may hold old ones.
      */
     private boolean indexesComeFirst() {
-        return turns.isSmall() && specs.stream().noneMatch(spec -> spec.containsKey("prepareUnique"));
+        return size.isSmall() && specs.stream().noneMatch(spec -> spec.containsKey("prepareUnique"));
     }
 
     /** Inserts the rest of one part, and returns the start of the next once a majority holds it all. */

@@ -1,13 +1,17 @@
 package cutline.restore.load;
 
 import cutline.base.Parallel;
+import cutline.past.ClusterAt;
+import cutline.past.CollectionAt.Part;
 import cutline.restore.load.FillProgress.Open;
+import cutline.restore.load.Turns.Size;
 import cutline.restore.plan.Name;
 import cutline.restore.plan.Planned;
 import cutline.restore.steps.Notebook;
 import cutline.restore.target.Assignment;
 import cutline.restore.target.Catalog;
 import cutline.restore.target.Endpoint;
+import cutline.run.KeyRange;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -39,11 +43,11 @@ final class Filler {
                 ? Catalog.read(group, job.blueprint().scope()::touches).collections()
                 : Map.of();
         job.hold().note("filling");
-        List<Long> sizes =
+        List<Size> sizes =
                 job.hold().waiting(() -> Parallel.map(COLLECTIONS_AT_ONCE, collections, each -> size(each, here)));
-        tracker.expect(sizes);
+        tracker.expect(sizes.stream().map(Size::bytes).toList());
         Throttle throttle = new Throttle(job, group, "filling");
-        Turns large = Turns.ofLarge();
+        Turns turns = new Turns();
         Parallel.forEach(COLLECTIONS_AT_ONCE, Collections.nCopies(COLLECTIONS_AT_ONCE, here), _ -> {
             for (Optional<Open> next = tracker.take(); next.isPresent(); next = tracker.take()) {
                 Planned collection = collections.get(next.get().collection());
@@ -51,8 +55,9 @@ final class Filler {
                 if (uuid == null) {
                     tracker.verified(next.get(), 0);
                 } else {
-                    Turns turns = sizes.get(next.get().collection()) < Turns.SMALL_BYTES ? Turns.OF_SMALL : large;
-                    new CollectionFill(job, new StagingCopy(job, group, collection, uuid), tracker, throttle, turns)
+                    Size size = sizes.get(next.get().collection());
+                    new CollectionFill(
+                                    job, new StagingCopy(job, group, collection, uuid), tracker, throttle, turns, size)
                             .run(next.get());
                 }
             }
@@ -60,11 +65,16 @@ final class Filler {
         tracker.save();
     }
 
-    private long size(Planned collection, Map<Name, UUID> here) {
-        return here.containsKey(collection.staging(job.operation()))
-                ? job.blueprint().partsFor(collection, job.shard()).stream()
-                        .mapToLong(job.blueprint().past()::estimateBytes)
-                        .sum()
-                : 0;
+    private Size size(Planned collection, Map<Name, UUID> here) {
+        ClusterAt past = job.blueprint().past();
+        List<Part> parts = here.containsKey(collection.staging(job.operation()))
+                ? job.blueprint().partsFor(collection, job.shard())
+                : List.of();
+        return new Size(
+                parts.stream().mapToLong(past::estimateBytes).sum(),
+                parts.stream()
+                        .mapToInt(part -> past.group(part.shard()).largestBlock(KeyRange.of(part.uuid())))
+                        .max()
+                        .orElse(0));
     }
 }

@@ -28,12 +28,12 @@ final class Permits {
         reserve(1, work).run();
     }
 
-    <T> T get(Supplier<T> work) {
-        acquire(1);
+    <T> T get(int permits, Supplier<T> work) {
+        acquire(permits);
         try {
             return work.get();
         } finally {
-            free.release();
+            free.release(permits);
         }
     }
 

@@ -16,7 +16,9 @@ import org.bson.BsonDocument;
 
 /** Keeps one group's writes within the agent's memory and the primary's disk, and from outrunning the group's own log. */
 public final class Throttle {
-    private static final int BYTES_IN_FLIGHT = 32 << 20;
+    /** The driver copies each batch, so this allows only one of the largest documents. */
+    private static final int BYTES_IN_FLIGHT = 24 << 20;
+
     private static final long DISK_RESERVE_BYTES = 1L << 30;
     private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
     private static final Duration LOG_PAUSE = Duration.ofMillis(200);

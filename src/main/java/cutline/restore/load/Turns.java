@@ -1,16 +1,45 @@
 package cutline.restore.load;
 
-/**
- * Which collections may be filled, and which indexed and read back, at one time. Large ones take turns, as a few use all of a server
- * and much of the agent's memory. Small ones mostly wait for replies, so they never queue.
- */
-record Turns(boolean isSmall, Permits filling, Permits finishing) {
-    static final long SMALL_BYTES = 4 << 20;
-    static final Turns OF_SMALL = new Turns(true, new Permits(Integer.MAX_VALUE), new Permits(Integer.MAX_VALUE));
+import java.util.function.Supplier;
 
+/**
+ * Which collections may be filled, and which indexed and read back, at one time. A few large ones use all of a server.
+ * Small ones mostly wait for replies, so they queue apart, and only for the agent's memory.
+ */
+final class Turns {
+    static final int SMALL_BYTES = 4 << 20;
+
+    private static final int SMALL_BYTES_AT_ONCE = 2 * SMALL_BYTES;
     private static final int LARGE_AT_ONCE = 3;
 
-    static Turns ofLarge() {
-        return new Turns(false, new Permits(LARGE_AT_ONCE), new Permits(LARGE_AT_ONCE));
+    /** A document is held several times over on its way, so a collection with any above this size goes alone. */
+    private static final int HUGE_DOCUMENT_BYTES = 2 << 20;
+
+    private final Permits small = new Permits(SMALL_BYTES_AT_ONCE);
+    private final Permits filling = new Permits(LARGE_AT_ONCE);
+    private final Permits finishing = new Permits(LARGE_AT_ONCE);
+
+    /** What one group takes of a collection. Both are estimates that err upwards. */
+    record Size(long bytes, int largestDocument) {
+        boolean isSmall() {
+            return bytes < SMALL_BYTES;
+        }
+    }
+
+    <T> T fill(Size size, Supplier<T> work) {
+        return take(filling, size, work);
+    }
+
+    void finish(Size size, Runnable work) {
+        take(finishing, size, () -> {
+            work.run();
+            return size;
+        });
+    }
+
+    private <T> T take(Permits large, Size size, Supplier<T> work) {
+        return size.isSmall()
+                ? small.get((int) size.bytes(), work)
+                : large.get(size.largestDocument() > HUGE_DOCUMENT_BYTES ? LARGE_AT_ONCE : 1, work);
     }
 }
