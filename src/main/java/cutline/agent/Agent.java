@@ -11,7 +11,6 @@ import cutline.base.SystemClock;
 import cutline.mongo.Connector;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Member;
-import cutline.restore.files.MemberService;
 import cutline.store.StoreAddress;
 import cutline.store.Stores;
 import java.nio.file.Path;
@@ -35,7 +34,6 @@ public final class Agent implements AutoCloseable {
     private final ConnectionString node;
     private final Path stateDir;
     private final String version;
-    private final Optional<MemberService> service;
     private final Clock clock = new SystemClock();
     private final Map<StoreAddress, Archive> archives = new ConcurrentHashMap<>();
     private final CountDownLatch stopped = new CountDownLatch(1);
@@ -43,8 +41,7 @@ public final class Agent implements AutoCloseable {
     private volatile @Nullable Posting posting;
     private String waitingFor = "";
 
-    public Agent(ConnectionString node, Path stateDir, String version, Optional<MemberService> service) {
-        this.service = service;
+    public Agent(ConnectionString node, Path stateDir, String version) {
         this.node = node;
         this.stateDir = stateDir;
         this.version = version;
@@ -53,7 +50,6 @@ public final class Agent implements AutoCloseable {
     /** Returns once {@link #close} is called. */
     public void run() {
         thread = Thread.currentThread();
-        service.ifPresent(MemberService::watch);
         try (Connector connector = new Connector(node)) {
             while (true) {
                 Optional<Posting> found = findGroup(connector);
@@ -74,7 +70,7 @@ public final class Agent implements AutoCloseable {
         return Optional.ofNullable(posting).map(Posting::state);
     }
 
-    /** Releases every lease, so that peers take over at once, and puts back a member that is out of its group. */
+    /** Releases every lease, so that peers take over at once. */
     @Override
     public void close() {
         Thread running = thread;
@@ -83,14 +79,13 @@ public final class Agent implements AutoCloseable {
             if (!Uninterruptibles.awaitUninterruptibly(stopped, TIME_TO_HAND_OVER)) {
                 LOG.warn("could not hand over in time; the leases will expire instead");
             }
-            service.ifPresent(MemberService::recover);
         }
     }
 
     private void serve(Posting found) throws InterruptedException {
         posting = found;
         try (found) {
-            found.serve(version, service);
+            found.serve(version);
         } finally {
             posting = null;
         }

@@ -43,9 +43,9 @@ final class Chores implements AutoCloseable {
         this.state = state;
     }
 
-    void start(BoardReader reader, Enrolment enrolment, String version, boolean restartsMember) {
+    void start(BoardReader reader, Enrolment enrolment, String version) {
         Reimage reimage = new Reimage(site.group(), site.control(), site.clock());
-        every(AgentInfo.HEARTBEAT, () -> heartbeat(version, restartsMember));
+        every(AgentInfo.HEARTBEAT, () -> heartbeat(version));
         every(OFTEN, enrolment::checkIfDue);
         every(OFTEN, this::meetStore);
         every(SOMETIMES, new Lookout(site, reader, state)::look);
@@ -66,7 +66,7 @@ final class Chores implements AutoCloseable {
         timer.shutdownNow();
     }
 
-    private void heartbeat(String version, boolean restartsMember) {
+    private void heartbeat(String version) {
         Optional<MemberStatus> status = fitness.status();
         String host = site.member().host();
         lastBeat = site.control()
@@ -78,8 +78,7 @@ final class Chores implements AutoCloseable {
                                 site.group(),
                                 status.map(MemberStatus::state).orElse("UNREACHABLE"),
                                 status.map(MemberStatus::lag).orElse(Duration.ZERO),
-                                version,
-                                restartsMember),
+                                version),
                         lastBeat);
     }
 
@@ -108,8 +107,7 @@ final class Chores implements AutoCloseable {
         Board board = site.board().get();
         String running = board.operation() == null ? "" : board.operation().id();
         board.leases().stream()
-                .filter(row ->
-                        !row.value().isStanding() && !row.value().operation().equals(running))
+                .filter(row -> !row.value().isStanding() && !row.value().job().equals(running))
                 .filter(row -> row.age().compareTo(SOMETIMES) > 0)
                 .forEach(site.control().leases()::delete);
     }

@@ -12,19 +12,16 @@ import cutline.control.Settings;
 import cutline.job.Job;
 import cutline.job.Site;
 import cutline.log.LogJob;
-import cutline.restore.MemberJob;
 import cutline.restore.RestoreJob;
-import cutline.restore.files.MemberService;
 import cutline.store.StoreAddress;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The jobs that a group should be running, given what the control tables say. */
-record Duties(Site site, BooleanSupplier inCluster, Optional<MemberService> service) {
+record Duties(Site site, BooleanSupplier inCluster) {
     /**
      * @param store a standing job starts afresh when this changes
      */
@@ -59,11 +56,6 @@ record Duties(Site site, BooleanSupplier inCluster, Optional<MemberService> serv
         if (operation.kind() == Operation.Kind.RESTORE) {
             Needs needs = site.group().role() == Group.Role.CONFIG ? Needs.NOTHING : Needs.NEARBY_PRIMARY;
             duties.put(new Duty(operation.id(), null, needs), () -> new RestoreJob(site, operation));
-        }
-        if (service.isPresent() && !site.group().leads() && MemberJob.isNeededFor(operation)) {
-            duties.put(
-                    new Duty(Lease.ofMember(operation.id(), site.member().host()), null, Needs.NOTHING),
-                    () -> new MemberJob(site, service.get(), operation));
         }
         return duties;
     }

@@ -7,11 +7,9 @@ import cutline.control.Board;
 import cutline.job.Site;
 import cutline.mongo.Doorbell;
 import cutline.mongo.Member;
-import cutline.restore.files.MemberService;
 import cutline.store.StoreAddress;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -45,11 +43,11 @@ final class Posting implements AutoCloseable {
         this.doorbell = Thread.ofPlatform().daemon().name("doorbell").unstarted(this::listen);
     }
 
-    void serve(String version, Optional<MemberService> service) throws InterruptedException {
+    void serve(String version) throws InterruptedException {
         fitness.probe();
-        chores.start(reader, enrolment, version, service.isPresent());
+        chores.start(reader, enrolment, version);
         doorbell.start();
-        Duties duties = new Duties(site, enrolment, service);
+        Duties duties = new Duties(site, enrolment);
         while (true) {
             boolean claiming = false;
             try {

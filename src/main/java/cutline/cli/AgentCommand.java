@@ -4,9 +4,7 @@ import com.mongodb.ConnectionString;
 import cutline.agent.Agent;
 import cutline.cli.input.MongoUris;
 import cutline.cli.input.WrongUsage;
-import cutline.restore.files.MemberService;
 import java.nio.file.Path;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -42,21 +40,6 @@ final class AgentCommand implements Runnable {
                     + Listener.USUAL_ADDRESS + ". If the port is taken it uses a free one, and logs it.")
     String listen;
 
-    @Option(
-            names = "--stop-member",
-            paramLabel = "COMMAND",
-            defaultValue = "${env:CUTLINE_STOP_MEMBER:-}",
-            description = "For 'restore --method files': a shell command that stops the mongod, and returns once it"
-                    + " has exited. Default: $CUTLINE_STOP_MEMBER.")
-    String stopMember;
-
-    @Option(
-            names = "--start-member",
-            paramLabel = "COMMAND",
-            defaultValue = "${env:CUTLINE_START_MEMBER:-}",
-            description = "And one that starts it again. Default: $CUTLINE_START_MEMBER.")
-    String startMember;
-
     /** Scripts give this to every command. An agent learns its cluster from its member. */
     @Option(names = "--cluster", hidden = true)
     @Nullable
@@ -65,7 +48,7 @@ final class AgentCommand implements Runnable {
     @Override
     public void run() {
         System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.cutline", "info");
-        Agent agent = new Agent(member(), stateDir, Main.release(), service());
+        Agent agent = new Agent(member(), stateDir, Main.release());
         // A stop that was asked for is a success, which the JVM's own status after a signal would deny.
         Thread handOver = new Thread(() -> {
             agent.close();
@@ -79,16 +62,6 @@ final class AgentCommand implements Runnable {
             Runtime.getRuntime().removeShutdownHook(handOver);
             throw e;
         }
-    }
-
-    private Optional<MemberService> service() {
-        if (stopMember.isBlank() != startMember.isBlank()) {
-            throw new WrongUsage("give both --stop-member and --start-member, or neither");
-        }
-        Path folder = stateDir.resolve("standalone-" + member().getHosts().getFirst());
-        return stopMember.isBlank()
-                ? Optional.empty()
-                : Optional.of(new MemberService(stopMember, startMember, folder));
     }
 
     private ConnectionString member() {

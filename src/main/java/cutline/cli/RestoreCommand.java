@@ -42,8 +42,7 @@ final class RestoreCommand implements Callable<Integer> {
     enum Method {
         AUTO,
         LOAD,
-        REWIND,
-        FILES
+        REWIND
     }
 
     private record Checked(Request request, Blueprint blueprint) {}
@@ -66,9 +65,8 @@ final class RestoreCommand implements Callable<Integer> {
 
     @Option(
             names = "--method",
-            paramLabel = "auto|load|rewind|files",
-            description =
-                    "Load everything anew, rewind only what changed, or take the shards down and build their files. Default: auto, the faster safe one of the first two.")
+            paramLabel = "auto|load|rewind",
+            description = "Load everything anew, or rewind only what changed. Default: auto, the faster safe one.")
     Method method = Method.AUTO;
 
     @Option(names = "--users", description = "Restore users and roles too. The agents' own stay as they are.")
@@ -147,7 +145,7 @@ final class RestoreCommand implements Callable<Integer> {
         ClusterTime time = time(source);
         Past.awaitIfRecent(source, time);
         List<BsonDocument> ids = part.ids(source, time);
-        Request.Method route = method == Method.AUTO ? Request.Method.LOAD : Request.Method.valueOf(method.name());
+        Request.Method route = method == Method.REWIND ? Request.Method.REWIND : Request.Method.LOAD;
         return new Request(
                 time,
                 from,

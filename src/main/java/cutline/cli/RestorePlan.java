@@ -53,9 +53,6 @@ record RestorePlan(Request request, Forecast forecast) {
                 + (blocked == null
                         ? "; the rest of the cluster stays live.\n"
                         : ", with user writes blocked for about " + Units.span(blocked) + ".\n")
-                + (forecast.method() == Request.Method.FILES
-                        ? "Every shard is down for most of that, for reads too.\n"
-                        : "")
                 + "Counts and sizes are estimates from the store, which lacks the last few seconds.\n";
     }
 

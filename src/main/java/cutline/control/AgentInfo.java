@@ -2,7 +2,6 @@ package cutline.control;
 
 import cutline.archive.Group;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An agent's heartbeat. Its row's age says whether the agent is alive.
@@ -10,19 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param memberState PRIMARY, SECONDARY and so on, or UNREACHABLE
  * @param lag how far its member is behind the group's newest write
  * @param version of Cutline
- * @param restartsMember whether it has commands to stop and start its member; null from the first release
  */
-public record AgentInfo(
-        String host,
-        Group group,
-        String memberState,
-        Duration lag,
-        String version,
-        @Nullable Boolean restartsMember) {
+public record AgentInfo(String host, Group group, String memberState, Duration lag, String version) {
     public static final Duration HEARTBEAT = Duration.ofSeconds(15);
     public static final Duration MISSING_AFTER = Duration.ofSeconds(40);
-
-    public boolean canBuildFiles() {
-        return Boolean.TRUE.equals(restartsMember);
-    }
 }

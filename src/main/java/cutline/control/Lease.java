@@ -26,7 +26,6 @@ public record Lease(
         @Nullable BsonDocument saved) {
     public static final String LOG = "log";
     public static final String COMPACTION = "compaction";
-    private static final String MEMBER_SEPARATOR = "@";
 
     public enum State {
         HELD,
@@ -34,16 +33,6 @@ public record Lease(
         RELEASED,
         /** The group's part is finished. */
         DONE
-    }
-
-    /** The job of one member's own agent in {@code operation}. */
-    public static String ofMember(String operation, String host) {
-        return operation + MEMBER_SEPARATOR + host;
-    }
-
-    /** The id of the operation that the job is part of, or the name of a standing job. */
-    public String operation() {
-        return job.split(MEMBER_SEPARATOR, 2)[0];
     }
 
     public boolean isHeld() {

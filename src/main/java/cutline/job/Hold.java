@@ -137,7 +137,7 @@ public final class Hold {
 
     /** Adds a line to the job's events. */
     public void post(String message) {
-        control.bulletin().post(claim.operation(), holder().host(), message);
+        control.bulletin().post(claim.job(), holder().host(), message);
     }
 
     public long bytesRead() {

@@ -16,7 +16,6 @@ import cutline.job.Site;
 import cutline.mongo.NoOp;
 import cutline.mongo.RawCursor;
 import cutline.oplog.NotUnderstood;
-import cutline.oplog.Unlogged;
 import cutline.run.RunRef;
 import java.time.Duration;
 import java.util.List;
@@ -55,7 +54,7 @@ public final class LogJob implements Job {
                 } else if (inCluster.getAsBoolean()) {
                     beginEpoch(chain, hold);
                 }
-            } catch (Gap | NotUnderstood | Unlogged e) {
+            } catch (Gap | NotUnderstood e) {
                 endEpoch(chain, hold, String.valueOf(e.getMessage()));
             }
             hold.pause(BETWEEN_EPOCHS);
@@ -82,7 +81,7 @@ public final class LogJob implements Job {
                 Slicer slicer = new Slicer(chain, hold, epoch, resumeAt, shards)) {
             try {
                 tail(cursor, slicer, new Pace(site, epoch.start()), hold);
-            } catch (Gap | NotUnderstood | Unlogged | MongoException e) {
+            } catch (Gap | NotUnderstood | MongoException e) {
                 // What has been read is good, and may have left the oplog by the time a successor looks.
                 if (slicer.isAheadOfStore()) {
                     slicer.commit();

@@ -90,9 +90,7 @@ public final class Attention {
         if (!uncovered.isEmpty()) {
             findings.add(problem(
                     "New writes cannot be restored until there is a new image of " + some(uncovered) + ".",
-                    status.dirty() == null
-                            ? "Agents start that backup themselves; if none runs, see 'cutline events'."
-                            : "Agents start that backup once a restore has succeeded."));
+                    "Agents start that backup themselves; if none runs, see 'cutline events'."));
         }
     }
 

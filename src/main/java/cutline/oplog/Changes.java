@@ -50,9 +50,6 @@ final class Changes {
             case "n" -> {}
             case "c" -> addCommand(entry);
             case "i", "u", "d" -> {
-                if (Unlogged.isAnnouncedBy(entry)) {
-                    throw new Unlogged();
-                }
                 if (Namespaces.isBackedUp(entry.namespace())) {
                     addWrite(entry);
                 }

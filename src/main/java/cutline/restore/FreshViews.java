@@ -5,60 +5,94 @@ import cutline.restore.steps.Crew;
 import cutline.restore.steps.Route;
 import cutline.restore.steps.Shift;
 import cutline.restore.steps.Swap;
+import cutline.store.MissingObject;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** A route that outlasts compaction, by {@link Reopening}. */
+/**
+ * Makes a route when it is first needed, and again from a fresh view of the store if an object goes missing: compaction
+ * may have replaced it. An object that a fresh view still names is really gone.
+ */
 final class FreshViews implements Route {
-    private final Reopening<Route> route;
+    private final Supplier<Route> open;
+    private final Set<String> missed = new HashSet<>();
+    private @Nullable Route route;
 
     FreshViews(Supplier<Route> open) {
-        this.route = new Reopening<>(open);
+        this.open = open;
     }
 
     /** Reads the store now, while there is nothing else to do. */
     FreshViews opened() {
-        route.run(_ -> {});
+        run(_ -> {});
         return this;
     }
 
     @Override
     public boolean blocksWrites() {
-        return route.call(Route::blocksWrites);
+        return call(Route::blocksWrites);
     }
 
     @Override
     public void prepare(Crew crew) {
-        route.run(current -> current.prepare(crew));
+        run(current -> current.prepare(crew));
     }
 
     @Override
     public List<Swap> plan(Crew crew, ClusterTime blockedAt) {
-        return route.call(current -> current.plan(crew, blockedAt));
+        return call(current -> current.plan(crew, blockedAt));
     }
 
     @Override
     public void change(Crew crew, ClusterTime blockedAt) {
-        route.run(current -> current.change(crew, blockedAt));
+        run(current -> current.change(crew, blockedAt));
     }
 
     @Override
     public void finish(Crew crew, ClusterTime blockedAt) {
-        route.run(current -> current.finish(crew, blockedAt));
+        run(current -> current.finish(crew, blockedAt));
     }
 
     @Override
     public void prove(Crew crew, ClusterTime blockedAt) {
-        route.run(current -> current.prove(crew, blockedAt));
+        run(current -> current.prove(crew, blockedAt));
     }
 
     @Override
     public List<String> remarks() {
-        return route.call(Route::remarks);
+        return call(Route::remarks);
     }
 
     @Override
     public void work(Shift shift) {
-        route.run(current -> current.work(shift));
+        run(current -> current.work(shift));
+    }
+
+    private void run(Consumer<Route> step) {
+        call(current -> {
+            step.accept(current);
+            return current;
+        });
+    }
+
+    private <T> T call(Function<Route, T> step) {
+        while (true) {
+            try {
+                if (route == null) {
+                    route = open.get();
+                }
+                return step.apply(route);
+            } catch (MissingObject missing) {
+                if (!missed.add(missing.key())) {
+                    throw missing;
+                }
+                route = null;
+            }
+        }
     }
 }

@@ -14,7 +14,6 @@ import cutline.mongo.Access;
 import cutline.past.ClusterAt;
 import cutline.past.GroupAt;
 import cutline.restore.documents.DocumentsRoute;
-import cutline.restore.files.FilesRoute;
 import cutline.restore.load.LoadRoute;
 import cutline.restore.plan.Blueprint;
 import cutline.restore.plan.Placement;
@@ -135,26 +134,16 @@ public final class RestoreJob implements Job {
         return new Outlines(site.control(), operation.id());
     }
 
-    Assignment assignment(State state, Hold hold) {
-        return assignment(
-                state, new Hosts(site.cluster(), request.routers(), hold::progressed), restores.history(), hold);
-    }
-
-    private Assignment assignment(State state, Hosts hosts, History history, Hold hold) {
+    private Route route(State state, Hosts hosts, History history, Hold hold) {
         ArchiveView view = restores.source(request.from()).viewOnDemand();
         ClusterAt past = outlines()
                 .past()
                 .map(outline -> ClusterAt.of(view, outline, new RunReader(view.store())))
                 .orElseGet(() -> ClusterAt.of(view, request.time()));
         Blueprint blueprint = Blueprint.of(past, request.scope(), state.placement(), hosts.isSharded());
-        return new Assignment(request, view, blueprint, hosts, history, site, hold);
-    }
-
-    private Route route(State state, Hosts hosts, History history, Hold hold) {
-        Assignment job = assignment(state, hosts, history, hold);
+        Assignment job = new Assignment(request, view, blueprint, hosts, history, site, hold);
         Route route = switch (request.method()) {
             case LOAD -> new LoadRoute(job);
-            case FILES -> new FilesRoute(job);
             case DOCUMENTS -> new DocumentsRoute(job);
             case REWIND -> new RewindRoute(job);
         };

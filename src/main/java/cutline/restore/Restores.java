@@ -12,7 +12,6 @@ import cutline.mongo.Cluster;
 import cutline.mongo.ErrorCodes;
 import cutline.past.ClusterAt;
 import cutline.restore.documents.DocumentsRoute;
-import cutline.restore.files.FilesRoute;
 import cutline.restore.plan.Blueprint;
 import cutline.restore.plan.Name;
 import cutline.restore.plan.Request;
@@ -147,8 +146,6 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
             DocumentsRoute.check(request, blueprint, hosts);
         } else if (request.method() == Request.Method.REWIND) {
             Rewindable.check(request, source(request.from()), blueprint);
-        } else if (request.method() == Request.Method.FILES) {
-            FilesRoute.check(request, blueprint, hosts, control());
         }
         return blueprint;
     }

@@ -108,7 +108,7 @@ final class StandInAgent implements AutoCloseable {
         String host = site.member().host();
         lastBeat = site.control()
                 .agents()
-                .put(host, new AgentInfo(host, site.group(), "SECONDARY", Duration.ZERO, "stand-in", false), lastBeat);
+                .put(host, new AgentInfo(host, site.group(), "SECONDARY", Duration.ZERO, "stand-in"), lastBeat);
     }
 
     private Thread repeat(Duration pause, Runnable task) {

@@ -26,7 +26,6 @@ record Operator(
         TIDY,
         LOAD,
         REWIND,
-        FILES,
         AUTO,
         PART,
         DOCUMENTS,
@@ -61,7 +60,6 @@ record Operator(
             case TIDY -> backups.tidy();
             case LOAD -> restores.whole("load", dice);
             case REWIND -> restores.whole("rewind", dice);
-            case FILES -> restores.whole("files", dice);
             case AUTO -> restores.whole("auto", dice);
             case PART -> restores.part(dice);
             case DOCUMENTS -> restores.documents(dice);

@@ -35,7 +35,7 @@ final class Options {
     List<Operator.Step> steps = List.of();
 
     @Option(names = "--methods", split = ",", description = "Those of the restores that meet a cancel or a blackout.")
-    List<String> methods = List.of("auto", "load", "rewind", "files");
+    List<String> methods = List.of("auto", "load", "rewind");
 
     @Option(names = "--faults", split = ",", description = "What may happen to a member or its agent.")
     List<NodeFaults.Kind> faults = List.of(NodeFaults.Kind.values());

@@ -15,9 +15,11 @@ import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.ReplicaSet;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 import org.bson.Document;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -95,13 +97,13 @@ class TroubledMemberIT {
         ReplicaSet shard = drill.cluster.group(SHARD);
         Node member = shard.secondaries().getFirst();
         member.stop();
-        Path oldDisk = Disks.copy(member.dataFolder(), LAB.newFolder());
+        Path oldDisk = copy(member.dataFolder(), LAB.newFolder());
         member.start();
         shard.awaitHealthy();
         drill.cli().json("backup", "--full");
 
         member.wipe();
-        Disks.copy(oldDisk, member.dataFolder());
+        copy(oldDisk, member.dataFolder());
         Snapshot whileAway = drill.judge.now();
         backUpThroughOnly(member);
         member.wipe();
@@ -127,5 +129,16 @@ class TroubledMemberIT {
 
     private static MongoCollection<Document> scans(Node member) {
         return member.client().getDatabase(Tollmere.DATABASE).getCollection(Tollmere.SCANS);
+    }
+
+    private static Path copy(Path from, Path to) throws IOException {
+        try (Stream<Path> files = Files.walk(from)) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                Path target = to.resolve(from.relativize(file));
+                Files.createDirectories(target.getParent());
+                Files.copy(file, target);
+            }
+        }
+        return to;
     }
 }

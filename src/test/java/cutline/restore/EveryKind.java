@@ -3,7 +3,6 @@ package cutline.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.client.model.Filters;
-import cutline.base.ClusterTime;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.ClusterSpec;
@@ -12,7 +11,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.bson.BsonDocument;
-import org.bson.Document;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -40,25 +38,6 @@ abstract class EveryKind {
 
         String remarks = cluster.restore(good).getString("reason");
 
-        assertComplete(cluster, good, zones, remarks);
-
-        Snapshot restored = cluster.remember();
-
-        String undoTime = remarks.replaceFirst(".*restore to (\\d+,\\d+).*", "$1");
-        sandbox.cli().json("restore", "--time", undoTime, "--method", "load", "--yes");
-        cluster.assertHolds(wrecked);
-
-        // This time the backup's only record of the data is the log of the first restore.
-        cluster.restore(restored);
-        cluster.assertHolds(good);
-
-        menagerie.wreck();
-        String time = ClusterTime.of(good.time()).toString();
-        Document byFiles = sandbox.cli().json("restore", "--time", time, "--method", "files", "--yes");
-        assertComplete(cluster, good, zones, byFiles.getString("reason"));
-    }
-
-    private static void assertComplete(Restoring cluster, Snapshot good, List<String> zones, String remarks) {
         cluster.assertHolds(good);
         assertThat(zoneRanges(cluster)).hasSize(2).isEqualTo(zones);
         assertThat(index(cluster, "late", "_id_hashed").getDocument("key").toJson())
@@ -78,6 +57,15 @@ abstract class EveryKind {
                         .countDocuments(Filters.gt("t", Instant.parse("2040-01-01T00:00:00Z"))))
                 .isEqualTo(1);
         assertThat(remarks).contains("TTL expiry has resumed");
+        Snapshot restored = cluster.remember();
+
+        String undoTime = remarks.replaceFirst(".*restore to (\\d+,\\d+).*", "$1");
+        sandbox.cli().json("restore", "--time", undoTime, "--method", "load", "--yes");
+        cluster.assertHolds(wrecked);
+
+        // This time the backup's only record of the data is the log of the first restore.
+        cluster.restore(restored);
+        cluster.assertHolds(good);
     }
 
     private static BsonDocument index(Restoring cluster, String collection, String name) {

@@ -108,11 +108,6 @@ class RandomMixIT {
                 .version(upgraded ? NEWEST_VERSION : version)
                 .mongodArguments("--setParameter=ttlMonitorEnabled=false"));
         moments.subList(0, count / 3).forEach(moment -> restore(target, moment, new Restoring(source).asSource()));
-        // Not on the source, whose members would come back from it with TTL expiry running.
-        if (!target.cluster().routers().isEmpty()) {
-            String[] byFiles = ObjectArrays.concat("--method=files", new Restoring(source).asSource());
-            moments.reversed().subList(0, count / 3).forEach(moment -> restore(target, moment, byFiles));
-        }
         assertThat(differences).isEmpty();
     }
 

@@ -211,13 +211,6 @@ class SecuredClusterIT {
         assertThat(seen.stream().filter(text -> text.contains(SECRET)).count()).isZero();
     }
 
-    /** Last, as the agents start a backup after it. */
-    @Test
-    @Order(7)
-    void aRestoreByFilesIsExact() {
-        aRestoreIsExact("files");
-    }
-
     /** The file as it is, and every zstd frame in it. */
     private static List<String> contents(Path file) throws IOException {
         byte[] bytes = Files.readAllBytes(file);

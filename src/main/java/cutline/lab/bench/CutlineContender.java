@@ -65,12 +65,6 @@ public final class CutlineContender implements Contender {
             look(trial, cli, sandbox.cluster().client(), written);
             restore(trial, cli, sandbox.cluster().client(), backup.getString("id"), written);
             backUpUnderWrites(trial, cli, sandbox.cluster().client(), board);
-            // Last, as the agents start a backup of their own after it.
-            shipments(sandbox.cluster().client()).deleteOne(Filters.empty());
-            trial.timeRestore(
-                    Step.FILES,
-                    written,
-                    () -> cli.json("restore", "--time", timeOf(written), "--method", "files", "--yes"));
         }
     }
 

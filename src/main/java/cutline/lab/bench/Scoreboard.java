@@ -53,9 +53,6 @@ public final class Scoreboard {
         for (Figure peer : figures) {
             if (!peer.tool().equals(CutlineContender.NAME) && peer.isRight()) {
                 ours(peer.step()).ifPresent(figure -> text.append(ratio(figure, peer)));
-                if (peer.step() == Step.RESTORE || peer.step() == Step.RESTORE_TIME) {
-                    ours(Step.FILES).ifPresent(figure -> text.append(ratio(figure, peer)));
-                }
                 if (peer.tool().equals(DumpContender.NAME) && peer.step() == Step.RESTORE) {
                     ours(Step.RESTORE_TIME).ifPresent(figure -> text.append(ratio(figure, peer)));
                 }
@@ -66,15 +63,13 @@ public final class Scoreboard {
 
     private String row(Figure figure) {
         boolean rated = figure.step().movesAllData() && figure.isRight();
-        // Processor time is read from running processes, and that step replaces them.
-        boolean costed = rated && figure.step() != Step.FILES;
         return ROW.formatted(
                 figure.tool(),
                 figure.step(),
                 "%.2f".formatted(figure.seconds()),
                 rated ? "%.1f".formatted(figure.bytes() / MB / shards / figure.seconds()) : "-",
-                costed ? perGb(figure.toolCpu(), figure) : "-",
-                costed ? perGb(figure.serverCpu(), figure) : "-",
+                rated ? perGb(figure.toolCpu(), figure) : "-",
+                rated ? perGb(figure.serverCpu(), figure) : "-",
                 figure.peakRssBytes() == 0 ? "-" : "%.0f".formatted(figure.peakRssBytes() / MB),
                 figure.isRight() ? "ok" : "WRONG");
     }

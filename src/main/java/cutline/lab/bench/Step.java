@@ -26,9 +26,7 @@ public enum Step {
     /** Loading everything from the full backup, with no log. */
     RESTORE(true),
     /** A full backup under steady writes, whose latency is compared with that before it. */
-    BACKUP_BUSY(true),
-    /** As {@link #RESTORE_TIME}, with each member building its own files. */
-    FILES(true);
+    BACKUP_BUSY(true);
 
     private final boolean movesAllData;
 

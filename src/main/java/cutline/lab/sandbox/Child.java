@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 public final class Child {
     private static final int LOG_TAIL_CHARS = 2_000;
     private static final Set<Process> ATTACHED = ConcurrentHashMap.newKeySet();
-    private static final Set<Child> SHARED = ConcurrentHashMap.newKeySet();
     private static boolean exiting;
 
     static {
@@ -68,34 +66,27 @@ public final class Child {
         builder.command(command);
     }
 
-    /** From now on, a process with the same arguments counts as this one, whoever started it. */
-    List<String> share() {
-        SHARED.add(this);
-        return List.copyOf(builder.command());
-    }
-
     public boolean isAlive() {
-        return running().isPresent();
+        Process current = process;
+        return current != null && current.isAlive();
     }
 
     public ProcessHandle handle() {
-        return running().orElseGet(() -> started().toHandle());
+        return started().toHandle();
     }
 
     /** SIGKILL, as in a crash. Returns once the process is gone. */
     public void kill() {
-        Process own = process;
-        if (own != null && own.isAlive()) {
-            own.destroyForcibly();
+        if (isAlive()) {
+            started().destroyForcibly();
             awaitExit();
         }
-        running().ifPresent(Strays::kill);
     }
 
     /** SIGTERM. Returns once the process is gone. */
     public void stop() {
         if (isAlive()) {
-            handle().destroy();
+            started().destroy();
             resume();
             Await.until(name + " to stop", () -> !isAlive());
         }
@@ -141,7 +132,6 @@ public final class Child {
     /** Lets the process outlive this JVM. */
     public void detach() {
         ATTACHED.remove(started());
-        SHARED.remove(this);
     }
 
     /** Starts a process that is killed when this JVM ends. */
@@ -166,33 +156,19 @@ public final class Child {
             exiting = true;
             // Waiting for one that has ended would wait for whatever has its pid now.
             ATTACHED.removeIf(old -> !old.isAlive());
-            List<ProcessHandle> theirs =
-                    ATTACHED.stream().flatMap(Process::descendants).toList();
             ATTACHED.forEach(Process::destroyForcibly);
-            theirs.forEach(ProcessHandle::destroyForcibly);
             ATTACHED.forEach(process -> process.onExit().join());
-            SHARED.forEach(Child::kill);
         }
     }
 
     private void signal(String signal) {
         if (isAlive()) {
             // The shell's own kill, since small images have no kill program.
-            launch(new ProcessBuilder("sh", "-c", "kill -" + signal + " " + handle().pid()))
+            launch(new ProcessBuilder(
+                            "sh", "-c", "kill -" + signal + " " + started().pid()))
                     .onExit()
                     .join();
         }
-    }
-
-    private Optional<ProcessHandle> running() {
-        Process own = process;
-        if (own != null && own.isAlive()) {
-            return Optional.of(own.toHandle());
-        }
-        List<String> command = builder.command();
-        return SHARED.contains(this)
-                ? Strays.with(command.subList(1, command.size())::equals).findAny()
-                : Optional.empty();
     }
 
     private Process started() {

@@ -50,8 +50,6 @@ public final class DetachedSandbox {
         List<ProcessHandle> processes = running();
         processes.forEach(ProcessHandle::destroyForcibly);
         Await.until("the sandbox's processes to end", () -> running().isEmpty());
-        Strays.killUnder(folder.resolve("agents"));
-        Strays.killUnder(folder.resolve("data"));
         SUBFOLDERS.forEach(name -> Folders.delete(folder.resolve(name)));
         Folders.delete(record);
         return processes.size();

@@ -85,7 +85,6 @@ public final class Sandbox implements AutoCloseable {
         command.addAll(List.of("--state-dir", stateFolder(member).toString()));
         command.addAll(spec.arguments());
         Map<String, String> environment = new HashMap<>(LocalStore.CREDENTIALS);
-        environment.putAll(ServiceScript.write(member, stateFolder(member)));
         environment.putAll(spec.environment());
         String name = "agent-" + member.name();
         Child agent = new Child(name, command, environment, logs().resolve(name + ".log"));
@@ -96,19 +95,6 @@ public final class Sandbox implements AutoCloseable {
 
     public Path stateFolder(Node member) {
         return Folders.create(folder.resolve("agents").resolve(member.name()));
-    }
-
-    /** The {@code mongod} that the member's agent runs on its folder during a restore by files. */
-    public Optional<ProcessHandle> standalone(Node member) {
-        String options = "--config=" + stateFolder(member) + "/";
-        return Strays.with(arguments -> arguments.stream().anyMatch(argument -> argument.startsWith(options)))
-                .findAny();
-    }
-
-    /** SIGKILL for whichever {@code mongod} has the member's folder. */
-    public void killServer(Node member) {
-        member.kill();
-        standalone(member).ifPresent(Strays::kill);
     }
 
     public Child agent(Node member) {
@@ -167,7 +153,6 @@ public final class Sandbox implements AutoCloseable {
     /** Loses the cluster and its agents for good. The store stays up. */
     public void destroyCluster() {
         agents.values().forEach(Child::kill);
-        Strays.killUnder(folder.resolve("agents"));
         cluster.close();
         Folders.delete(folder.resolve("agents"));
     }

@@ -3,7 +3,6 @@ package cutline.restore.load;
 import com.mongodb.MongoException;
 import cutline.mongo.Server;
 import cutline.restore.target.Endpoint;
-import org.bson.BsonNull;
 import org.bson.BsonValue;
 
 /** Confirms writes that only the primary has acknowledged. Create it before the first of them. */
@@ -13,14 +12,11 @@ final class Barrier {
 
     Barrier(Endpoint group) {
         this.group = group;
-        this.election = group.replicates() ? election(group) : BsonNull.VALUE;
+        this.election = election(group);
     }
 
     /** Returns once a majority holds every write acknowledged so far. After an election some may be gone, so it throws. */
     void await() {
-        if (!group.replicates()) {
-            return; // A standalone's progress goes into its own journal, behind the writes.
-        }
         group.awaitMajority();
         if (!election(group).equals(election)) {
             throw new MongoException("an election may have undone inserts since the last saved progress");

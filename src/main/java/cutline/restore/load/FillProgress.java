@@ -42,11 +42,6 @@ public record FillProgress(
         }
     }
 
-    /** Two fills of the same share may take its collections in different orders. */
-    public boolean hasSameResultAs(FillProgress other) {
-        return counted == other.counted && verified == other.verified && bytes == other.bytes;
-    }
-
     static long mark(UUID staging, Part part) {
         return hash(staging + part.shard());
     }

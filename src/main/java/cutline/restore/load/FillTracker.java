@@ -2,7 +2,7 @@ package cutline.restore.load;
 
 import cutline.base.Clock;
 import cutline.restore.load.FillProgress.Open;
-import cutline.restore.steps.Notebook;
+import cutline.restore.steps.Shift;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -16,7 +16,7 @@ import java.util.TreeMap;
 final class FillTracker {
     private static final Duration SAVE_EVERY = Duration.ofSeconds(1);
 
-    private final Notebook notebook;
+    private final Shift shift;
     private final Clock clock;
     private final int collections;
     private final Map<Integer, Open> open = new TreeMap<>();
@@ -30,9 +30,9 @@ final class FillTracker {
     private Duration lastSaved;
     private boolean savedAsInserted;
 
-    FillTracker(Notebook notebook, Clock clock, int collections) {
-        FillProgress saved = notebook.saved(FillProgress.class).orElse(FillProgress.START);
-        this.notebook = notebook;
+    FillTracker(Shift shift, Clock clock, int collections) {
+        FillProgress saved = shift.saved(FillProgress.class).orElse(FillProgress.START);
+        this.shift = shift;
         this.clock = clock;
         this.collections = collections;
         this.inherited = new ArrayDeque<>(saved.open());
@@ -86,7 +86,7 @@ final class FillTracker {
     synchronized void save() {
         savedAsInserted = allInserted();
         report();
-        notebook.save(new FillProgress(
+        shift.save(new FillProgress(
                 next, List.copyOf(open.values()), savedAsInserted, counted, verified, verifiedBytes, order.first()));
         lastSaved = clock.uptime();
     }
@@ -103,7 +103,7 @@ final class FillTracker {
                 + open.values().stream()
                         .mapToLong(position -> position.fingerprint().bytes())
                         .sum();
-        notebook.hold().report(done, allInserted() ? done : Math.max(done, expectedBytes));
+        shift.hold().report(done, allInserted() ? done : Math.max(done, expectedBytes));
     }
 
     private boolean allInserted() {

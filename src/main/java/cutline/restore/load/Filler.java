@@ -7,7 +7,7 @@ import cutline.restore.load.FillProgress.Open;
 import cutline.restore.load.Turns.Size;
 import cutline.restore.plan.Name;
 import cutline.restore.plan.Planned;
-import cutline.restore.steps.Notebook;
+import cutline.restore.steps.Shift;
 import cutline.restore.target.Assignment;
 import cutline.restore.target.Catalog;
 import cutline.restore.target.Endpoint;
@@ -29,14 +29,15 @@ final class Filler {
     private final List<Planned> collections;
     private final FillTracker tracker;
 
-    Filler(Assignment job, List<Planned> collections, Notebook notebook) {
+    Filler(Assignment job, List<Planned> collections, Shift shift) {
         this.job = job;
         this.collections = collections;
-        this.tracker = new FillTracker(notebook, job.site().clock(), collections.size());
+        this.tracker = new FillTracker(shift, job.site().clock(), collections.size());
     }
 
-    void run(Endpoint group) {
+    void run() {
         boolean holdsData = job.blueprint().placement().targets().contains(job.shard());
+        Endpoint group = new Endpoint(job.site().place().primary(), job.hold()::progressed);
         // Only ever by staging name: the UUID outlives the rename, and would lead a stale holder to the live
         // collection.
         Map<Name, UUID> here = holdsData

@@ -5,12 +5,10 @@ import cutline.base.ClusterTime;
 import cutline.restore.plan.Name;
 import cutline.restore.plan.Scope;
 import cutline.restore.steps.Crew;
-import cutline.restore.steps.Notebook;
 import cutline.restore.steps.Route;
 import cutline.restore.steps.Shift;
 import cutline.restore.steps.Swap;
 import cutline.restore.target.Assignment;
-import cutline.restore.target.Endpoint;
 import cutline.restore.target.FinalCheck;
 import cutline.restore.target.Furnishing;
 import java.util.List;
@@ -18,7 +16,7 @@ import java.util.Map;
 import java.util.UUID;
 
 /** Builds every collection anew, and swaps them all in. It works on any target. */
-public class LoadRoute implements Route {
+public final class LoadRoute implements Route {
     private final Assignment job;
     private final Scope scope;
     private final Staging staging;
@@ -74,10 +72,5 @@ public class LoadRoute implements Route {
     @Override
     public void work(Shift shift) {
         staging.fill(shift);
-    }
-
-    /** The same work, for one member of the group that runs alone. */
-    public void fill(Endpoint standalone, Notebook notebook) {
-        staging.fill(standalone, notebook);
     }
 }

@@ -6,14 +6,11 @@ import cutline.bson.Fields;
 import cutline.past.CollectionAt.Part;
 import cutline.restore.plan.Name;
 import cutline.restore.plan.Planned;
-import cutline.restore.plan.Request;
 import cutline.restore.steps.Crew;
 import cutline.restore.steps.Ending;
-import cutline.restore.steps.Notebook;
 import cutline.restore.steps.Shift;
 import cutline.restore.steps.Swap;
 import cutline.restore.target.Assignment;
-import cutline.restore.target.Endpoint;
 import cutline.restore.target.Hosts;
 import java.util.List;
 import java.util.Map;
@@ -61,12 +58,7 @@ public record Staging(Assignment job, String task, List<Planned> collections) {
 
     /** For every group's holder, when it is given {@link #task}. */
     public void fill(Shift shift) {
-        fill(new Endpoint(job.site().place().primary(), job.hold()::progressed), shift);
-    }
-
-    /** Puts the group's share into {@code server}, and leaves a {@link FillProgress} in {@code notebook}. */
-    public void fill(Endpoint server, Notebook notebook) {
-        new Filler(job, collections, notebook).run(server);
+        new Filler(job, collections, shift).run();
     }
 
     private Swap.Staged staged(Planned collection, Map<Name, UUID> live) {
@@ -98,10 +90,7 @@ public record Staging(Assignment job, String task, List<Planned> collections) {
                 List.of(Fields.of("$count", "n")),
                 "cursor",
                 Fields.of());
-        // Members that build their own files come back with every index, and with nothing in their caches.
-        new StagingKey(collection.source())
-                .coveringIndex(job.request().method() == Request.Method.FILES)
-                .ifPresent(index -> count.putAll(Fields.of("hint", index)));
+        new StagingKey(collection.source()).coveringIndex().ifPresent(index -> count.putAll(Fields.of("hint", index)));
         return job.hosts().router().run(staging.db(), count).getDocument("cursor").getArray("firstBatch").stream()
                 .mapToLong(result -> result.asDocument().getNumber("n").longValue())
                 .sum();

@@ -88,7 +88,7 @@ record StagingCopy(Assignment job, Endpoint group, Planned planned, UUID uuid) {
             // Buckets written by old versions can mix types in one field, and the collection must be told so.
             BsonDocument allow = Fields.of(
                     "collMod", name().visible().collection(), "timeseriesBucketsMayHaveMixedSchemaData", true);
-            (group.replicates() ? job.hosts().router() : group).change(name().db(), allow);
+            job.hosts().router().change(name().db(), allow);
             return group.change(name().db(), insert, tolerated);
         }
     }

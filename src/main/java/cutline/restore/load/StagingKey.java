@@ -36,9 +36,9 @@ record StagingKey(CollectionAt source) {
         return supportingIndex();
     }
 
-    /** The name of an index that tells each document's shard. A hashed one exists only once all are {@code built}. */
-    Optional<String> coveringIndex(boolean built) {
-        if (source.isTimeSeries() || (isHashed() && !built)) {
+    /** The name of an index that tells each document's shard. A hashed key has none during the fill. */
+    Optional<String> coveringIndex() {
+        if (source.isTimeSeries() || isHashed()) {
             return Optional.empty();
         }
         return source.indexes().stream()
@@ -83,21 +83,15 @@ record StagingKey(CollectionAt source) {
                         .map(Map.Entry::getKey)
                         .toList()
                         .equals(wanted)
-                && fields.stream().limit(wanted.size()).allMatch(this::isAsInKey)
+                && fields.stream().limit(wanted.size()).map(Map.Entry::getValue).allMatch(StagingKey::isAscending)
                 && !Fields.flag(spec, "sparse", false)
                 && !Fields.flag(spec, "hidden", false)
                 && !spec.containsKey("partialFilterExpression")
                 && spec.getDocument("collation", SIMPLE).equals(SIMPLE);
     }
 
-    private boolean isAsInKey(Map.Entry<String, BsonValue> field) {
-        BsonValue kind = field.getValue();
-        BsonValue wanted = key().get(field.getKey());
-        return kind.equals(wanted)
-                || (wanted != null
-                        && wanted.isNumber()
-                        && kind.isNumber()
-                        && kind.asNumber().intValue() == 1);
+    private static boolean isAscending(BsonValue direction) {
+        return direction.isNumber() && direction.asNumber().intValue() == 1;
     }
 
     /** A time series is sharded by the fields of its measurements, not those of its buckets. */

@@ -63,7 +63,8 @@ public final class Throttle {
             throw new Failure("the primary has only " + Units.bytes(free) + " of disk left, and a load needs room for"
                     + " a second copy; free some, or restore a part at a time with --only");
         }
-        while (group.replicates() && isLogBehind(ClusterTime.of(stats.getTimestamp("operationTime")))) {
+        ClusterTime now = ClusterTime.of(stats.getTimestamp("operationTime"));
+        while (isLogBehind(now)) {
             job.hold().note("waiting for the log to catch up");
             job.hold().pause(LOG_PAUSE);
         }

@@ -30,7 +30,6 @@ public record Request(
     public enum Method {
         LOAD,
         REWIND,
-        FILES,
         DOCUMENTS
     }
 

@@ -36,11 +36,6 @@ public record Forecast(
     /** @param documents how many would be rewritten or loaded */
     public record Line(Name name, Action action, long documents, long bytes, String detail) {}
 
-    /** The same collections as this load, in no longer than it would take. */
-    Forecast byFiles() {
-        return new Forecast(Request.Method.FILES, reason, lines, untouched, diskBytes, duration, duration);
-    }
-
     Forecast because(String why) {
         return new Forecast(method, why, lines, untouched, diskBytes, duration, blocked);
     }

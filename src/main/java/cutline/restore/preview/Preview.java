@@ -47,12 +47,7 @@ public final class Preview {
     }
 
     public Forecast of(Method method) {
-        Forecast forecast = switch (method) {
-            case REWIND -> rewind().forecast();
-            case FILES -> load().byFiles();
-            default -> load();
-        };
-        return forecast.because("you asked for it");
+        return (method == Method.REWIND ? rewind().forecast() : load()).because("you asked for it");
     }
 
     /** For {@code --id}, which has one route and leaves the rest of its collection alone. */

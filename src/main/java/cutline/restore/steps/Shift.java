@@ -6,7 +6,7 @@ import cutline.job.Hold;
 import java.util.Optional;
 
 /** One holder's turn at one task for its group. Any thread may use it. */
-public final class Shift implements Notebook {
+public final class Shift {
     private final Hold hold;
     private final String task;
 
@@ -15,7 +15,6 @@ public final class Shift implements Notebook {
         this.task = task;
     }
 
-    @Override
     public Hold hold() {
         return hold;
     }
@@ -25,13 +24,11 @@ public final class Shift implements Notebook {
     }
 
     /** What this group's holders last saved for this task. */
-    @Override
     public <T extends Record> Optional<T> saved(Class<T> type) {
         return Optional.ofNullable(report().saved().get(task)).map(saved -> Records.fromDocument(saved, type));
     }
 
-    /** Succeeds only while this holder has the highest token. */
-    @Override
+    /** Succeeds only while this holder has the highest token. {@code progress} must not grow with the data. */
     public synchronized void save(Record progress) {
         hold.save(report().saving(task, Records.toDocument(progress)));
     }

@@ -16,7 +16,7 @@ import cutline.restore.steps.Target;
 public record Assignment(
         Request request, ArchiveView source, Blueprint blueprint, Hosts hosts, History history, Site site, Hold hold) {
     public String operation() {
-        return hold.lease().operation();
+        return hold.lease().job();
     }
 
     public Target target() {

@@ -55,27 +55,12 @@ public final class Endpoint {
 
     private final Server server;
     private final Runnable pulse;
-    private final boolean replicates;
     private final Supplier<Boolean> anonymous = Suppliers.memoize(this::isAnonymous);
 
     /** {@code pulse} runs before each command and during long ones, and may throw to stop them. */
     public Endpoint(Server server, Runnable pulse) {
-        this(server, pulse, true);
-    }
-
-    private Endpoint(Server server, Runnable pulse, boolean replicates) {
         this.server = server;
         this.pulse = pulse;
-        this.replicates = replicates;
-    }
-
-    /** A member that runs outside its group for a while. It has no oplog, no elections and no router. */
-    public static Endpoint standalone(Server server, Runnable pulse) {
-        return new Endpoint(server, pulse, false);
-    }
-
-    public boolean replicates() {
-        return replicates;
     }
 
     public Server server() {

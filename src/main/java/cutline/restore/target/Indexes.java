@@ -36,13 +36,18 @@ public record Indexes(Endpoint group, Name name, UUID uuid) {
     /** Builds what is missing, and waits for any build that an earlier holder began. */
     public void build(List<BsonDocument> specs) {
         if (!specs.isEmpty()) {
-            BsonDocument build =
-                    Fields.of("createIndexes", name.collection(), "indexes", specs, "collectionUUID", uuid);
-            if (group.replicates()) {
-                // By default a build waits for every voting member, and so for ever if one is down.
-                build.putAll(Fields.of("commitQuorum", "majority"));
-            }
-            group.change(name.db(), build);
+            // By default a build waits for every voting member, and so for ever if one is down.
+            group.change(
+                    name.db(),
+                    Fields.of(
+                            "createIndexes",
+                            name.collection(),
+                            "indexes",
+                            specs,
+                            "commitQuorum",
+                            "majority",
+                            "collectionUUID",
+                            uuid));
         }
     }
 

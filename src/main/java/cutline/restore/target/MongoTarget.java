@@ -141,17 +141,6 @@ public record MongoTarget(Hosts hosts) implements Target {
             }
         }
         new Zones(hosts).removeStaging(staging);
-        Parallel.forEach(Hosts.SIDE_BY_SIDE, hosts.dataGroups(), group -> dropFromAdmin(group, staging));
-    }
-
-    /** A restore by files keeps a collection on each shard that no router lists. */
-    private static void dropFromAdmin(Endpoint group, Predicate<Name> staging) {
-        group.all(Server.ADMIN, Fields.of("listCollections", 1, "nameOnly", true)).stream()
-                .map(listed -> new Name(Server.ADMIN, Fields.text(listed, "name")))
-                .filter(name -> name.inStaging() && staging.test(name))
-                .forEach(name -> Rejected.unless(
-                        () -> group.change(name.db(), Fields.of("drop", name.collection())),
-                        ErrorCodes.NAMESPACE_NOT_FOUND));
     }
 
     /**

@@ -27,7 +27,6 @@ import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.bson.BsonTimestamp;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,22 +102,8 @@ public record Restores(
                     () -> attempt(repair, false, this::newestTarget, dice),
                     clean -> clean);
         }
-        if (plan.method().equals("files")) {
-            awaitNewImages();
-        }
         members.compare();
         clients.start();
-    }
-
-    /** After a restore by files the agents back up by themselves, and hold the lock meanwhile. */
-    private void awaitNewImages() {
-        BsonTimestamp ended = camera.album().getLast().mark().time();
-        terminal.until(
-                "a time after a restore by files to be restorable",
-                () -> terminal.run("list"),
-                list -> list.rows("restorable").stream()
-                        .anyMatch(span -> Times.isBefore(ended, Times.parse(Command.text(span, "to")))));
-        terminal.awaitIdle();
     }
 
     /** Returns whether the cluster is said to be clean afterwards. */

@@ -74,7 +74,7 @@ public final class Nemesis implements AutoCloseable {
             rig.sandbox().store().process().kill();
             rig.sandbox().agents().forEach(Child::kill);
             List<Node> members = rig.sandbox().cluster().members();
-            members.forEach(rig.sandbox()::killServer);
+            members.forEach(Node::kill);
             members.forEach(member -> member.process().start());
             rig.sandbox().store().start();
             rig.sandbox().agents().forEach(Child::start);

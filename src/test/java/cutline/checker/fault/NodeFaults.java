@@ -78,7 +78,7 @@ public final class NodeFaults {
             case CUT_AGENT_FROM_STORE -> withoutStore(agent, () -> sleepUninterruptibly(span));
             case CUT_AGENT_FROM_DATABASE -> withoutDatabase(member, span);
             case CUT_AGENT_FROM_BOTH -> withoutStore(agent, () -> withoutDatabase(member, span));
-            case KILL_MEMBER -> during(span, () -> rig.sandbox().killServer(member), member.process()::start);
+            case KILL_MEMBER -> during(span, member::kill, member.process()::start);
             case KILL_MACHINE -> during(span, () -> killMachine(member), member.process()::start);
             case PAUSE_MEMBER -> during(span, member::pause, member::resume);
             case ROLL_BACK_PRIMARY -> rollBack(member, span);
@@ -104,7 +104,7 @@ public final class NodeFaults {
     void killMachine(Node member) {
         rig.sandbox().agent(member).kill();
         sleepUninterruptibly(SERVICE_SETTLES);
-        rig.sandbox().killServer(member);
+        member.kill();
     }
 
     private boolean isWell(Node member) {
@@ -172,7 +172,7 @@ public final class NodeFaults {
         Path copy = rig.oldDisk(group.name());
         agent.pause();
         sleepUninterruptibly(SERVICE_SETTLES);
-        rig.sandbox().killServer(member);
+        member.kill();
         if (copied == null) {
             copy(member.dataFolder(), copy);
             copied = member;

@@ -80,7 +80,7 @@ public final class Rig implements AutoCloseable {
 
     /** The first fatal line of its last run, if it has ended by itself. */
     Optional<String> crashOf(Node member) {
-        if (member.process().isAlive() || sandbox.standalone(member).isPresent()) {
+        if (member.process().isAlive()) {
             return Optional.empty();
         }
         return firstOfLastRun(member, "\"s\":\"F\"");

@@ -62,8 +62,6 @@ final class RetentionRules {
                         checkNotRefused(reading.command(), reading.mark().time()));
         history.all(Restore.class).stream()
                 .filter(restore -> !restore.isBy("rewind"))
-                .filter(restore -> !(restore.isBy("files")
-                        && restore.operation().outcome().text("reason").contains("agent")))
                 .filter(restore -> !wasDeleted(String.valueOf(restore.target().backup())))
                 .forEach(restore -> checkNotRefused(
                         restore.operation().outcome(), restore.target().mark().time()));
@@ -74,17 +72,9 @@ final class RetentionRules {
         List<Instant> moments = new ArrayList<>();
         lists.stream().filter(list -> list.listsRestorable(time)).forEach(list -> moments.add(list.ended()));
         backups.stream()
-                .filter(backup -> !Times.isBefore(cut(backup), time) && !followsFiles(time))
+                .filter(backup -> !Times.isBefore(cut(backup), time))
                 .forEach(backup -> moments.add(backup.outcome().ended()));
         moments.stream().min(Instant::compareTo).ifPresent(first -> confirmed.put(time, first));
-    }
-
-    /** The moment after a restore by files lies before the shards' new images. */
-    private boolean followsFiles(BsonTimestamp time) {
-        return history.all(Restore.class).stream()
-                .anyMatch(restore -> restore.isBy("files")
-                        && restore.operation().began()
-                        && restore.after().mark().time().equals(time));
     }
 
     private boolean isOwed(BsonTimestamp time, Command command) {
@@ -106,7 +96,7 @@ final class RetentionRules {
                         .anyMatch(backup -> backup.request().equals(request) && !Times.isBefore(time, cut(backup))));
     }
 
-    /** The agents back up unasked after a restore by files, which only {@code list} shows. */
+    /** The agents back up unasked after a gap in a log, which only {@code list} shows. */
     private boolean noneOfTheAgentsOwnAfter(BsonTimestamp time, Command command) {
         return listedCuts.stream()
                 .noneMatch(cut -> Times.isBefore(time, cut) && Times.second(cut).isBefore(command.ended()));
