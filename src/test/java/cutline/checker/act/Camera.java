@@ -41,7 +41,7 @@ public final class Camera {
         return Await.value("a snapshot read", () -> tryNow(false));
     }
 
-    /** For a cluster other than the one that the history is about. */
+    /** Neither recorded nor restored to, so it may be of another cluster. */
     public Picture nowOffTheRecord() {
         return Await.value("a snapshot read", () -> Optional.of(picture(judge.time())));
     }

@@ -9,6 +9,7 @@ import cutline.checker.record.Command;
 import cutline.checker.record.Era;
 import cutline.checker.record.History;
 import cutline.checker.record.Key;
+import cutline.checker.record.Leftovers;
 import cutline.checker.record.Names;
 import cutline.checker.record.Operation;
 import cutline.checker.record.Picture;
@@ -44,6 +45,7 @@ public record Restores(
         Duration retain,
         List<String> methods) {
     private static final Duration BETWEEN_LATE_WRITES = Duration.ofMillis(20);
+    private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(1);
     private static final int LONGEST_WAIT_TO_CANCEL_S = 12;
     private static final int MOST_DOCUMENTS = 5;
     private static final Pattern UNDO_TIME = Pattern.compile("To undo it, restore to (\\d+,\\d+)");
@@ -134,7 +136,24 @@ public record Restores(
         history.add(new Era(after.mark()));
         history.add(new Restore(
                 operation, plan.scope(), target, before, after, List.copyOf(late), List.copyOf(busy), undo(operation)));
+        if (!operation.isDone() && operation.changedNothing()) {
+            history.add(new Leftovers(operation, stagingThatStays(operation, after)));
+        }
         return clean;
+    }
+
+    /** No load runs meanwhile, so only the agents can drop it. It counts if a read begun after the bound shows it. */
+    private List<String> stagingThatStays(Operation operation, Picture after) {
+        Instant deadline = operation.outcome().ended().plus(Leftovers.BOUND);
+        List<String> staging = after.staging();
+        boolean overdue = false;
+        while (!staging.isEmpty() && !overdue) {
+            history.note("staging is still there: " + staging);
+            sleepUninterruptibly(BETWEEN_LOOKS);
+            overdue = Instant.now().isAfter(deadline);
+            staging = camera.nowOffTheRecord().staging();
+        }
+        return staging;
     }
 
     private Operation run(Plan plan, Picture target, Dice dice) {
@@ -183,6 +202,8 @@ public record Restores(
                 () -> {
                     Command list = terminal.run("list");
                     return camera.album().stream()
+                            // No restore brings staging back, so such a picture is not what to expect of one.
+                            .filter(picture -> picture.staging().isEmpty())
                             .filter(picture ->
                                     Times.second(picture.mark().time()).isAfter(oldest))
                             .filter(picture ->

@@ -30,4 +30,8 @@ public final class Names {
     public static boolean isSteady(String namespace) {
         return namespace.startsWith(STEADY + ".");
     }
+
+    public static boolean isStaging(String namespace) {
+        return namespace.startsWith(".cutline.staging.", namespace.indexOf('.'));
+    }
 }

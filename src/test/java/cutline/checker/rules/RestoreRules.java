@@ -7,7 +7,9 @@ import cutline.checker.record.Crash;
 import cutline.checker.record.Elsewhere;
 import cutline.checker.record.History;
 import cutline.checker.record.Key;
+import cutline.checker.record.Leftovers;
 import cutline.checker.record.MemberCopy;
+import cutline.checker.record.Names;
 import cutline.checker.record.Operation;
 import cutline.checker.record.Picture;
 import cutline.checker.record.Restore;
@@ -51,6 +53,7 @@ record RestoreRules(History history, Verdict verdict) {
                         () -> "every document existed: " + restore);
             }
         }
+        history.all(Leftovers.class).forEach(left -> verdict.requireNone(Promise.RESTORE, left.staging(), left));
         history.all(Elsewhere.class).forEach(this::checkElsewhere);
         history.all(MemberCopy.class).forEach(this::checkMember);
         history.all(Crash.class)
@@ -71,12 +74,14 @@ record RestoreRules(History history, Verdict verdict) {
 
     private void checkAfter(Restore restore, Expected expected, boolean switched) {
         Meanwhile meanwhile = new Meanwhile(restore);
-        Predicate<Key> compared = expected.covers().and(meanwhile::leftAlone);
+        // Only a restore that is not done may leave staging, which is then judged as Leftovers.
+        Predicate<String> due = namespace -> restore.operation().isDone() || !Names.isStaging(namespace);
+        Predicate<Key> compared = expected.covers().and(meanwhile::leftAlone).and(key -> due.test(key.namespace()));
         List<String> differences = new ArrayList<>();
         if (expected.judged() != null) {
-            Snapshot after = Objects.requireNonNull(restore.after().judged());
-            differences.addAll(
-                    withoutWritten(expected.judged(), meanwhile).differencesTo(withoutWritten(after, meanwhile)));
+            Snapshot after = Objects.requireNonNull(restore.after().judged()).only(due);
+            differences.addAll(withoutWritten(expected.judged().only(due), meanwhile)
+                    .differencesTo(withoutWritten(after, meanwhile)));
         }
         differences.addAll(expected.state()
                 .only(compared)
