@@ -23,6 +23,9 @@ final class Catalog {
     private static final Set<String> INTERNAL_COLLECTIONS = Set.of("system.views", "system.profile");
     private static final List<String> VIEW_FIELDS = List.of("viewOn", "pipeline", "collation");
     private static final List<String> BALANCING_FIELDS = List.of("noBalance", "maxChunkSizeBytes", "enableAutoMerge");
+    /** The server changes their types: collMod widens the first, and on 8.3 a migration narrows the second. */
+    private static final List<String> RETYPED_FIELDS = List.of("expireAfterSeconds", "2dsphereIndexVersion");
+
     private static final JsonWriterSettings EXACT =
             JsonWriterSettings.builder().outputMode(JsonMode.EXTENDED).build();
 
@@ -140,7 +143,8 @@ final class Catalog {
         for (Map<String, String> facts : byShard) {
             facts.forEach((name, value) -> {
                 boolean everywhere = byShard.stream().allMatch(other -> value.equals(other.get(name)));
-                agreed.put(name, everywhere ? value : Snapshot.DISPUTED);
+                boolean lacked = byShard.stream().anyMatch(other -> !other.containsKey(name));
+                agreed.put(name, everywhere ? value : lacked ? Snapshot.PARTIAL : Snapshot.DISPUTED);
             });
         }
         return agreed;
@@ -164,13 +168,14 @@ final class Catalog {
         return facts;
     }
 
-    /** The order of top-level settings means nothing, a restore gives new UUIDs, and collMod widens a TTL's type. */
+    /** The order of top-level settings means nothing, and a restore gives new UUIDs. */
     private static String canonical(BsonDocument settings) {
         SortedMap<String, BsonValue> sorted = new TreeMap<>(settings);
         sorted.remove("uuid");
-        sorted.computeIfPresent(
-                "expireAfterSeconds",
-                (_, seconds) -> new BsonInt64(seconds.asNumber().longValue()));
+        for (String field : RETYPED_FIELDS) {
+            sorted.computeIfPresent(
+                    field, (_, number) -> new BsonInt64(number.asNumber().longValue()));
+        }
         BsonDocument result = new BsonDocument();
         result.putAll(sorted);
         return result.toJson(EXACT);

@@ -23,6 +23,7 @@ public record Snapshot(BsonTimestamp time, Map<String, Contents> namespaces) {
     static final String BALANCING = "balancing";
     static final String INDEX = "index ";
     static final String DISPUTED = "not the same on all shards";
+    static final String PARTIAL = DISPUTED + ", as some lack it";
 
     private static final Set<String> SHARDING = Set.of(SHARD_KEY, ZONES, MIGRATIONS, BALANCING);
 
@@ -50,7 +51,7 @@ public record Snapshot(BsonTimestamp time, Map<String, Contents> namespaces) {
     /** What a restore should give: it leaves out an index that some of the owning shards lacked. */
     public Snapshot withoutPartialIndexes() {
         return keeping(
-                fact -> !(fact.getKey().startsWith(INDEX) && fact.getValue().equals(DISPUTED)));
+                fact -> !(fact.getKey().startsWith(INDEX) && fact.getValue().equals(PARTIAL)));
     }
 
     /** For comparing servers that were built with different collation libraries. */
