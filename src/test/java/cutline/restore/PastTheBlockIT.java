@@ -2,6 +2,8 @@ package cutline.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
+import com.mongodb.client.MongoClient;
 import cutline.base.ClusterTime;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
@@ -10,11 +12,12 @@ import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Sandbox;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A client that passes the write block, as root does, changes a definition at the very end of the switch. */
+/** A client that passes the write block, as root does, changes a definition late in the switch, or writes to staging. */
 class PastTheBlockIT {
     @RegisterExtension
     static final Lab LAB = new Lab();
@@ -59,7 +62,7 @@ class PastTheBlockIT {
                                 + " blockConnection: true, blockTimeMS: 4000, appName: 'cutline'}}")
                 .getNumber("count")
                 .longValue();
-        Cli.Running restore = sandbox.cli().start(restore(method));
+        Cli.Running restore = sandbox.cli().start(restore(method, good));
         run("admin", "{waitForFailPoint: 'failCommand', timesEntered: %d, maxTimeMS: 90000}".formatted(hits + 1));
 
         Menagerie.run(
@@ -67,7 +70,7 @@ class PastTheBlockIT {
                 "shop",
                 "{%s, mayBypassWriteBlocking: true}".formatted(command));
         Cli.Result failed = restore.await();
-        Cli.Result repair = sandbox.cli().run(restore(method));
+        Cli.Result repair = sandbox.cli().run(restore(method, good));
 
         assertThat(failed.status()).as(failed.toString()).isOne();
         assertThat(failed.json().getString("reason")).contains("past the write block", name, "mixed state");
@@ -75,8 +78,40 @@ class PastTheBlockIT {
         cluster.assertHolds(good);
     }
 
-    private static String[] restore(String method) {
-        String time = ClusterTime.of(good.time()).toString();
+    @Test
+    void aWriteToStagingWhileARewindRewritesFailsIt() {
+        run("depot", "{insert: 'kept', documents: [{_id: 1}]}");
+        run("depot", "{insert: 'dropped', documents: [{_id: 1}]}");
+        Snapshot whole = cluster.remember();
+        run("depot", "{insert: 'kept', documents: [{_id: 2}]}");
+        run("depot", "{drop: 'dropped'}");
+        MongoClient shard = sandbox.cluster().shard(0).primary().client();
+        String trap = "{configureFailPoint: 'failCommand', mode: {times: 1}, data: {failCommands: ['delete'],"
+                + " namespace: 'depot.kept', blockConnection: true, blockTimeMS: 4000}}";
+        long hits = Menagerie.run(shard, "admin", trap).getNumber("count").longValue();
+        Cli.Running restore = sandbox.cli().start(restore("rewind", whole));
+        Menagerie.run(
+                shard,
+                "admin",
+                "{waitForFailPoint: 'failCommand', timesEntered: %d, maxTimeMS: 90000}".formatted(hits + 1));
+
+        String staging = Iterables.find(
+                shard.getDatabase("depot").listCollectionNames(), name -> name.startsWith("cutline.staging."));
+        Menagerie.run(
+                shard,
+                "depot",
+                "{insert: '%s', documents: [{_id: 2}], mayBypassWriteBlocking: true}".formatted(staging));
+        Cli.Result failed = restore.await();
+        Cli.Result repair = sandbox.cli().run(restore("rewind", whole));
+
+        assertThat(failed.status()).as(failed.toString()).isOne();
+        assertThat(failed.json().getString("reason")).contains("past the write block", staging, "mixed state");
+        repair.succeeded();
+        cluster.assertHolds(whole);
+    }
+
+    private static String[] restore(String method, Snapshot to) {
+        String time = ClusterTime.of(to.time()).toString();
         return new String[] {"restore", "--yes", "--json", "--method", method, "--time", time};
     }
 

@@ -76,6 +76,11 @@ record FakeTarget(World world, SimProcess process, String restore) implements Ta
     }
 
     @Override
+    public boolean logsBackTo(ClusterTime time) {
+        return true;
+    }
+
+    @Override
     public Optional<String> writeSince(ClusterTime time, Set<UUID> collections) {
         return call(() -> world.cluster.writeSince(time, collections));
     }

@@ -131,10 +131,10 @@ public final class Leader {
             route.change(crew, blockedAt());
             return true;
         });
+        ClusterTime frozenAt = Objects.requireNonNull(state().frozen()).at();
         // A rewind's own writes can wrap the oplog, in which the switch must find all that came after this time.
-        ClusterTime since = state().request().method() == Request.Method.REWIND
-                ? target.now()
-                : Objects.requireNonNull(state().frozen()).at();
+        boolean wrapped = state().request().method() == Request.Method.REWIND && !target.logsBackTo(frozenAt);
+        ClusterTime since = wrapped ? target.now() : frozenAt;
         leadership.advance(state -> state.switching(since));
     }
 

@@ -132,6 +132,12 @@ public record MongoTarget(Hosts hosts) implements Target {
     }
 
     @Override
+    public boolean logsBackTo(ClusterTime time) {
+        return Parallel.map(Hosts.SIDE_BY_SIDE, hosts.dataGroups(), OplogSince::startOf).stream()
+                .noneMatch(start -> start.isAfter(time));
+    }
+
+    @Override
     public void clearStagingTraces(Predicate<Name> staging) {
         for (Name view : Catalog.read(hosts.router(), db -> true).views().keySet()) {
             if (view.inStaging() && staging.test(view)) {

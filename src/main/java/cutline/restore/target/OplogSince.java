@@ -55,7 +55,7 @@ record OplogSince(Hosts hosts, Endpoint primary, ClusterTime time) {
     }
 
     /** Ask after a search, as the oplog may lose its start during one. An empty oplog starts at the end of time. */
-    private static ClusterTime startOf(Endpoint member) {
+    static ClusterTime startOf(Endpoint member) {
         return member.all(LOCAL, Fields.of("find", OPLOG, "projection", Fields.of("ts", 1), "limit", 1)).stream()
                 .map(OplogSince::timeOf)
                 .findFirst()
