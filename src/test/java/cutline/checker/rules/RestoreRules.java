@@ -56,8 +56,7 @@ record RestoreRules(History history, Verdict verdict) {
         history.all(Leftovers.class).forEach(left -> verdict.requireNone(Promise.RESTORE, left.staging(), left));
         history.all(Elsewhere.class).forEach(this::checkElsewhere);
         history.all(MemberCopy.class).forEach(this::checkMember);
-        history.all(Crash.class)
-                .forEach(crash -> verdict.require(Promise.EVERY_MEMBER, crash.hadOldDisk(), crash::toString));
+        history.all(Crash.class).forEach(crash -> verdict.require(Promise.EVERY_MEMBER, false, crash::toString));
     }
 
     private void checkDone(Restore restore) {
