@@ -77,7 +77,7 @@ gaps were closed:
 | The time for undoing, `--id`, and a restore from the store alone were taken on trust | | Each is now checked. |
 | Integer ids, one size, no shard-key changes, no unique index, an unbroken router | | All added. |
 
-Again no loser was built. [The results](../docs/promises.md#results) list every run.
+Again no loser was built. Every run is listed [below](#the-second-passs-runs).
 
 **What it found.** The first gap was the one that mattered. In the first run with clients committing across shards during a restore, the
 write block deadlocked with a prepared transaction, and the cluster stopped answering: see [write-block-deadlock.md](write-block-deadlock.md).
@@ -98,3 +98,66 @@ the break was made from outside: a launcher that deletes the lock's row before e
 | It ran `movePrimary` with a capped collection | After power losses one held 34 documents, twice its cap, and MongoDB 8.0.23 ended two primaries in turn on assertion 4877100 while cloning it. How it came to hold so many was not found. One made that way with `collMod` was backed up and restored whole | It is dropped first |
 
 Two runs on one 8-core machine drove its load to 60, and each did about half the work.
+
+## The second pass's runs
+
+18 runs, 2,862 faults and 1,228,147 operations checked. No run found lost data, a wrong document, or a restore that reported success over
+the wrong state. They raised four violations, lettered below. None of the runs includes the fix for C.
+
+Runs were on MongoDB 8.0.23 unless one is named, on a busy 32-core machine or an 8-core virtual one. "Files" and "restores" are runs limited
+with `--steps`; [restoring by files](standalone-files.md) has since left the product. Those marked † include the fix for B.
+
+| Where | Seed | Minutes | Kind | Faults | Operations checked | Result |
+|---|---|---|---|---|---|---|
+| Sandbox | 21 | 20 | 8.3.7, an earlier and simpler workload | 187 | 166,927 | A |
+| | 22 | 20 | 7.0.34 | 225 | 98,552 | B |
+| | 22 † | 20 | 7.0.34 | 220 | 109,079 | Clean |
+| | 24 | 20 | 8.3.7 | 227 | 103,088 | Cut short by the checker |
+| | 33 | 20 | | 253 | 65,064 | Cut short by the checker |
+| | 36 | 20 | 20 MB | 218 | 55,697 | Clean |
+| | 35 | 20 | Restores | 211 | 71,206 | Clean |
+| | 37 † | 18 | Restores | 195 | 66,670 | Clean |
+| | 32 | 20 | Files | 207 | 63,894 | False alarms |
+| | 32 † | 18 | Files | 198 | 96,913 | Clean |
+| | 34 | 20 | Files, mostly old and empty disks, 20 MB | 194 | 33,084 | False alarms, and cut short by the checker |
+| | 31 | 11 | Files; old and empty disks, killed machines | 71 | 12,039 | C |
+| | 31 † | 11 | The same | 71 | 18,648 | Cut short by the checker |
+| | 31 † | 8 | The same | 92 | 26,224 | D |
+| Namespaces | 23 | 20 | No restores by files | 113 | 104,827 | Clean |
+| | 25 | 20 | 40 MB | 108 | 70,572 | Clean |
+| Five machines | 41 | 20 | | 48 | 34,056 | No violation; MongoDB crashed in `movePrimary` before the closing checks |
+| | 42 † | 13 | | 24 | 31,607 | Clean |
+
+The false alarms and the runs cut short were the checker's mistakes above, since corrected.
+
+| | Violation | State |
+|---|---|---|
+| A | `verify` reported a difference in a collection whose database was dropped while it ran | Fixed |
+| B | A restore's write block deadlocked with a prepared transaction, and the cluster stopped answering | Fixed |
+| C | A restore failed as dirty because a member with a new disk became primary during the switch | Fixed |
+| D | Staging collections were still there 4 s after a `cancel`, and went later. [restore.md](../docs/restore.md#stale-holders) allows a late one 10 s, and the checker allowed none | The check was wrong: see below |
+
+## The third pass
+
+The check was repeated after the fix for C and the removal of restoring by files, again without reading the product.
+[The results](../docs/promises.md#results) list every run.
+
+**D demanded more than the manual promises.** The options were weighed by reasoning, and only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Make `cancel` wait for staging to go | It could not know when to stop: nothing fences a stale leader's `create` |
+| Ignore staging | A leak would never be seen, since the next load drops it |
+| Sleep 10 s before comparing | Other damage would get 10 s to heal too, and one election outlasts the sleep |
+| Compare all else at once, and give staging a bound | Chosen. The bound is 2 minutes: the 10 s, two of the longest faults (46 s), and an election. No load runs meanwhile, and after a restore that is done staging is still a violation at once |
+
+A snapshot that shows staging is no longer chosen as a time to restore to. One check became stricter: a member with an old disk was
+allowed to exit by itself, which only restoring by files needed.
+
+**The runs.** Five were made, then five more after a fix to rewinds that the checker had no part in. None was repeated or left out. No
+member of a sandbox exited, so the first five meet the stricter rule too.
+
+**A wrong guess.** I expected a run of cancelled loads to show late staging. Its 14 failed loads showed none, nor did the other nine runs, so
+the new wait had never been entered. A launcher that cancels each restore at once, and then creates a staging collection of its own, showed
+both outcomes in one short run. The restore's own staging was still there 8 s after `wait` had answered, and then went, with no violation. The
+planted one, which the agents left alone, was reported as `RESTORE` after 2 minutes, and again by the closing restore into a new cluster.

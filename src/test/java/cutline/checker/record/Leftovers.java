@@ -10,6 +10,6 @@ public record Leftovers(Operation operation, List<String> staging) {
 
     @Override
     public String toString() {
-        return "staging is still there " + BOUND + " after " + operation;
+        return staging.size() + " staging collections outlasted " + BOUND + " after " + operation;
     }
 }
