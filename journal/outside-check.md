@@ -161,3 +161,4 @@ member of a sandbox exited, so the first five meet the stricter rule too.
 the new wait had never been entered. A launcher that cancels each restore at once, and then creates a staging collection of its own, showed
 both outcomes in one short run. The restore's own staging was still there 8 s after `wait` had answered, and then went, with no violation. The
 planted one, which the agents left alone, was reported as `RESTORE` after 2 minutes, and again by the closing restore into a new cluster.
+A second such launcher, which went on creating them, was stopped before its verdict.
