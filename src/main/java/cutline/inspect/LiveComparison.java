@@ -78,7 +78,7 @@ public final class LiveComparison {
                 MongoNamespace name = new MongoNamespace(namespace);
                 ClusterAt cluster = recent();
                 Optional<CollectionAt> stored = find(cluster, name);
-                boolean alone = stored.filter(found -> Piece.hasLargeDocuments(cluster, found))
+                boolean alone = stored.filter(found -> cluster.hasLargeDocuments(found.parts()))
                         .isPresent();
                 for (IdRange range : stored.map(found -> IdRange.cut(cluster, found, pieceBytes))
                         .orElse(List.of(IdRange.ALL))) {
@@ -149,7 +149,7 @@ public final class LiveComparison {
         if (command.isPresent()) {
             return command.map(operation -> "it was in the middle of " + operation);
         }
-        return cluster.isSharded() && Route.hasChangedSince(cluster.time(), router, name)
+        return cluster.isSharded() && Incarnation.hasChangedSince(cluster.time(), router, name)
                 ? Optional.of("it has been dropped, renamed, sharded or moved since the newest restorable time")
                 : Optional.empty();
     }

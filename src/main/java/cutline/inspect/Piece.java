@@ -25,22 +25,14 @@ record Piece(ClusterAt cluster, CollectionAt collection, Part part, KeyRange ran
 
     private static final long LEAST_BYTES = 32 << 20;
 
-    private static final int LARGE_DOCUMENT_BYTES = 2 << 20;
     private static final int LARGE_AT_ONCE = 3;
 
     /** Gives every piece of {@code collections} to {@code work}, side by side, and adds up what that returns. */
     static long sum(ClusterAt cluster, List<CollectionAt> collections, ToLongFunction<Piece> work) {
         Map<Boolean, List<CollectionAt>> large = collections.stream()
-                .collect(Collectors.partitioningBy(collection -> hasLargeDocuments(cluster, collection)));
+                .collect(Collectors.partitioningBy(collection -> cluster.hasLargeDocuments(collection.parts())));
         return sum(AT_ONCE, cluster, requireNonNull(large.get(false)), work)
                 + sum(LARGE_AT_ONCE, cluster, requireNonNull(large.get(true)), work);
-    }
-
-    /** Then one cursor can hold over 100 MB. */
-    static boolean hasLargeDocuments(ClusterAt cluster, CollectionAt collection) {
-        return collection.parts().stream()
-                .anyMatch(part ->
-                        cluster.group(part.shard()).largestBlock(KeyRange.of(part.uuid())) > LARGE_DOCUMENT_BYTES);
     }
 
     private static long sum(

@@ -85,7 +85,7 @@ public final class GroupAt {
     }
 
     /** A reader of the range holds several blocks, and a block is at least one document. */
-    public int largestBlock(KeyRange range) {
+    int largestBlock(KeyRange range) {
         return runs.in(range).stream().mapToInt(RunRef::largestBlock).max().orElse(0);
     }
 

@@ -11,7 +11,6 @@ import cutline.restore.steps.Shift;
 import cutline.restore.target.Assignment;
 import cutline.restore.target.Catalog;
 import cutline.restore.target.Endpoint;
-import cutline.run.KeyRange;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -71,11 +70,6 @@ final class Filler {
         List<Part> parts = here.containsKey(collection.staging(job.operation()))
                 ? job.blueprint().partsFor(collection, job.shard())
                 : List.of();
-        return new Size(
-                parts.stream().mapToLong(past::estimateBytes).sum(),
-                parts.stream()
-                        .mapToInt(part -> past.group(part.shard()).largestBlock(KeyRange.of(part.uuid())))
-                        .max()
-                        .orElse(0));
+        return new Size(parts.stream().mapToLong(past::estimateBytes).sum(), past.hasLargeDocuments(parts));
     }
 }

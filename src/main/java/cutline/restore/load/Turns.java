@@ -12,15 +12,12 @@ final class Turns {
     private static final int SMALL_BYTES_AT_ONCE = 2 * SMALL_BYTES;
     private static final int LARGE_AT_ONCE = 3;
 
-    /** A document is held several times over on its way, so a collection with any above this size goes alone. */
-    private static final int HUGE_DOCUMENT_BYTES = 2 << 20;
-
     private final Permits small = new Permits(SMALL_BYTES_AT_ONCE);
     private final Permits filling = new Permits(LARGE_AT_ONCE);
     private final Permits finishing = new Permits(LARGE_AT_ONCE);
 
-    /** What one group takes of a collection. Both are estimates that err upwards. */
-    record Size(long bytes, int largestDocument) {
+    /** What one group takes of a collection. Both are estimates that err upwards. One with large documents goes alone. */
+    record Size(long bytes, boolean hasLargeDocuments) {
         boolean isSmall() {
             return bytes < SMALL_BYTES;
         }
@@ -40,6 +37,6 @@ final class Turns {
     private <T> T take(Permits large, Size size, Supplier<T> work) {
         return size.isSmall()
                 ? small.get((int) size.bytes(), work)
-                : large.get(size.largestDocument() > HUGE_DOCUMENT_BYTES ? LARGE_AT_ONCE : 1, work);
+                : large.get(size.hasLargeDocuments() ? LARGE_AT_ONCE : 1, work);
     }
 }

@@ -14,13 +14,13 @@ import org.bson.BsonDocument;
  * What decides where a router sends a read of one name. A router goes by today's, also for a snapshot of the past. Both
  * parts carry a timestamp that no later incarnation repeats, and migrations change neither.
  */
-record Route(List<BsonDocument> database, List<BsonDocument> collection) {
+record Incarnation(List<BsonDocument> database, List<BsonDocument> collection) {
     static boolean hasChangedSince(ClusterTime time, Server router, MongoNamespace name) {
         return !read(router, name, Server.snapshotAt(time)).equals(read(router, name, Fields.of("level", "local")));
     }
 
-    private static Route read(Server router, MongoNamespace name, BsonDocument concern) {
-        return new Route(
+    private static Incarnation read(Server router, MongoNamespace name, BsonDocument concern) {
+        return new Incarnation(
                 find(router, "databases", name.getDatabaseName(), "version", concern),
                 find(router, "collections", name.getFullName(), "timestamp", concern));
     }

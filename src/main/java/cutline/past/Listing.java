@@ -1,0 +1,69 @@
+package cutline.past;
+
+import cutline.base.Parallel;
+import cutline.oplog.Namespaces;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.bson.BsonValue;
+
+/** Finds the databases, collections and views that users saw, from the catalogs of the databases' primary shards. */
+record Listing(GroupsAt groups) {
+    List<DatabaseAt> databases() {
+        groups.readCatalogs(_ -> true);
+        List<String> shards = groups.shards().stream().map(ShardAt::name).toList();
+        Parallel.forEach(GroupsAt.AT_ONCE, shards, groups::home);
+        return shards.stream()
+                .flatMap(shard -> groups.home(shard).databases().stream().map(name -> new DatabaseAt(name, shard)))
+                .sorted(Comparator.comparing(DatabaseAt::name))
+                .toList();
+    }
+
+    List<CollectionAt> collections() {
+        // Listing the databases reads every catalog.
+        Assembly assembly = new Assembly(groups.routing(), groups::catalog, _ -> {});
+        return databases().stream()
+                .map(DatabaseAt::primaryShard)
+                .distinct()
+                .map(groups::home)
+                .flatMap(home -> home.collections().stream().map(named -> assembly.describe(named, home, List.of())))
+                .sorted(Comparator.comparing(CollectionAt::namespace))
+                .toList();
+    }
+
+    Optional<CollectionAt> collectionHolding(String db, String name, List<BsonValue> ids) {
+        Assembly assembly = new Assembly(groups.routing(), groups::catalog, parts -> groups.readParts(parts, ids));
+        if (!ids.isEmpty()) {
+            groups.readName(db, name);
+        }
+        return homeOf(db)
+                .flatMap(home -> home.collection(db + "." + name)
+                        .or(() -> home.collection(db + "." + Namespaces.BUCKETS_PREFIX + name))
+                        .map(named -> assembly.describe(named, home, ids)));
+    }
+
+    Optional<String> ddlInFlight(String db, String name) {
+        return homeOf(db).flatMap(home -> home.ddlInFlight(db, name));
+    }
+
+    List<ViewAt> views() {
+        return Parallel.map(GroupsAt.AT_ONCE, databases(), database -> views(database.name())).stream()
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    List<ViewAt> views(String db) {
+        return groups
+                .primaryShard(db)
+                .filter(shard -> groups.home(shard).databases().contains(db))
+                .stream()
+                .flatMap(shard -> groups.catalog(shard).scan(db + ".system.views").toList().stream())
+                .map(definition -> ViewAt.of(db, definition))
+                .filter(view -> !view.isOfTimeSeries() && !Namespaces.isStaging(view.name()))
+                .toList();
+    }
+
+    private Optional<Home> homeOf(String db) {
+        return groups.primaryShard(db).map(groups::home);
+    }
+}
