@@ -91,9 +91,7 @@ public final class Operations {
     }
 
     public void forgetOldResults() {
-        results.list().stream()
-                .filter(row -> row.age().compareTo(RESULTS_KEPT) > 0)
-                .forEach(results.table()::delete);
+        results.deleteAll(row -> row.age().compareTo(RESULTS_KEPT) > 0);
     }
 
     Rows<Operation> lock() {

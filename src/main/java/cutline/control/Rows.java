@@ -83,6 +83,15 @@ public record Rows<T extends Record>(Table table, String prefix, Class<T> type) 
         }
     }
 
+    /** One try for each: a row that changes meanwhile stays. */
+    public void deleteAll(Predicate<Row<T>> condition) {
+        list().stream().filter(condition).forEach(table::delete);
+    }
+
+    public void deleteAll() {
+        deleteAll(_ -> true);
+    }
+
     private Row<T> decode(Row<BsonDocument> row) {
         return row.with(Records.fromDocument(row.value(), type));
     }

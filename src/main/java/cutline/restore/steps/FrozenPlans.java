@@ -37,9 +37,7 @@ public final class FrozenPlans {
     }
 
     void discard(String operation) {
-        rows.list().stream()
-                .filter(row -> row.value().operation().equals(operation))
-                .forEach(rows.table()::delete);
+        rows.deleteAll(row -> row.value().operation().equals(operation));
     }
 
     private static String name(State state, long token, int page) {

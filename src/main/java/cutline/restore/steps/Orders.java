@@ -49,6 +49,6 @@ public final class Orders {
     }
 
     void discard() {
-        rows.list().forEach(rows.table()::delete);
+        rows.deleteAll();
     }
 }

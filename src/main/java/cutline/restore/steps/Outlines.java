@@ -49,7 +49,7 @@ public final class Outlines {
     }
 
     void discard() {
-        rows.list().forEach(rows.table()::delete);
+        rows.deleteAll();
     }
 
     private void save(String name, Sketch sketch) {
