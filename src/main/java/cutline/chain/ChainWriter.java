@@ -48,7 +48,18 @@ public final class ChainWriter<S extends Record, E extends Record> {
 
     /** Appends a link. {@code objects} are keys from {@link #put}; a successor keeps them, and discards any others. */
     public synchronized void commit(S state, List<E> entries, Collection<String> objects) {
-        long nextSlot = tail.nextSlot() + Chain.SLOTS_AHEAD - unusedSlots.size();
+        append(state, entries, objects, Chain.SLOTS_AHEAD - unusedSlots.size());
+    }
+
+    /** As {@link #commit}, and gives up the slots that it never sent anything to, so that nobody has to plug them. */
+    public synchronized void commitLast(S state, List<E> entries, Collection<String> objects) {
+        reserved = reserved.stream().filter(slot -> !unusedSlots.contains(slot)).toList();
+        unusedSlots.clear();
+        append(state, entries, objects, 0);
+    }
+
+    private void append(S state, List<E> entries, Collection<String> objects, int slotsToReserve) {
+        long nextSlot = tail.nextSlot() + slotsToReserve;
         List<Long> fresh = LongStream.range(tail.nextSlot(), nextSlot).boxed().toList();
         List<Long> open = new ArrayList<>(reserved);
         open.removeIf(slot -> objects.contains(chain.slotKey(slot)));

@@ -127,7 +127,7 @@ public final class ImageCopy {
         ImageState state = writer.state();
         long storedBytes = RunRef.storedBytes(runs);
         Base base = new Base(group, state.epoch(), state.from(), time, manifest, committed.rawBytes(), storedBytes);
-        writer.commit(
+        writer.commitLast(
                 new ImageState(state.epoch(), state.from(), state.firstLink(), base), List.of(), List.of(manifest));
         hold.report(base.rawBytes(), base.rawBytes());
         return base;

@@ -70,6 +70,19 @@ public class ChainTest {
     }
 
     @Test
+    void aFinishedHolderLeavesOnlyItsUncommittedUploadsToPlug() {
+        ChainWriter<Count, Kept> holder = chain.takeOver(1, "a");
+        String uncommitted = holder.put(CHUNK);
+        String kept = holder.put(CHUNK);
+        holder.commitLast(new Count(1), List.of(new Kept(kept)), List.of(kept));
+        chain.close();
+
+        assertThatThrownBy(() -> holder.put(CHUNK)).hasMessageContaining("the job has ended");
+        assertThat(store.list(chain.slotPrefix()))
+                .containsExactly(new ObjectStore.Listed(uncommitted, 0), new ObjectStore.Listed(kept, CHUNK.length));
+    }
+
+    @Test
     void uploadsReserveMoreSlotsAsTheyGo() {
         ChainWriter<Count, Kept> holder = chain.takeOver(1, "a");
         for (int i = 0; i < 3 * Chain.SLOTS_AHEAD; i++) {

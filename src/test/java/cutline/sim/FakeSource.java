@@ -110,7 +110,7 @@ record FakeSource(World world, FakeGroup source, SimProcess process) implements 
                 .toList();
         List<RunRef> runs = images.isEmpty() ? List.of() : List.of(writer.put(RunWriter.write(images)));
         Chunk chunk = new Chunk(runs, time, List.of());
-        writer.commit(
+        writer.commitLast(
                 writer.state(),
                 List.of(chunk),
                 runs.stream().map(RunRef::object).toList());
