@@ -67,14 +67,14 @@ final class Fitness {
         return problem().filter(_ -> clock.since(lastFit).compareTo(BENEFIT_OF_DOUBT) > 0);
     }
 
-    /** Fresh secondaries go before stale ones, and the primary goes either first or last. */
-    Duration waitBeforeClaiming(boolean primaryFirst) {
+    /** Fresh secondaries go before stale ones, and the primary goes either first or last. A lone member waits for nobody. */
+    Duration waitBeforeClaiming(boolean primaryFirst, Duration forBeingBusy) {
         MemberStatus now = status;
         if (now == null || now.peers().isEmpty()) {
             return Duration.ZERO;
         }
         Duration forRole = now.isPrimary() == primaryFirst ? Duration.ZERO : SECOND_CHOICE_WAITS;
-        return forRole.plus(
-                WAIT_PER_SECOND_BEHIND.multipliedBy(now.behindMajority().toSeconds()));
+        return forRole.plus(forBeingBusy)
+                .plus(WAIT_PER_SECOND_BEHIND.multipliedBy(now.behindMajority().toSeconds()));
     }
 }

@@ -25,6 +25,9 @@ final class Seats {
     /** Lets an idle peer get there first. */
     private static final Duration WAIT_PER_RUNNING_TURN = Duration.ofMillis(40);
 
+    /** The log must keep up, so other work goes beside another member. That is the same one each time, and so is warm. */
+    private static final Duration WAIT_FOR_HOLDING_LOG = Duration.ofMillis(200);
+
     private static final int RUN_ID_DIGITS = 8;
 
     private final Site site;
@@ -86,12 +89,17 @@ final class Seats {
             seat.noteTaken();
             return false;
         }
-        if (!seat.isItsTurn(fitness.waitBeforeClaiming(duty.needs() == Needs.NEARBY_PRIMARY)
-                .plus(WAIT_PER_RUNNING_TURN.multipliedBy(running().size())))) {
+        if (!seat.isItsTurn(fitness.waitBeforeClaiming(duty.needs() == Needs.NEARBY_PRIMARY, waitForBeingBusy()))) {
             return true;
         }
         claim(duty, seat, job.get());
         return false;
+    }
+
+    private Duration waitForBeingBusy() {
+        return WAIT_PER_RUNNING_TURN
+                .multipliedBy(running().size())
+                .plus(holds(Lease.LOG) ? WAIT_FOR_HOLDING_LOG : Duration.ZERO);
     }
 
     /** A turn that ended because the config group was away could not release its lease, and peers would sit out the grace. */
