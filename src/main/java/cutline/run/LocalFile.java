@@ -1,41 +1,42 @@
 package cutline.run;
 
-import java.io.EOFException;
+import cutline.base.Parallel;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.StandardOpenOption;
+import java.nio.file.Path;
 
-/** A temporary file. It has no name, so not even a crash leaves it behind. */
-final class LocalFile implements AutoCloseable {
-    /** The channel copies each transfer through a native buffer that the thread then keeps. */
+/**
+ * A temporary file. It has no name, so not even a crash leaves it behind. It takes one thread at a time. An
+ * interrupt stops that thread and leaves the file open for others, where a channel would close.
+ */
+public final class LocalFile implements AutoCloseable {
+    /** Each transfer is copied through a native buffer of its size. */
     private static final int TRANSFER_BYTES = 128 << 10;
 
-    private final FileChannel file;
+    private final RandomAccessFile file;
     private long size;
 
-    LocalFile() {
+    public LocalFile() {
         try {
-            file = FileChannel.open(
-                    Files.createTempFile("cutline-", ".spill"),
-                    StandardOpenOption.READ,
-                    StandardOpenOption.WRITE,
-                    StandardOpenOption.DELETE_ON_CLOSE);
+            Path path = Files.createTempFile("cutline-", ".spill");
+            file = new RandomAccessFile(path.toFile(), "rw");
+            Files.delete(path);
         } catch (IOException e) {
             throw failed(e);
         }
     }
 
-    long size() {
+    public long size() {
         return size;
     }
 
-    void append(byte[] bytes) {
+    public void append(byte[] bytes) {
         try {
-            for (int done = 0; done < bytes.length; ) {
-                done += file.write(piece(bytes, done));
+            seek(size);
+            for (int done = 0; done < bytes.length; done += TRANSFER_BYTES) {
+                file.write(bytes, done, Math.min(bytes.length - done, TRANSFER_BYTES));
             }
             size += bytes.length;
         } catch (IOException e) {
@@ -43,15 +44,12 @@ final class LocalFile implements AutoCloseable {
         }
     }
 
-    byte[] read(long position, int length) {
+    public byte[] read(long position, int length) {
         byte[] bytes = new byte[length];
         try {
-            for (int done = 0; done < length; ) {
-                int count = file.read(piece(bytes, done), position + done);
-                if (count < 0) {
-                    throw new EOFException("it has shrunk");
-                }
-                done += count;
+            seek(position);
+            for (int done = 0; done < length; done += TRANSFER_BYTES) {
+                file.readFully(bytes, done, Math.min(length - done, TRANSFER_BYTES));
             }
         } catch (IOException e) {
             throw failed(e);
@@ -68,11 +66,14 @@ final class LocalFile implements AutoCloseable {
         }
     }
 
-    private static ByteBuffer piece(byte[] bytes, int from) {
-        return ByteBuffer.wrap(bytes, from, Math.min(bytes.length - from, TRANSFER_BYTES));
+    private void seek(long position) throws IOException {
+        if (Thread.currentThread().isInterrupted()) {
+            throw Parallel.cancelled();
+        }
+        file.seek(position);
     }
 
-    private static UncheckedIOException failed(IOException cause) {
+    public static UncheckedIOException failed(IOException cause) {
         return new UncheckedIOException(
                 "cannot use a temporary file in " + System.getProperty("java.io.tmpdir") + ": " + cause, cause);
     }

@@ -1,34 +1,30 @@
 package cutline.restore.rewind;
 
+import cutline.run.LocalFile;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.RandomAccessFile;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds the documents that a worker has looked up, so that each is written once however many surveys pass it on. Its
- * temporary file has no name, so not even a crash leaves it behind. Threads may share it.
+ * Holds the documents that a worker has looked up, so that each is written once however many surveys pass it on.
+ * Threads may share it.
  */
 final class Shelf implements AutoCloseable {
     private static final int BUFFER_BYTES = 64 << 10;
 
     private final ByteArrayOutputStream unwritten = new ByteArrayOutputStream();
-    private @Nullable RandomAccessFile file;
-    private long written;
+    private @Nullable LocalFile file;
 
     record Place(long offset, int length, int checksum) {}
 
     synchronized Place put(byte[] bytes) {
-        Place place = new Place(written + unwritten.size(), bytes.length, checksum(bytes));
+        Place place = new Place(file().size() + unwritten.size(), bytes.length, checksum(bytes));
         if (unwritten.size() + bytes.length > BUFFER_BYTES) {
             flush();
         }
         if (bytes.length > BUFFER_BYTES) {
-            append(bytes);
+            file().append(bytes);
         } else {
             unwritten.writeBytes(bytes);
         }
@@ -36,53 +32,31 @@ final class Shelf implements AutoCloseable {
     }
 
     synchronized byte[] get(Place place) {
-        if (place.offset() >= written) {
+        if (place.offset() >= file().size()) {
             flush();
         }
-        byte[] bytes = new byte[place.length()];
-        try {
-            file().seek(place.offset());
-            file().readFully(bytes);
-        } catch (IOException e) {
-            throw failed(e);
-        }
+        byte[] bytes = file().read(place.offset(), place.length());
         if (checksum(bytes) != place.checksum()) {
-            throw failed(new IOException("it does not hold what was written"));
+            throw LocalFile.failed(new IOException("it does not hold what was written"));
         }
         return bytes;
     }
 
     @Override
     public synchronized void close() {
-        try {
-            if (file != null) {
-                file.close();
-            }
-        } catch (IOException e) {
-            throw failed(e);
+        if (file != null) {
+            file.close();
         }
     }
 
     private void flush() {
-        append(unwritten.toByteArray());
+        file().append(unwritten.toByteArray());
         unwritten.reset();
     }
 
-    private void append(byte[] bytes) {
-        try {
-            file().seek(written);
-            file().write(bytes);
-            written += bytes.length;
-        } catch (IOException e) {
-            throw failed(e);
-        }
-    }
-
-    private RandomAccessFile file() throws IOException {
+    private LocalFile file() {
         if (file == null) {
-            Path path = Files.createTempFile("cutline-", ".shelf");
-            file = new RandomAccessFile(path.toFile(), "rw");
-            Files.delete(path);
+            file = new LocalFile();
         }
         return file;
     }
@@ -91,10 +65,5 @@ final class Shelf implements AutoCloseable {
         CRC32C crc = new CRC32C();
         crc.update(bytes);
         return (int) crc.getValue();
-    }
-
-    private static UncheckedIOException failed(IOException cause) {
-        return new UncheckedIOException(
-                "cannot use a temporary file in " + System.getProperty("java.io.tmpdir") + ": " + cause, cause);
     }
 }
