@@ -47,7 +47,7 @@ alarm in them. Twelve further runs followed the first fixes: nine passed, and th
 |---|---|---|
 | `convertToCapped` on a clustered collection gives options that `create` refuses. On 7.0 its image was also asked for at a snapshot, for ever. | No restore possible; a backup that never ends | Staging makes it by conversion too. A copy with `cloneCollectionAsCapped` was tried first, and 8.0 refuses that on a shard |
 | A view that the target already had was rewritten with the source's collation version. 8.3 then refused to list the database. | Cluster left dirty | The target's version is kept |
-| The balancer moved a range of a collection with a collation just after a rewind's first live change. Such a collection cannot be rewound across a move. Seen in a later run. | Cluster left dirty | It is loaded while the balancer is on. Stopping its migrations beforehand would have changed live settings in a restore that can still be cancelled. A move by hand can still do this |
+| The balancer moved a range of a collection with a collation just after a rewind's first live change. Such a collection cannot be rewound across a move. Seen in a later run. | Cluster left dirty | It is loaded while the balancer is on. Stopping its migrations beforehand would have changed live settings in a restore that can still be cancelled. After a move by hand it is [loaded late](rewind.md) |
 | A `createIndexes` that failed on one shard left an index that the judge expected back. | The test's mistake | It now expects what the manual says: such an index is left out |
 | After a restore by files documents were missing, from collections that I took to have a TTL. Members restart in that route, and so lose the setting that had stopped expiry. | The test's mistake | That route runs on the other cluster, which starts with expiry off |
 | A rename across databases retries for ever if a `prepareUnique` index holds duplicates. | MongoDB 8.3.7 hangs | The deck steps round it |

@@ -48,6 +48,24 @@ a cancelled rewind would have to allow them again, and the moment to undo to wou
 One rewind in a test took 86 s. A client's shard-key update had left a transaction open, and the write block waits for
 those. The reported blocked time began only once the block was complete, so it hid the wait; it now begins with the request.
 
+## A range that moves too late
+
+A collection with a collation cannot be followed through a move, nor can any once a shard has joined or left. A `moveRange` between the block
+and the stopping of migrations failed the rewind, with the cluster dirty and writes blocked. An undamaged collection's migrations were never
+stopped, so for it the window was the whole rewrite. `RewindMovedLateIT` holds up `setAllowMigrations` to hit the first window every time.
+
+| Option | Verdict |
+|---|---|
+| Always load such collections, as is done while the balancer is on | Exact, but after one `addShard` every sharded collection would be loaded |
+| Stop their migrations before the point of no return, and fail cleanly | `cancel` would have to allow them again, racing the leader that stops them. Not built |
+| **Stage what turns out unfit in any round, and freeze the plan again** | Chosen. It wins no race, and covers twin ids and `prepareUnique` too |
+
+The late load blocks writes, but so did the repair that it replaces. To keep it rare, migrations now stop for undamaged collections that could not
+follow a move, and those that the balancer may move are still loaded beforehand.
+
+My first version reported success over the damaged collection. The new step was a default method of `Route`, and `FreshViews` did not pass it on,
+so the old plan was switched. The judge caught it, and `FreshViewsTest` now checks that every step is passed on.
+
 ## Lookups
 
 I expected decompression to dominate: 1% of the keys lie in a quarter of the blocks. It was the requests. For 10,000 keys

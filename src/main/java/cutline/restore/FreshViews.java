@@ -8,6 +8,7 @@ import cutline.restore.steps.Swap;
 import cutline.store.MissingObject;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -51,6 +52,11 @@ final class FreshViews implements Route {
     @Override
     public void change(Crew crew, ClusterTime blockedAt) {
         run(current -> current.change(crew, blockedAt));
+    }
+
+    @Override
+    public Optional<List<Swap>> replan(Crew crew, ClusterTime frozenAt) {
+        return call(current -> current.replan(crew, frozenAt));
     }
 
     @Override

@@ -132,7 +132,7 @@ final class RewindCatalogIT {
         assertThat(shop.uuid("home")).isEqualTo(home);
     }
 
-    /** A migration after the first live change would leave no way to finish. */
+    /** A migration after the first live change would have it loaded while writes are blocked. */
     @Test
     void whileTheBalancerIsOnItLoadsWhatItCouldNotFollow() {
         Rewinding shop = Rewinding.in(

@@ -77,7 +77,7 @@ public final class Comparison {
 
     private Optional<String> obstacleOfMoves(Kept collection) {
         if (Ranges.of(collection.then()).equals(Ranges.of(collection.now()))) {
-            // The write block does not stop the balancer, and once live data has changed it is too late to load.
+            // The write block does not stop the balancer, and after a late move the load would hold up writes.
             return (shardsChanged || collection.hasCollation()) && mayBeMoved(collection)
                     ? Optional.of("the balancer may move its ranges, and then it could not be rewound")
                     : Optional.empty();

@@ -51,6 +51,11 @@ public record Kept(Planned wanted, CollectionAt now, ClusterAt present) {
         return !now.isCapped() && then().indexes().stream().noneMatch(spec -> spec.containsKey("prepareUnique"));
     }
 
+    /** Whether it can still be rewound after one of its ranges has moved between shards whose logs are whole. */
+    boolean followsMoves() {
+        return !hasCollation() && takesDocumentsBack();
+    }
+
     /** Under a collation an id can find another document, and the server keeps its own rules for updating buckets. */
     boolean takesReplacements() {
         return !hasCollation() && !now.isTimeSeries();

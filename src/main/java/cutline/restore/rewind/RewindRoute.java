@@ -5,7 +5,6 @@ import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Units;
 import cutline.control.Operation;
-import cutline.restore.load.Staging;
 import cutline.restore.plan.Name;
 import cutline.restore.plan.Scope;
 import cutline.restore.steps.Crew;
@@ -21,13 +20,12 @@ import cutline.restore.target.Furnishing;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -42,6 +40,7 @@ public final class RewindRoute implements Route {
     private final Scope scope;
     private final Orders orders;
     private final Outlook outlook;
+    private final Stagings stagings;
     private final ShardWork work;
     private final Furnishing furnishing;
     private final List<String> remarks = new ArrayList<>();
@@ -51,6 +50,7 @@ public final class RewindRoute implements Route {
         this.scope = job.request().scope();
         this.orders = new Orders(job.site().control(), job.operation());
         this.outlook = new Outlook(job);
+        this.stagings = new Stagings(job, orders, outlook);
         this.work = new ShardWork(job, orders, outlook);
         this.furnishing = new Furnishing(job);
     }
@@ -64,47 +64,50 @@ public final class RewindRoute implements Route {
     @Override
     public void prepare(Crew crew) {
         Duration start = job.site().clock().uptime();
-        surveyAndStage(crew, 1, this::startTime);
+        rounds(crew).surveyAndStage(1, this::startTime);
         if (crew.hasStarted(Task.SURVEY.in(2))
                 || job.site().clock().since(start).compareTo(SHORT_ROUND) > 0) {
-            surveyAndStage(crew, 2, job.target()::now);
+            rounds(crew).surveyAndStage(2, job.target()::now);
         }
     }
 
     @Override
     public List<Swap> plan(Crew crew, ClusterTime blockedAt) {
-        surveyAndStage(crew, Task.FIRST_BLOCKED_ROUND, () -> blockedAt);
-        Map<Name, UUID> live = job.target().collections(scope::touches);
-        Map<Name, UUID> others = new HashMap<>(Maps.filterKeys(live, name -> name.ordinary() && scope.covers(name)));
-        List<Swap> swaps = new ArrayList<>();
-        List<Swap.Staged> incoming = new ArrayList<>();
-        for (Kept collection : outlook.kept(new Order(blockedAt, kept()))) {
-            if (!others.remove(collection.name(), collection.uuid())) {
-                throw new Failure("something else dropped or renamed " + collection.name() + " just now");
-            }
-            if (collection.isRenamed()) {
-                incoming.add(new Swap.Staged(collection.wanted().name(), collection.name(), collection.uuid()));
-            } else {
-                swaps.add(Swap.keep(collection.name(), collection.uuid()));
-            }
-        }
-        stagings(Task.FIRST_BLOCKED_ROUND).forEach(staging -> incoming.addAll(staging.built(crew, live)));
-        swaps.addAll(Swap.replacing(others, incoming));
-        return swaps;
+        rounds(crew).surveyAndStage(Task.FIRST_BLOCKED_ROUND, () -> blockedAt);
+        return swaps(crew, Task.FIRST_BLOCKED_ROUND);
     }
 
     @Override
     public void change(Crew crew, ClusterTime blockedAt) {
-        rounds(crew).run(kept());
+        rounds(crew).run();
         furnishing.vacate(crew);
+    }
+
+    @Override
+    public Optional<List<Swap>> replan(Crew crew, ClusterTime frozenAt) {
+        int last = rounds(crew).current();
+        if (IntStream.rangeClosed(Task.FIRST_BLOCKED_ROUND + 1, last)
+                .mapToObj(Task.FILL::in)
+                .noneMatch(crew::hasStarted)) {
+            return Optional.empty();
+        }
+        if (blocksWrites() && job.target().logsBackTo(frozenAt)) {
+            // The switch will look for writes to staging only from the new plan on.
+            List<Swap.Staged> early =
+                    built(crew, Task.FIRST_BLOCKED_ROUND, job.target().collections(scope::touches));
+            Switch.requireNoWrites(
+                    job.target(),
+                    frozenAt,
+                    early.stream().map(Swap.Staged::uuid).collect(Collectors.toSet()));
+        }
+        return Optional.of(swaps(crew, last));
     }
 
     @Override
     public void finish(Crew crew, ClusterTime blockedAt) {
         furnishing.furnish(crew);
-        List<UUID> kept = kept();
-        long documents = rounds(crew).damage(Task.FIRST_BLOCKED_ROUND).documents();
-        int loaded = job.blueprint().collections().size() - kept.size();
+        long documents = rounds(crew).documentsRewound();
+        int loaded = job.blueprint().collections().size() - kept(crew).size();
         remarks.clear();
         remarks.add("Rewound " + Units.count(documents, "document") + " in place"
                 + (loaded == 0 ? "." : ", and loaded " + Units.count(loaded, "collection") + " anew."));
@@ -115,7 +118,7 @@ public final class RewindRoute implements Route {
     public void prove(Crew crew, ClusterTime blockedAt) {
         if (blocksWrites()) {
             ClusterTime provedAt = rounds(crew).provedAt();
-            Switch.requireNoWrites(job.target(), provedAt, Set.copyOf(kept()));
+            Switch.requireNoWrites(job.target(), provedAt, Set.copyOf(kept(crew)));
             new FinalCheck(job).run(provedAt);
         }
     }
@@ -135,17 +138,30 @@ public final class RewindRoute implements Route {
         work.close();
     }
 
-    /** Surveys what can be kept at a new horizon, and stages whatever else is not staged yet. */
-    private void surveyAndStage(Crew crew, int round, Supplier<ClusterTime> horizon) {
-        Set<UUID> open = new HashSet<>(unstaged(round - 1));
-        Order survey = orders.fix(Task.SURVEY.in(round), () -> new Order(horizon.get(), List.copyOf(open)));
-        List<UUID> unfit = rounds(crew).survey(round, survey).unfit();
-        outlook.kept(survey).forEach(collection -> open.remove(collection.uuid()));
-        open.addAll(unfit);
-        if (!open.isEmpty()) {
-            orders.fix(Task.FILL.in(round), () -> new Order(survey.horizon(), List.copyOf(open)));
-            staging(round).orElseThrow().build(crew);
+    private List<Swap> swaps(Crew crew, int round) {
+        Map<Name, UUID> live = job.target().collections(scope::touches);
+        Map<Name, UUID> others = new HashMap<>(Maps.filterKeys(live, name -> name.ordinary() && scope.covers(name)));
+        List<Swap> swaps = new ArrayList<>();
+        List<Swap.Staged> incoming = new ArrayList<>();
+        for (Kept collection : outlook.kept(new Order(rounds(crew).horizon(round), stagings.keptAfter(round)))) {
+            if (!others.remove(collection.name(), collection.uuid())) {
+                throw new Failure("something else dropped or renamed " + collection.name() + " just now");
+            }
+            if (collection.isRenamed()) {
+                incoming.add(new Swap.Staged(collection.wanted().name(), collection.name(), collection.uuid()));
+            } else {
+                swaps.add(Swap.keep(collection.name(), collection.uuid()));
+            }
         }
+        incoming.addAll(built(crew, round, live));
+        swaps.addAll(Swap.replacing(others, incoming));
+        return swaps;
+    }
+
+    private List<Swap.Staged> built(Crew crew, int round, Map<Name, UUID> live) {
+        return stagings.through(round).stream()
+                .flatMap(staging -> staging.built(crew, live).stream())
+                .toList();
     }
 
     /** The log was asked to hurry to this time when the restore began. */
@@ -153,32 +169,11 @@ public final class RewindRoute implements Route {
         return job.site().control().operations().running().map(Operation::cut).orElseGet(job.target()::now);
     }
 
-    private List<UUID> kept() {
-        return unstaged(Task.FIRST_BLOCKED_ROUND);
-    }
-
-    private List<UUID> unstaged(int throughRound) {
-        Set<Name> staged = new HashSet<>();
-        stagings(throughRound).forEach(staging -> staging.collections().forEach(planned -> staged.add(planned.name())));
-        return job.blueprint().collections().stream()
-                .filter(collection -> !staged.contains(collection.name()))
-                .map(collection -> collection.source().uuid())
-                .toList();
-    }
-
-    private List<Staging> stagings(int throughRound) {
-        return IntStream.rangeClosed(1, throughRound)
-                .mapToObj(this::staging)
-                .flatMap(Optional::stream)
-                .toList();
-    }
-
-    private Optional<Staging> staging(int round) {
-        String task = Task.FILL.in(round);
-        return orders.find(task).map(order -> new Staging(job, task, outlook.planned(order)));
+    private List<UUID> kept(Crew crew) {
+        return stagings.keptAfter(rounds(crew).current());
     }
 
     private Rounds rounds(Crew crew) {
-        return new Rounds(job, crew, orders, outlook);
+        return new Rounds(job, crew, orders, outlook, stagings);
     }
 }

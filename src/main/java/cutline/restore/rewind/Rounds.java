@@ -1,11 +1,9 @@
 package cutline.restore.rewind;
 
-import com.google.common.collect.Lists;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.past.CollectionAt;
-import cutline.restore.plan.Planned;
 import cutline.restore.steps.Crew;
 import cutline.restore.steps.Orders;
 import cutline.restore.steps.Orders.Order;
@@ -14,26 +12,32 @@ import cutline.restore.target.Expiry;
 import cutline.restore.target.Hosts;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
-/** The leader's loop over live data: rewrite what the last survey found, and survey again, until nothing is wrong. */
-record Rounds(Assignment job, Crew crew, Orders orders, Outlook outlook) {
+/**
+ * The leader's loop over live data: rewrite what the last survey found, and survey again, until nothing is wrong. A
+ * collection that turns out on the way not to be rewindable is loaded, so that the rewind can always go forward.
+ */
+record Rounds(Assignment job, Crew crew, Orders orders, Outlook outlook, Stagings stagings) {
     private static final int LAST_ROUND = Task.FIRST_BLOCKED_ROUND + 5;
 
-    void run(List<UUID> kept) {
+    void run() {
         for (int round = current(); ; round++) {
-            Order order = orders.fix(
-                    Task.SURVEY.in(round), () -> new Order(job.target().now(), kept));
-            Damage damage = survey(round, order);
-            Order rewrite = new Order(order.horizon(), kept);
-            requireFit(rewrite, damage);
-            boolean rewritten = hasRewrittenBefore(round);
+            // The plan has done the first of these rounds' staging. A survey from before a load is out of date.
+            if (round > Task.FIRST_BLOCKED_ROUND && surveyAndStage(round, job.target()::now)) {
+                continue;
+            }
+            Order rewrite = new Order(horizon(round), stagings.keptAfter(round));
+            Damage damage = damage(round);
+            boolean rewritten = firstRewrittenBefore(round).isPresent();
             if (rewritten && damage.collections().isEmpty()) {
                 return;
             }
-            if (round == LAST_ROUND) {
+            if (round >= LAST_ROUND) {
                 throw new Failure(damage.documents() + " documents still differ after every round of rewriting; stop"
                         + " the clients that log in with the root or restore role");
             }
@@ -44,23 +48,38 @@ record Rounds(Assignment job, Crew crew, Orders orders, Outlook outlook) {
         }
     }
 
-    /** The leader looks first, so that the shards need not read each other's catalogs. */
-    Damage survey(int round, Order order) {
-        outlook.present(order.horizon());
+    /** Surveys what can be kept at a new horizon, and stages whatever else is not staged yet. True if there was any. */
+    boolean surveyAndStage(int round, Supplier<ClusterTime> horizon) {
+        Set<UUID> open = new HashSet<>(stagings.keptAfter(round - 1));
+        Order survey = orders.fix(Task.SURVEY.in(round), () -> new Order(horizon.get(), List.copyOf(open)));
+        // The leader looks first, so that the shards need not read each other's catalogs.
+        outlook.kept(survey).forEach(collection -> open.remove(collection.uuid()));
         crew.run(Task.SURVEY.in(round));
-        return damage(round);
+        open.addAll(damage(round).unfit());
+        if (open.isEmpty()) {
+            return false;
+        }
+        orders.fix(Task.FILL.in(round), () -> new Order(survey.horizon(), List.copyOf(open)));
+        stagings.in(round).orElseThrow().build(crew);
+        return true;
     }
 
-    Damage damage(int round) {
-        return Damage.total(crew.saved(Task.SURVEY.in(round), Damage.class));
+    /** After {@link #run}, how many documents were wrong when the rewriting began. */
+    long documentsRewound() {
+        return damage(firstRewrittenBefore(current()).orElseThrow()).documents();
     }
 
     /** After {@link #run}, the time at which the kept collections were proved exact. */
     ClusterTime provedAt() {
-        return orders.require(Task.SURVEY.in(current())).horizon();
+        return horizon(current());
     }
 
-    private int current() {
+    ClusterTime horizon(int round) {
+        return orders.require(Task.SURVEY.in(round)).horizon();
+    }
+
+    /** The latest round, once writes are blocked. */
+    int current() {
         int round = Task.FIRST_BLOCKED_ROUND;
         while (crew.hasStarted(Task.SURVEY.in(round + 1))) {
             round++;
@@ -68,22 +87,20 @@ record Rounds(Assignment job, Crew crew, Orders orders, Outlook outlook) {
         return round;
     }
 
-    private boolean hasRewrittenBefore(int round) {
-        return IntStream.range(0, round).mapToObj(Task.REWRITE::in).anyMatch(crew::hasStarted);
+    private Damage damage(int round) {
+        return Damage.total(crew.saved(Task.SURVEY.in(round), Damage.class));
     }
 
-    private void requireFit(Order order, Damage damage) {
-        Set<UUID> fit = new HashSet<>(Lists.transform(outlook.kept(order), Kept::uuid));
-        damage.unfit().forEach(fit::remove);
-        for (Planned collection : outlook.planned(order)) {
-            if (!fit.contains(collection.source().uuid())) {
-                throw new Failure("something else changed " + collection.name() + " during the rewind, in a way that"
-                        + " cannot be undone in place");
-            }
-        }
+    private OptionalInt firstRewrittenBefore(int round) {
+        return IntStream.range(0, round)
+                .filter(earlier -> crew.hasStarted(Task.REWRITE.in(earlier)))
+                .findFirst();
     }
 
-    /** Stops whatever else changes the documents. False if the survey was out of date by then. */
+    /**
+     * Stops whatever else changes the documents, and the moves after which an undamaged collection would have to be
+     * loaded. False if the survey was out of date by then.
+     */
     private boolean quieten(Order order, Damage damage, boolean rewritten) {
         if (rewritten) {
             job.hold()
@@ -99,9 +116,12 @@ record Rounds(Assignment job, Crew crew, Orders orders, Outlook outlook) {
                 kept.stream().filter(this::mustHoldExpiry).toList(),
                 collection -> expiry.hold(collection.now()));
         Set<UUID> damaged = Set.copyOf(damage.collections());
+        boolean shardsChanged = outlook.present(order.horizon())
+                .shardsChangedSince(job.blueprint().past().time());
         return new Migrations(job.hosts())
                 .stop(kept.stream()
-                        .filter(collection -> damaged.contains(collection.uuid()))
+                        .filter(collection ->
+                                damaged.contains(collection.uuid()) || shardsChanged || !collection.followsMoves())
                         .toList());
     }
 

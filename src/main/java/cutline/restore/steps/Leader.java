@@ -9,6 +9,7 @@ import cutline.restore.plan.Placement;
 import cutline.restore.plan.Request;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -106,9 +107,7 @@ public final class Leader {
         }
 
         boolean undoable = wantsUndo() && history.awaitRestorable(state().operation(), blockedAt(), hold);
-        List<Swap> swaps = route.plan(crew, blockedAt());
-        int pages = new FrozenPlans(control).save(state(), swaps);
-        State.Frozen frozen = new State.Frozen(hold.token(), pages, target.now(), undoable);
+        State.Frozen frozen = freeze(route.plan(crew, blockedAt()), undoable);
         leadership.advance(state -> state.changing(frozen));
     }
 
@@ -127,15 +126,22 @@ public final class Leader {
         if (dirty != null) {
             history.markDirty(dirty, blockedAt());
         }
-        durably(() -> {
+        State.Frozen frozen = Objects.requireNonNull(state().frozen());
+        Optional<List<Swap>> replanned = durably(() -> {
             route.change(crew, blockedAt());
-            return true;
+            return route.replan(crew, frozen.at());
         });
-        ClusterTime frozenAt = Objects.requireNonNull(state().frozen()).at();
         // A rewind's own writes can wrap the oplog, in which the switch must find all that came after this time.
-        boolean wrapped = state().request().method() == Request.Method.REWIND && !target.logsBackTo(frozenAt);
-        ClusterTime since = wrapped ? target.now() : frozenAt;
-        leadership.advance(state -> state.switching(since));
+        boolean wrapped = state().request().method() == Request.Method.REWIND && !target.logsBackTo(frozen.at());
+        State.Frozen plan =
+                replanned.map(swaps -> freeze(swaps, frozen.undoable())).orElse(frozen);
+        ClusterTime since = wrapped ? target.now() : plan.at();
+        leadership.advance(state -> state.changing(plan).switching(since));
+    }
+
+    private State.Frozen freeze(List<Swap> swaps, boolean undoable) {
+        int pages = new FrozenPlans(control).save(state(), swaps);
+        return new State.Frozen(hold.token(), pages, target.now(), undoable);
     }
 
     private void switchOver() {

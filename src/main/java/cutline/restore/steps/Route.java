@@ -2,6 +2,7 @@ package cutline.restore.steps;
 
 import cutline.base.ClusterTime;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One way to bring the target to the time asked for. The leader calls the steps in the order given here. A successor
@@ -23,6 +24,11 @@ public interface Route {
 
     /** Live changes that come before the swaps. The cluster is marked dirty. */
     void change(Crew crew, ClusterTime blockedAt);
+
+    /** The plan that replaces the one frozen at {@code frozenAt}, if {@link #change} has had to stage more. */
+    default Optional<List<Swap>> replan(Crew crew, ClusterTime frozenAt) {
+        return Optional.empty();
+    }
 
     /** Live changes that come after the swaps. */
     void finish(Crew crew, ClusterTime blockedAt);
