@@ -15,9 +15,16 @@ class OtherCollationLibraryIT {
     static final Lab LAB = new Lab();
 
     private static final String VIEW = "{create: '%s', viewOn: 'c', pipeline: [%s], collation: {locale: '%s'}}";
+    private static final String SERIES = """
+            {create: 'series', timeseries: {timeField: 't', metaField: 'm'}, collation: {locale: 'en', strength: 2}}""";
+    private static final String SERIES_INDEXES = """
+            {createIndexes: 'series', indexes: [
+              {key: {t: -1}, name: 'partial', partialFilterExpression: {'m.site': 1}},
+              {key: {t: 1}, name: 'expiring', partialFilterExpression: {'m.site': 2}, expireAfterSeconds: 60000},
+              {key: {reading: 1}, name: 'bytewise', collation: {locale: 'simple'}}]}""";
 
     @Test
-    void viewsThatTheTargetAlreadyHasTakeItsVersion() {
+    void viewsAndTimeSeriesIndexesTakeTheTargetsVersion() {
         Sandbox old = LAB.sandbox(ClusterSpec.replicaSet().members(1).version("7.0.34"));
         Restoring source = new Restoring(old);
         Restoring target = new Restoring(
@@ -28,6 +35,8 @@ class OtherCollationLibraryIT {
         Menagerie.run(target.client(), "db", VIEW.formatted("same", "", "fr"));
         Menagerie.run(target.client(), "db", VIEW.formatted("otherPipeline", "{$limit: 1}", "fr"));
         Menagerie.run(target.client(), "db", VIEW.formatted("otherLocale", "", "de"));
+        Menagerie.run(source.client(), "db", SERIES);
+        Menagerie.run(source.client(), "db", SERIES_INDEXES);
         old.init();
         old.cli().json("backup");
         Snapshot good = source.remember();

@@ -19,6 +19,9 @@ import org.bson.BsonInt64;
 /** The secondary indexes of one collection on one group. Every change is fenced by {@code uuid}. */
 public record Indexes(Endpoint group, Name name, UUID uuid) {
     private static final String COLLATION = "collation";
+    /** A time series' index keeps the definition that the user gave, which has a collation of its own. */
+    private static final String ORIGINAL_SPEC = "originalSpec";
+
     private static final String BUILDS_PARAMETER = "maxNumActiveUserIndexBuilds";
     private static final int USUAL_BUILDS = 3;
 
@@ -134,6 +137,9 @@ public record Indexes(Endpoint group, Name name, UUID uuid) {
         boolean canHaveCollation = !spec.isNumber("v") || spec.getNumber("v").intValue() > 1;
         if (collectionHasCollation && canHaveCollation && !spec.containsKey(COLLATION)) {
             spec.put(COLLATION, Fields.of("locale", "simple"));
+        }
+        if (spec.isDocument(ORIGINAL_SPEC)) {
+            spec.put(ORIGINAL_SPEC, portable(spec.getDocument(ORIGINAL_SPEC), collectionHasCollation));
         }
         return spec;
     }
