@@ -6,6 +6,7 @@ import cutline.archive.Sources;
 import cutline.past.GroupAt;
 import cutline.run.Cursor;
 import cutline.run.KeyRange;
+import cutline.run.LargeDocuments;
 import cutline.run.RunReader;
 import cutline.run.RunRef;
 import cutline.run.RunWriter;
@@ -44,7 +45,8 @@ final class Images {
         List<KeyRange> pieces = KeyRange.ALL.cutAt(state.splitPoints(KeyRange.ALL, pieceBytes));
         int samples = Math.min(SAMPLED_PIECES, pieces.size());
         long sampled = IntStream.range(0, samples)
-                .mapToLong(sample -> storedBytes(pieces.get((2 * sample + 1) * pieces.size() / (2 * samples))))
+                .mapToObj(sample -> pieces.get((2 * sample + 1) * pieces.size() / (2 * samples)))
+                .mapToLong(piece -> LargeDocuments.inTurnFor(inputs().in(piece), () -> storedBytes(piece)))
                 .sum();
         return sampled * pieces.size() / samples;
     }

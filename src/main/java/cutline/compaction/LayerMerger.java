@@ -16,6 +16,7 @@ import cutline.compaction.Tiers.Batch;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
+import cutline.run.LargeDocuments;
 import cutline.run.RunReader;
 import cutline.run.RunRef;
 import cutline.run.Version;
@@ -24,6 +25,7 @@ import cutline.store.ObjectStore;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -108,11 +110,14 @@ public final class LayerMerger {
         }
         try {
             AtomicLong deletes = new AtomicLong();
-            Written written =
-                    writer.write(List.of(), reader.scan(slices, KeyRange.ALL).map(version -> {
-                        deletes.addAndGet(version.kind() == Version.Kind.DELETE ? 1 : 0);
-                        return version;
-                    }));
+            UnaryOperator<Version> counted = version -> {
+                deletes.addAndGet(version.kind() == Version.Kind.DELETE ? 1 : 0);
+                return version;
+            };
+            Written written = LargeDocuments.inTurnFor(
+                    slices,
+                    () -> writer.write(
+                            List.of(), reader.scan(slices, KeyRange.ALL).map(counted)));
             Layer layer = layer(0, written, deletes.get());
             writer.commit(state -> state.absorbing(next, settled, List.of(layer)), written.objects());
         } catch (Damaged | MissingObject unreadable) {

@@ -7,6 +7,7 @@ import cutline.base.ClusterTime;
 import cutline.compaction.LayersWriter.Written;
 import cutline.run.Cursor;
 import cutline.run.KeyRange;
+import cutline.run.LargeDocuments;
 import cutline.run.RunReader;
 import cutline.run.RunRef;
 import cutline.run.Version;
@@ -55,7 +56,10 @@ final class Rewrite {
 
     /** The caller commits the result: as a {@link #draft}, or as the finished thing once this {@link #isDone}. */
     Written writePiece(LayersWriter writer) {
-        Written written = writer.write(runs, source.versions().apply(pieces.element()));
+        KeyRange piece = pieces.element();
+        Written written = LargeDocuments.inTurnFor(
+                source.runs().in(piece),
+                () -> writer.write(runs, source.versions().apply(piece)));
         pieces.remove();
         runs = written.runs();
         manifest = written.manifest();

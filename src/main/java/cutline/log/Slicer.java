@@ -75,7 +75,7 @@ final class Slicer implements AutoCloseable {
         if (reached) {
             lastEntry = entry;
         }
-        if (heldBytes > LONE_SLICE_BYTES) {
+        if (heldBytes > LONE_SLICE_BYTES || entry.length > SLICE_BYTES) {
             storing.drain();
             commit();
         } else if (heldBytes > SLICE_BYTES) {

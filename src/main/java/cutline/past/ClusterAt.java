@@ -29,8 +29,6 @@ import org.jspecify.annotations.Nullable;
  * half done. It reads only what it is asked for, and threads may share it.
  */
 public final class ClusterAt {
-    private static final int LARGE_DOCUMENT_BYTES = 2 << 20;
-
     private final GroupsAt groups;
     private final Listing listing;
     private final @Nullable Outline outline;
@@ -205,9 +203,8 @@ public final class ClusterAt {
         return group(part.shard()).estimateBytes(KeyRange.of(part.uuid()));
     }
 
-    /** A reader holds a document several times over, so one cursor over such parts can take more than 100 MB. */
+    /** Whether reading {@code parts} may meet {@link cutline.run.LargeDocuments}. */
     public boolean hasLargeDocuments(List<Part> parts) {
-        return parts.stream()
-                .anyMatch(part -> group(part.shard()).largestBlock(KeyRange.of(part.uuid())) > LARGE_DOCUMENT_BYTES);
+        return parts.stream().anyMatch(part -> group(part.shard()).hasLargeDocuments(KeyRange.of(part.uuid())));
     }
 }

@@ -10,6 +10,7 @@ import cutline.fold.Folded;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
+import cutline.run.LargeDocuments;
 import cutline.run.RunReader;
 import cutline.run.RunRef;
 import cutline.run.Version;
@@ -84,9 +85,14 @@ public final class GroupAt {
         return reader.estimateBytes(runs.in(range), range);
     }
 
-    /** A reader of the range holds several blocks, and a block is at least one document. */
-    int largestBlock(KeyRange range) {
-        return runs.in(range).stream().mapToInt(RunRef::largestBlock).max().orElse(0);
+    /** It may also be true because of a neighbour in the same run. */
+    public boolean hasLargeDocuments(KeyRange range) {
+        return LargeDocuments.areIn(runs.in(range));
+    }
+
+    /** The same for a {@link #lookup}. */
+    public boolean hasLargeDocuments(List<Key> sortedKeys) {
+        return LargeDocuments.areIn(runs.around(sortedKeys));
     }
 
     /** Keys that cut {@code range} into pieces of about {@code pieceBytes}. The same sources give the same keys. */

@@ -47,13 +47,15 @@ final class BlockWriter {
         if (raw.size() > Block.MAX_BYTES) {
             throw new IllegalArgumentException("a version of " + raw.size() + " bytes is too large to store");
         }
-        byte[] stored = Compression.compress(raw.array(), raw.size(), level);
-        if (raw.size() > RunReader.MAX_REQUEST_BYTES) {
+        byte[] block = raw.array();
+        int length = raw.size();
+        if (length > RunReader.MAX_REQUEST_BYTES) {
+            // First, so that a large block can be collected before its frame is copied.
             raw = new Output(USUAL_BYTES);
         }
         raw.clear();
         previousKey = NO_KEY;
         previousTime = 0;
-        return stored;
+        return Compression.compress(block, length, level);
     }
 }

@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Builds one run in memory from versions in order. It compresses as it goes, and keeps no version's body. */
+/** Builds one run in memory from versions in order. It compresses as it goes, and keeps no large body. */
 public final class RunWriter {
     /** Finishing a run holds its stored bytes twice, so data that does not compress is cut sooner. */
     private static final long MAX_CUT_STORED_BYTES = 20 << 20;
@@ -81,7 +81,7 @@ public final class RunWriter {
         if (last == null || !last.key().equals(key)) {
             keyHashes.add(KeyFilter.hash(key));
         }
-        last = version;
+        last = length < Block.TARGET_BYTES ? version : version.withoutBody();
         oldest = oldest.min(version.time());
         newest = newest.max(version.time());
         versions++;

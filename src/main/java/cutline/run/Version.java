@@ -25,6 +25,11 @@ public record Version(Key key, ClusterTime time, long ordinal, Kind kind, byte[]
         DDL
     }
 
+    /** It sorts as this does. */
+    Version withoutBody() {
+        return new Version(key, time, ordinal, kind, new byte[0]);
+    }
+
     @Override
     public int compareTo(Version other) {
         int order = key.compareTo(other.key);

@@ -1,10 +1,11 @@
 package cutline.restore;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
+import com.mongodb.client.model.Updates;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Child;
+import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Sandbox;
 import java.util.Random;
@@ -20,8 +21,9 @@ class HugeDocumentsLoadIT {
     private final Random random = new Random(1);
 
     @Test
-    void loadingThemFitsTheAgentsHeaps() {
-        Sandbox sandbox = LAB.sandbox(ClusterSpec.sharded(1).cacheMb(1024).oplogMb(1024));
+    void restoringThemFitsTheHeapOfAnAgentThatHoldsEveryJob() {
+        Sandbox sandbox =
+                LAB.sandbox(ClusterSpec.sharded(1).members(1).cacheMb(1024).oplogMb(1024));
         Restoring cluster = new Restoring(sandbox);
         for (int i = 0; i < 4; i++) {
             fill(cluster, "huge" + i, 4, 15_000_000);
@@ -34,10 +36,29 @@ class HugeDocumentsLoadIT {
         Snapshot good = cluster.remember();
         fill(cluster, "newer", 1, 1);
 
-        cluster.restore(good);
+        for (int load = 0; load < 3; load++) {
+            await(sandbox, cluster.start(good));
+            cluster.assertHolds(good);
+        }
 
-        cluster.assertHolds(good);
-        assertThat(sandbox.agents()).allMatch(Child::isAlive);
+        Snapshot loaded = cluster.remember();
+        for (int i = 0; i < 4; i++) {
+            cluster.client()
+                    .getDatabase("heavy")
+                    .getCollection("huge" + i)
+                    .updateMany(new Document(), Updates.set("edited", 1));
+        }
+        await(sandbox, new Rewinding(sandbox, "heavy").start(loaded));
+        cluster.assertHolds(loaded);
+    }
+
+    /** Without its only agent, a restore would wait for ever. */
+    private static void await(Sandbox sandbox, Cli.Running restore) {
+        Await.until("the restore to end", () -> {
+            sandbox.agents().forEach(Child::requireAlive);
+            return !restore.process().isAlive();
+        });
+        restore.await().succeeded();
     }
 
     private void fill(Restoring cluster, String collection, int documents, int bytes) {

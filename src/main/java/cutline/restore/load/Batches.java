@@ -58,6 +58,7 @@ final class Batches implements Cursor<List<byte[]>> {
             batch.add(last.bytes());
             fingerprint = fingerprint.with(RawDocument.of(last.bytes()), inOrder);
         } while (batch.size() < BATCH_DOCUMENTS
+                && fingerprint.bytes() < limit // Looking ahead would hold a second large document.
                 && documents.hasNext()
                 && fingerprint.bytes() + documents.peek().bytes().length <= limit);
         position = new Open(position.collection(), position.part(), last.key().bytes(), fingerprint, false);

@@ -9,6 +9,7 @@ import cutline.restore.load.FillProgress.Open;
 import cutline.restore.load.Turns.Size;
 import cutline.restore.target.Assignment;
 import cutline.restore.target.Indexes;
+import cutline.run.LargeDocuments;
 import java.util.ArrayList;
 import java.util.List;
 import org.bson.BsonDocument;
@@ -57,7 +58,8 @@ final class CollectionFill {
         }
         Open position = from;
         while (position.part() < parts.size()) {
-            position = insert(position);
+            Open next = position;
+            position = LargeDocuments.inTurnIf(size.goesAlone(), job.hold()::progressed, () -> insert(next));
         }
         position = new Open(position.collection(), position.part(), null, position.fingerprint(), true);
         tracker.inserted(
@@ -107,7 +109,8 @@ final class CollectionFill {
     private void finish(Fingerprint expected, boolean indexed) {
         copy.restoreCap();
         List<Runnable> steps = new ArrayList<>();
-        steps.add(() -> copy.verify(expected));
+        steps.add(() ->
+                LargeDocuments.runInTurnIf(size.goesAlone(), job.hold()::progressed, () -> copy.verify(expected)));
         if (!indexed) {
             job.hold().note("building indexes and verifying");
             int perBuild = Math.max(1, Math.ceilDiv(specs.size(), indexes.buildsAtOnce()));

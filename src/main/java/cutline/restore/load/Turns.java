@@ -16,10 +16,15 @@ final class Turns {
     private final Permits filling = new Permits(LARGE_AT_ONCE);
     private final Permits finishing = new Permits(LARGE_AT_ONCE);
 
-    /** What one group takes of a collection. Both are estimates that err upwards. One with large documents goes alone. */
+    /** What one group takes of a collection. Both are estimates that err upwards. */
     record Size(long bytes, boolean hasLargeDocuments) {
         boolean isSmall() {
             return bytes < SMALL_BYTES;
+        }
+
+        /** A small collection may only share a run with large documents. */
+        boolean goesAlone() {
+            return hasLargeDocuments && !isSmall();
         }
     }
 
@@ -37,6 +42,6 @@ final class Turns {
     private <T> T take(Permits large, Size size, Supplier<T> work) {
         return size.isSmall()
                 ? small.get((int) size.bytes(), work)
-                : large.get(size.hasLargeDocuments() ? LARGE_AT_ONCE : 1, work);
+                : large.get(size.goesAlone() ? LARGE_AT_ONCE : 1, work);
     }
 }

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Looks up what some changed keys of one collection held at the time restored, for the shard that must hold it now. */
 final class Recall {
@@ -48,6 +49,11 @@ final class Recall {
                 .filter(change -> !answered.contains(change.key()) && change.left() != Left.UNTOUCHED)
                 .forEach(change -> out.accept(change.wantingNothing(idOf(change), share.ownsNow())));
         return !twins;
+    }
+
+    boolean meetsLargeDocuments(String shard) {
+        return Stream.concat(Stream.of(shard), share.donors().stream().map(Part::shard))
+                .anyMatch(source -> past.group(source).hasLargeDocuments(keys));
     }
 
     /** Orphans count here too: the log gives no id with a delete or an edit, and one may have come to be owned. */

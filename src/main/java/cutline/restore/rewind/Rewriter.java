@@ -12,6 +12,7 @@ import cutline.restore.target.Assignment;
 import cutline.restore.target.Endpoint;
 import cutline.restore.target.Indexes;
 import cutline.run.Key;
+import cutline.run.LargeDocuments;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -79,14 +80,17 @@ final class Rewriter {
         Position from = saved.orElse(new Position(Pass.CLEAR, null));
         damaged.values().forEach(this::dropSurplusIndexes);
         job.hold().note("rewriting documents");
+        LargeDocuments.runInTurnIf(survey.foundLargeDocuments(), job.hold()::progressed, () -> rewriteDocuments(from));
+        Parallel.forEach(INDEX_BUILDS_AT_ONCE, damaged.values(), this::restoreIndexes);
+    }
+
+    private void rewriteDocuments(Position from) {
         if (from.pass() == Pass.CLEAR && !hasRivals.isEmpty()) {
             run(Pass.CLEAR, from);
             // Clearing again, once documents are back, would remove them.
             shift.save(new Position(Pass.PUT, null));
         }
         run(Pass.PUT, from);
-
-        Parallel.forEach(INDEX_BUILDS_AT_ONCE, damaged.values(), this::restoreIndexes);
     }
 
     private void run(Pass pass, Position from) {

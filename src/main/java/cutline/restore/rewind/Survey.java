@@ -13,6 +13,7 @@ import cutline.past.ClusterAt;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
+import cutline.run.LargeDocuments;
 import cutline.run.Version;
 import java.util.HashMap;
 import java.util.List;
@@ -45,6 +46,7 @@ final class Survey implements AutoCloseable {
     private final Multiset<UUID> wrong = ConcurrentHashMultiset.create();
     private final LongAdder wrongBytes = new LongAdder();
     private final Set<UUID> unfit = ConcurrentHashMap.newKeySet();
+    private volatile boolean foundLargeDocuments;
 
     Survey(ClusterAt past, Present present, String shard, List<Kept> collections, Shelf shelf) {
         this.shelf = shelf;
@@ -60,6 +62,13 @@ final class Survey implements AutoCloseable {
     void run(@Nullable Survey earlier) {
         Set<UUID> carried = earlier == null ? Set.of() : carriedFrom(earlier);
         Set<UUID> fresh = Set.copyOf(Sets.difference(shares.keySet(), carried));
+        ClusterTime from = earlier != null && fresh.isEmpty() ? earlier.horizon() : past.time();
+        boolean large = !shares.isEmpty()
+                && LargeDocuments.areIn(present.logRuns(shard, from).all());
+        inTurnIf(large, () -> compare(earlier, carried, fresh));
+    }
+
+    private void compare(@Nullable Survey earlier, Set<UUID> carried, Set<UUID> fresh) {
         try (Changes changes = new Changes();
                 Cursor<Filed> known = earlier == null ? Cursor.of(List.of()) : earlier.findings.take()) {
             if (earlier != null) {
@@ -92,6 +101,10 @@ final class Survey implements AutoCloseable {
 
     long wrongBytes() {
         return wrongBytes.sum();
+    }
+
+    boolean foundLargeDocuments() {
+        return foundLargeDocuments;
     }
 
     Kept collection(UUID uuid) {
@@ -156,9 +169,12 @@ final class Survey implements AutoCloseable {
         for (Group group : present.cluster().groups()) {
             if (!group.shard().equals(shard)) {
                 RunSet runs = present.logRuns(group.shard(), past.time());
-                try (Cursor<Version> versions = present.changes(runs, KeyRange.of(collection), past.time())) {
-                    changes.addForeign(versions);
-                }
+                KeyRange range = KeyRange.of(collection);
+                inTurnIf(LargeDocuments.areIn(runs.in(range)), () -> {
+                    try (Cursor<Version> versions = present.changes(runs, range, past.time())) {
+                        changes.addForeign(versions);
+                    }
+                });
             }
         }
     }
@@ -166,8 +182,10 @@ final class Survey implements AutoCloseable {
     private void judge(Cursor<Change> changes, Cursor<Filed> earlier) {
         PeekingIterator<Filed> known = Iterators.peekingIterator(earlier);
         try (InFlight<Boolean> lookups = new InFlight<>(LOOKUPS_AT_ONCE, _ -> {})) {
-            Batcher<Change> unknown =
-                    new Batcher<>(LOOKUP_KEYS, LOOKUP_BYTES, batch -> lookups.add(() -> recall(batch), true));
+            // Another thread would wait for ever for the turn that this one has.
+            Consumer<List<Change>> lookUp =
+                    LargeDocuments.hasTurn() ? this::recall : batch -> lookups.add(() -> recall(batch), true);
+            Batcher<Change> unknown = new Batcher<>(LOOKUP_KEYS, LOOKUP_BYTES, lookUp);
             changes.forEachRemaining(change -> {
                 while (known.hasNext() && known.peek().key().compareTo(change.key()) < 0) {
                     note(known.next());
@@ -194,9 +212,17 @@ final class Survey implements AutoCloseable {
 
     private void recall(List<Change> batch) {
         UUID uuid = batch.getFirst().key().collection();
-        if (!new Recall(past, share(uuid), batch, finding -> note(Filed.of(finding, shelf))).run(shard)) {
-            unfit.add(uuid);
-        }
+        Recall recall = new Recall(past, share(uuid), batch, finding -> note(Filed.of(finding, shelf)));
+        inTurnIf(recall.meetsLargeDocuments(shard), () -> {
+            if (!recall.run(shard)) {
+                unfit.add(uuid);
+            }
+        });
+    }
+
+    /** The caller of {@link #run} counts all of it as waiting, so there is no progress to show. */
+    private static void inTurnIf(boolean large, Runnable work) {
+        LargeDocuments.runInTurnIf(large, () -> {}, work);
     }
 
     private void note(Filed finding) {
@@ -204,6 +230,9 @@ final class Survey implements AutoCloseable {
         if (finding.wrong()) {
             wrong.add(finding.key().collection());
             wrongBytes.add(finding.body().length());
+            if (finding.body().length() > LargeDocuments.BYTES) {
+                foundLargeDocuments = true;
+            }
         }
     }
 
