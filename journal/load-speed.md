@@ -176,6 +176,21 @@ heap. Six collections were folded at once, and a document is held several times 
 a collection with a document above 2 MB is filled alone, small ones share 8 MB, and 24 MB may be on the way to the server. Three loads in a row then
 passed, at 456 MB RSS. **One agent that holds the fill, the log and compaction together, as in a group of one, still ran out** on its second load.
 
+A heap dump of that failure held 247 MB and no leak: about 58 MB in the driver's buffer pool, which cannot be sized, 45 MB in the fill, 35 MB
+in the log and 75 MB in compaction, merging the fill's own inserts. A larger heap would break the limit of 512 MB RSS. So fills, rewinds and
+compaction take turns with large documents, and the log, which may never wait, stores such an entry alone. The price is that this agent's
+compaction stands still while such a collection is filled. The most that was live after a full collection, in `HugeDocumentsLoadIT`, one run each:
+
+| Version | Documents | Heap | Most live |
+|---|---|---|---|
+| Before | 16 of 15 MB | 288 MB | Ran out |
+| Fill and compaction take turns | The same | 288 MB | 234 MB, late in the run, where it rewinds |
+| Rewinds too | The same | 224 MB | Ran out at 187 MB, with the log holding five copies or more |
+| **And a block is let go before its frame is copied** | The same | 256 MB | 194 MB |
+| The same | 40 of 16.7 MB | 288 MB | 215 MB |
+
+A backup's copy keeps its own lock for such documents, and does not share this turn.
+
 ### Not built
 
 - **Keeping a collection that has not changed.** It needs a scan of the live collection, and proof that nothing wrote between that and the
