@@ -3,6 +3,7 @@ package cutline.image;
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
 import cutline.job.Site;
+import cutline.mongo.MajorityPoint;
 import cutline.mongo.Server;
 import java.time.Duration;
 
@@ -38,9 +39,6 @@ record Lag(Site site) {
     }
 
     private static ClusterTime majorityPoint(Server server) {
-        return ClusterTime.of(server.run(Server.ADMIN, Server.command("hello"), PROBE)
-                .getDocument("lastWrite")
-                .getDocument("majorityOpTime")
-                .getTimestamp("ts"));
+        return MajorityPoint.of(server, PROBE).time();
     }
 }

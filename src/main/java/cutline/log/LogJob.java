@@ -14,13 +14,11 @@ import cutline.job.Hold;
 import cutline.job.Job;
 import cutline.job.Site;
 import cutline.mongo.NoOp;
-import cutline.mongo.RawCursor;
 import cutline.oplog.NotUnderstood;
 import cutline.run.RunRef;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps one group's log, epoch after epoch, for as long as it holds the lease. */
@@ -77,10 +75,10 @@ public final class LogJob implements Job {
             ClusterTime readFrom,
             @Nullable LogPosition resumeAt) {
         ShardRoll shards = tracksShards() ? new ShardRoll(site.member().server(), epoch.shards()) : null;
-        try (RawCursor cursor = new Oplog(site, hold).tailFrom(readFrom);
+        try (Tail tail = new Oplog(site, hold).tailFrom(readFrom);
                 Slicer slicer = new Slicer(chain, hold, epoch, resumeAt, shards)) {
             try {
-                tail(cursor, slicer, new Pace(site, epoch.start()), hold);
+                read(tail, slicer, new Pace(site, epoch.start()), hold);
             } catch (Gap | NotUnderstood | MongoException e) {
                 // What has been read is good, and may have left the oplog by the time a successor looks.
                 if (slicer.isAheadOfStore()) {
@@ -91,9 +89,9 @@ public final class LogJob implements Job {
         }
     }
 
-    private void tail(RawCursor cursor, Slicer slicer, Pace pace, Hold hold) {
+    private void read(Tail tail, Slicer slicer, Pace pace, Hold hold) {
         while (true) {
-            List<byte[]> entries = cursor.batch();
+            List<byte[]> entries = tail.batch();
             entries.forEach(slicer::accept);
             hold.progressed();
             pace.step(slicer, !entries.isEmpty());
@@ -102,8 +100,9 @@ public final class LogJob implements Job {
             }
             if (entries.stream().mapToInt(entry -> entry.length).sum() < BACKLOG_BYTES) {
                 pace.pause(hold);
+                tail.reviewSource();
             }
-            cursor.advance(new BsonDocument());
+            tail.advance();
         }
     }
 

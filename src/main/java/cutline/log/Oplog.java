@@ -5,6 +5,7 @@ import cutline.base.ClusterTime;
 import cutline.bson.RawDocument;
 import cutline.job.Hold;
 import cutline.job.Site;
+import cutline.mongo.MajorityPoint;
 import cutline.mongo.OpenTransactions;
 import cutline.mongo.RawCursor;
 import cutline.mongo.Server;
@@ -16,6 +17,9 @@ import org.slf4j.LoggerFactory;
 
 /** Reads a group's majority-committed oplog. */
 final class Oplog {
+    /** Short, because nothing is read while a member is being asked how far it has got. */
+    static final Duration PROBE = Duration.ofMillis(500);
+
     private static final Logger LOG = LoggerFactory.getLogger(Oplog.class);
     private static final String LOCAL = "local";
     private static final Duration RETRY = Duration.ofMillis(200);
@@ -47,23 +51,27 @@ final class Oplog {
     }
 
     /**
-     * A tailing cursor whose first entry is the one at {@code time}. It reads a peer if the local member has dropped
-     * that entry, and throws {@link Gap} if every member has.
+     * A tail whose first entry is the one at {@code time}. It reads a peer if the local member has yet to reach that entry
+     * or has dropped it, and throws {@link Gap} if every member has dropped it.
      */
-    RawCursor tailFrom(ClusterTime time) {
+    Tail tailFrom(ClusterTime time) {
         Duration began = site.clock().uptime();
         while (true) {
             Optional<RawCursor> local = open(site.member().server(), time);
             if (local.isEmpty()) {
-                // Its member has not got there yet. That is no progress, so a peer's agent takes over if it lasts.
+                Optional<Tail> primary = tailPrimary(time);
+                if (primary.isPresent()) {
+                    return primary.get();
+                }
+                // That is no progress, so a peer's agent takes over if it lasts.
                 site.clock().sleep(RETRY);
                 continue;
             }
             if (startsAt(local.get(), time)) {
-                return local.get();
+                return new Tail(site, site.member().server(), local.get());
             }
             boolean lastTry = site.clock().since(began).compareTo(WAIT_FOR_ABSENT_MEMBERS) > 0;
-            Optional<RawCursor> peer = hold.waiting(() -> tailPeer(time, lastTry));
+            Optional<Tail> peer = hold.waiting(() -> tailPeer(time, lastTry));
             if (peer.isPresent()) {
                 return peer.get();
             }
@@ -71,16 +79,30 @@ final class Oplog {
         }
     }
 
-    private Optional<RawCursor> tailPeer(ClusterTime time, boolean lastTry) {
+    private Optional<Tail> tailPrimary(ClusterTime time) {
+        try {
+            Server primary = site.member()
+                    .peer(MajorityPoint.of(site.place().primary(), PROBE).host());
+            return open(primary, time)
+                    .filter(cursor -> startsAt(cursor, time))
+                    .map(cursor -> new Tail(site, primary, cursor));
+        } catch (MongoException e) {
+            LOG.debug("could not read the primary's oplog", e);
+            return Optional.empty();
+        }
+    }
+
+    private Optional<Tail> tailPeer(ClusterTime time, boolean lastTry) {
         boolean allAnswered = true;
         for (String peer : site.member().status().peers()) {
             try {
-                Optional<RawCursor> cursor = open(site.cluster().connector().direct(peer), time);
+                Server member = site.member().peer(peer);
+                Optional<RawCursor> cursor = open(member, time);
                 allAnswered &= cursor.isPresent();
                 if (cursor.isPresent() && startsAt(cursor.get(), time)) {
                     hold.post(
                             "reading the oplog from " + peer + ", as this member's no longer reaches back far enough");
-                    return cursor;
+                    return Optional.of(new Tail(site, member, cursor.get()));
                 }
             } catch (MongoException e) {
                 LOG.debug("could not read the oplog of {}", peer, e);
@@ -94,7 +116,7 @@ final class Oplog {
     }
 
     /** Empty if the member has nothing at or after {@code time} yet. */
-    private static Optional<RawCursor> open(Server member, ClusterTime time) {
+    static Optional<RawCursor> open(Server member, ClusterTime time) {
         BsonDocument find = BsonDocument.parse(
                         "{find: 'oplog.rs', tailable: true, batchSize: 1, readConcern: {level: 'majority'}}")
                 .append("filter", new BsonDocument("ts", new BsonDocument("$gte", time.bson())));

@@ -15,8 +15,15 @@ import org.slf4j.LoggerFactory;
 /** Decides when a slice is due, and nudges a quiet group so that "nothing happened" is on record too. */
 final class Pace {
     private static final Logger LOG = LoggerFactory.getLogger(Pace.class);
-    private static final Duration SLICE_EVERY = Duration.ofSeconds(2);
-    private static final Duration NUDGE_AFTER = Duration.ofSeconds(1);
+
+    /** A slice is due at each {@link Beat}, but a prepared transaction or a clock that was set back can put that off. */
+    private static final Duration SLICE_AT_LATEST = Duration.ofSeconds(3);
+
+    /** In a backlog every batch brings a new beat, and a commit stops the reading until it is stored. */
+    private static final Duration SLICE_AT_SOONEST = Duration.ofSeconds(1);
+
+    /** A nudge waits this long into its beat, in case the primary's clock is a little behind the agent's. */
+    private static final Duration CLOCK_MARGIN = Duration.ofMillis(50);
 
     /** A link with nothing new shows that the group has a primary, though its majority lags. */
     private static final Duration PULSE_EVERY = Duration.ofSeconds(10);
@@ -28,7 +35,7 @@ final class Pace {
     private final Site site;
     private final Clock clock;
     private Duration lastCommit;
-    private Duration lastActivity;
+    private @Nullable Beat nudgedIn;
     private Duration hurrySince;
     private ClusterTime wanted;
     private boolean hurrying = true;
@@ -39,15 +46,11 @@ final class Pace {
         this.site = site;
         this.clock = site.clock();
         this.lastCommit = clock.uptime();
-        this.lastActivity = lastCommit;
         this.hurrySince = lastCommit;
         this.wanted = start;
     }
 
     void step(Slicer slicer, boolean sawEntries) {
-        if (sawEntries) {
-            lastActivity = clock.uptime();
-        }
         ClusterTime cut = newCut();
         if (cut != null) {
             wanted = cut;
@@ -56,7 +59,7 @@ final class Pace {
             if (slicer.settled().isBefore(cut)) {
                 nudge();
             }
-        } else if (hasPassed(lastActivity, NUDGE_AFTER)) {
+        } else if (!sawEntries && needsNudge(slicer)) {
             nudge();
         }
         if (slicer.canCommit() && isDue(slicer)) {
@@ -87,8 +90,14 @@ final class Pace {
             return true;
         }
         return slicer.isAheadOfStore()
-                ? hasPassed(lastCommit, SLICE_EVERY)
+                ? hasPassed(lastCommit, slicer.hasNewBeat() ? SLICE_AT_SOONEST : SLICE_AT_LATEST)
                 : primaryAnswered && hasPassed(lastCommit, PULSE_EVERY);
+    }
+
+    /** Once a beat, unless the log is in it already. A wrong clock shifts the nudge, and cannot stop it. */
+    private boolean needsNudge(Slicer slicer) {
+        Beat beat = currentBeat();
+        return !beat.equals(nudgedIn) && !beat.equals(Beat.of(slicer.settled()));
     }
 
     private void nudge() {
@@ -98,7 +107,11 @@ final class Pace {
         } catch (MongoException e) {
             LOG.debug("could not nudge the group", e);
         }
-        lastActivity = clock.uptime();
+        nudgedIn = currentBeat();
+    }
+
+    private Beat currentBeat() {
+        return Beat.of(clock.now().minus(CLOCK_MARGIN));
     }
 
     private boolean hasPassed(Duration since, Duration interval) {

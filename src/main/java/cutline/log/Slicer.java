@@ -39,13 +39,13 @@ final class Slicer implements AutoCloseable {
     private final ClusterTime storedThrough;
     private final OplogDecoder decoder;
     private final Sorter sorter = new Sorter(2 * SLICE_BYTES);
-    private final InFlight<Slice> storing = new InFlight<>(SLICES_AT_ONCE, this::append);
+    private final InFlight<Upload> storing = new InFlight<>(SLICES_AT_ONCE, this::append);
     private @Nullable LogPosition toMeet;
     private byte @Nullable [] lastEntry;
     private long heldBytes;
 
-    /** {@code runs} are added as they are uploaded. */
-    private record Slice(Epoch epoch, LogPosition end, List<RunRef> runs) {}
+    /** A slice on its way to the store. {@code runs} are added as they arrive. */
+    private record Upload(Epoch epoch, LogPosition end, List<RunRef> runs) {}
 
     /** {@code resumeAt} is null for an epoch that has no slice yet. */
     Slicer(
@@ -93,6 +93,11 @@ final class Slicer implements AutoCloseable {
         return decoder.settled();
     }
 
+    /** Whether the next commit would settle a later beat than the store has. */
+    boolean hasNewBeat() {
+        return Beat.of(settled()).isAfter(Beat.of(chain.state().settled()));
+    }
+
     boolean isAheadOfStore() {
         LogPosition stored = chain.state().position();
         return lastEntry != null && (stored == null || Oplog.timeOf(lastEntry).isAfter(stored.time()));
@@ -117,10 +122,10 @@ final class Slicer implements AutoCloseable {
         }
         Epoch longer = new Epoch(
                 epoch.number(), epoch.start(), settled(), shards == null ? List.of() : shards.members(), null);
-        Slice slice = new Slice(longer, positionOf(lastEntry, decoder.replayFrom()), new ArrayList<>());
+        Upload upload = new Upload(longer, positionOf(lastEntry, decoder.replayFrom()), new ArrayList<>());
         Cursor<Version> sorted = sorter.sorted();
         heldBytes = 0;
-        storing.add(() -> upload(sorted, slice.runs()), slice);
+        storing.add(() -> upload(sorted, upload.runs()), upload);
     }
 
     private void upload(Cursor<Version> sorted, List<RunRef> uploaded) {
@@ -132,9 +137,9 @@ final class Slicer implements AutoCloseable {
         }
     }
 
-    private void append(Slice slice) {
-        List<RunRef> runs = slice.runs();
-        LogState state = chain.state().with(slice.epoch(), slice.end(), RunRef.storedBytes(runs));
+    private void append(Upload upload) {
+        List<RunRef> runs = upload.runs();
+        LogState state = chain.state().with(upload.epoch(), upload.end(), RunRef.storedBytes(runs));
         chain.commit(state, runs, runs.stream().map(RunRef::object).toList());
         hold.progressed();
     }

@@ -36,6 +36,11 @@ public record Member(Connector connector, String address, String host) {
         return connector.direct(address);
     }
 
+    /** The member of its group that the configuration calls {@code name}, which may be this one. */
+    public Server peer(String name) {
+        return name.equals(host) ? server() : connector.direct(name);
+    }
+
     public MemberStatus status() {
         return MemberStatus.parse(server().run(Server.ADMIN, Server.command("replSetGetStatus"), PROBE));
     }

@@ -4,8 +4,11 @@ import static cutline.fault.Drill.OTHER_SHARD;
 import static cutline.fault.Drill.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import cutline.base.ClusterTime;
+import cutline.control.Holder;
 import cutline.control.Lease;
 import cutline.kit.Lab;
+import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Node;
 import java.time.Duration;
@@ -88,5 +91,34 @@ class LaggingShardIT {
                 Duration.between(stopped, Instant.now()).toMillis());
         Drill.startReplication(laggard);
         drill.requireExact(backup);
+    }
+
+    @Test
+    void theLogKeepsUpWhileEverySecondaryAcknowledgesWritesThatItHasNotApplied() {
+        Holder holder = logHolderBesideASecondary();
+        List<Node> secondaries = drill.cluster.group(SHARD).secondaries();
+        secondaries.forEach(member -> pauseApplying(member, "alwaysOn"));
+        Drill.sleepUntil(Instant.now().plusSeconds(2));
+        Snapshot unapplied = drill.judge.now();
+
+        drill.sandbox.awaitRestorable(ClusterTime.of(unapplied.time()));
+        assertThat(drill.holder(Lease.LOG, SHARD)).isEqualTo(holder);
+        secondaries.forEach(member -> pauseApplying(member, "off"));
+        drill.requireExact(unapplied);
+    }
+
+    private static Holder logHolderBesideASecondary() {
+        Holder holder = drill.holder(Lease.LOG, SHARD);
+        if (!drill.member(holder).isPrimary()) {
+            return holder;
+        }
+        drill.agent(holder).stop();
+        Holder next = drill.holderAfter(Lease.LOG, SHARD, holder.token());
+        drill.agent(holder).start();
+        return next;
+    }
+
+    private static void pauseApplying(Node member, String mode) {
+        member.admin(new Document("configureFailPoint", "pauseBatchApplicationBeforeCompletion").append("mode", mode));
     }
 }

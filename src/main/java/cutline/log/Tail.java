@@ -1,0 +1,123 @@
+package cutline.log;
+
+import com.mongodb.MongoException;
+import cutline.base.Clock;
+import cutline.job.Site;
+import cutline.mongo.MajorityPoint;
+import cutline.mongo.RawCursor;
+import cutline.mongo.Server;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.bson.BsonDocument;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A group's majority-committed entries, each once and in order, from a member that keeps up. That is the agent's own
+ * when it can be, and otherwise the primary: a write counts towards the majority before a secondary has applied it, so
+ * every secondary can trail at once.
+ */
+final class Tail implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Tail.class);
+
+    /** No member is asked anything unless a beat's first entry is this late. */
+    private static final Duration OVERDUE = Duration.ofMillis(500);
+
+    private static final Duration BETWEEN_REVIEWS = Duration.ofMillis(500);
+
+    /** A member that has fallen behind once will probably do so again. */
+    private static final Duration STAY_AWAY = Duration.ofSeconds(30);
+
+    private final Site site;
+    private final Clock clock;
+    private Server source;
+    private RawCursor cursor;
+    private List<byte[]> batch;
+    private byte[] last;
+    private Duration movedAt;
+    private Duration reviewedAt;
+
+    /** {@code cursor} is on {@code source}, and holds at least one entry. */
+    Tail(Site site, Server source, RawCursor cursor) {
+        this.site = site;
+        this.clock = site.clock();
+        this.source = source;
+        this.cursor = cursor;
+        this.batch = cursor.batch();
+        this.last = batch.getLast();
+        this.movedAt = clock.uptime();
+        this.reviewedAt = movedAt;
+    }
+
+    List<byte[]> batch() {
+        return batch;
+    }
+
+    void advance() {
+        // Two batches at once would double the memory that a backlog takes.
+        batch = List.of();
+        cursor.advance(new BsonDocument());
+        batch = cursor.batch();
+        if (!batch.isEmpty()) {
+            last = batch.getLast();
+        }
+    }
+
+    /** Changes the member that the next batch comes from, if another would do better. */
+    void reviewSource() {
+        if (clock.since(reviewedAt).compareTo(BETWEEN_REVIEWS) < 0) {
+            return;
+        }
+        boolean mayReturn = isAway() && clock.since(movedAt).compareTo(STAY_AWAY) >= 0;
+        boolean overdue = Beat.of(clock.now().minus(OVERDUE)).isAfter(Beat.of(Oplog.timeOf(last)));
+        try {
+            if (mayReturn) {
+                moveTo(site.member().host());
+            }
+            if (overdue) {
+                moveToPrimaryIfAhead();
+            }
+        } catch (MongoException e) {
+            LOG.debug("keeping to the same member", e);
+        }
+        if (mayReturn || overdue) {
+            reviewedAt = clock.uptime();
+        }
+    }
+
+    @Override
+    public void close() {
+        cursor.close();
+    }
+
+    private boolean isAway() {
+        return !source.equals(site.member().server());
+    }
+
+    /** Asked first, the primary is ahead only if the source really trails it. */
+    private void moveToPrimaryIfAhead() {
+        MajorityPoint primary = MajorityPoint.of(site.place().primary(), Oplog.PROBE);
+        MajorityPoint current = MajorityPoint.of(source, Oplog.PROBE);
+        if (Beat.of(primary.time()).isAfter(Beat.of(current.time()))) {
+            moveTo(primary.host());
+        }
+    }
+
+    /** Does nothing unless the member has the last entry read, which shows that it continues the same history. */
+    private void moveTo(String host) {
+        Server member = site.member().peer(host);
+        Optional<RawCursor> opened = Oplog.open(member, Oplog.timeOf(last));
+        if (opened.isPresent() && Arrays.equals(opened.get().batch().getFirst(), last)) {
+            RawCursor left = cursor;
+            cursor = opened.get();
+            source = member;
+            movedAt = clock.uptime();
+            LOG.info("reading the oplog from {}", host);
+            left.close();
+        } else {
+            opened.ifPresent(RawCursor::close);
+        }
+    }
+}

@@ -1,0 +1,228 @@
+package cutline.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.mongodb.ConnectionString;
+import com.mongodb.ReadConcern;
+import com.mongodb.WriteConcern;
+import com.mongodb.client.MongoCollection;
+import com.mongodb.client.model.Filters;
+import cutline.base.Clock;
+import cutline.base.ClusterTime;
+import cutline.base.SystemClock;
+import cutline.control.Lease;
+import cutline.job.Hold;
+import cutline.job.Site;
+import cutline.kit.Lab;
+import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Node;
+import cutline.lab.sandbox.ReplicaSet;
+import cutline.mongo.Connector;
+import cutline.mongo.Member;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.bson.BsonString;
+import org.bson.BsonTimestamp;
+import org.bson.Document;
+import org.bson.RawBsonDocument;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A tail beside a secondary. Whichever members it reads, it must give exactly the oplog that the group ends up with. */
+class TailIT {
+    @RegisterExtension
+    static final Lab LAB = new Lab();
+
+    private static final String STOP_APPLYING = "pauseBatchApplicationBeforeCompletion";
+    private static final String STOP_FETCHING = "stopReplProducer";
+    private static ReplicaSet group;
+
+    private final SkippingClock clock = new SkippingClock();
+    private final List<RawBsonDocument> read = new ArrayList<>();
+    private Node own;
+    private Oplog oplog;
+
+    @BeforeAll
+    static void start() {
+        group = LAB.cluster(ClusterSpec.replicaSet().testCommands()).groups().getFirst();
+    }
+
+    @BeforeEach
+    void standBesideASecondary() {
+        group.awaitHealthy();
+        own = group.secondaries().getFirst();
+        Member member = Member.at(LAB.closing(new Connector(new ConnectionString(own.uri()))), own.address());
+        Member.Place place = member.locate().orElseThrow();
+        Site site = new Site(
+                member,
+                place,
+                _ -> {
+                    throw new UnsupportedOperationException("a tail needs no store");
+                },
+                () -> place.cluster().control().board(place.group()),
+                clock);
+        site.control().leases().all().forEach(site.control().leases()::delete);
+        oplog = new Oplog(
+                site,
+                new Hold(
+                        site.control(),
+                        clock,
+                        site.control()
+                                .leases()
+                                .claim(Lease.LOG, site.group(), member.host(), "test")
+                                .orElseThrow()));
+    }
+
+    @AfterEach
+    void itReadEveryEntryOnce() {
+        set(group.members(), STOP_APPLYING, "off");
+        set(group.members(), STOP_FETCHING, "off");
+        List<RawBsonDocument> logged = group.primary()
+                .client()
+                .getDatabase("local")
+                .getCollection("oplog.rs", RawBsonDocument.class)
+                .find(Filters.and(
+                        Filters.gte("ts", read.getFirst().get("ts")),
+                        Filters.lte("ts", read.getLast().get("ts"))))
+                .into(new ArrayList<>());
+        assertThat(read).isEqualTo(logged);
+    }
+
+    @Test
+    void itReadsThePrimaryWhileEverySecondaryTrailsAndThenReturns() {
+        ClusterTime first = write("first");
+        Await.until(
+                "its own member to have that",
+                () -> notes(own).withReadConcern(ReadConcern.MAJORITY).countDocuments(Filters.eq("first")) == 1);
+        Tail tail = tailFrom(first);
+        assertThat(tailsOn(own)).isOne();
+
+        set(group.secondaries(), STOP_APPLYING, "alwaysOn");
+        write("unapplied");
+        readThrough(tail, "unapplied");
+        set(group.secondaries(), STOP_APPLYING, "off");
+        assertThat(tailsOn(own)).isZero();
+
+        clock.skip(Duration.ofMinutes(1));
+        Await.until("its return", () -> {
+            step(tail);
+            return tailsOn(own) == 1 && tailsOn(group.primary()) == 0;
+        });
+        write("back");
+        readThrough(tail, "back");
+    }
+
+    @Test
+    void itStartsOnThePrimaryAndPassesOverWhatThatRollsBack() {
+        Node primary = group.primary();
+        List<Node> secondaries = group.secondaries();
+        set(secondaries, STOP_APPLYING, "alwaysOn");
+        write("held up");
+        Tail tail = tailFrom(write("unapplied"));
+        assertThat(tailsOn(primary)).isOne();
+        set(secondaries, STOP_APPLYING, "off");
+
+        set(secondaries, STOP_FETCHING, "alwaysOn");
+        // A fetch that was already waiting may still bring this one.
+        notes(primary).withWriteConcern(WriteConcern.W1).insertOne(new Document("_id", "in doubt"));
+        clock.sleep(Duration.ofSeconds(1));
+        notes(primary).withWriteConcern(WriteConcern.JOURNALED.withW(1)).insertOne(new Document("_id", "doomed"));
+        step(tail);
+        clock.skip(Duration.ofMinutes(1));
+        primary.kill();
+        set(secondaries, STOP_FETCHING, "off");
+        write("after the election");
+
+        readThrough(tail, "after the election");
+        primary.start();
+        Await.until("the rollback", () -> notes(primary).countDocuments(Filters.eq("doomed")) == 0);
+        assertThat(hasRead("doomed")).isFalse();
+    }
+
+    private Tail tailFrom(ClusterTime time) {
+        Tail tail = LAB.closing(oplog.tailFrom(time));
+        tail.batch().forEach(entry -> read.add(new RawBsonDocument(entry)));
+        return tail;
+    }
+
+    private void step(Tail tail) {
+        tail.reviewSource();
+        tail.advance();
+        tail.batch().forEach(entry -> read.add(new RawBsonDocument(entry)));
+    }
+
+    /** The no-ops stand in for the log holder's nudges. */
+    private void readThrough(Tail tail, String note) {
+        Await.until("the entry of '" + note + "'", () -> {
+            group.primary().admin(Document.parse("{appendOplogNote: 1, data: {}, writeConcern: {w: 1}}"));
+            step(tail);
+            return hasRead(note);
+        });
+    }
+
+    private boolean hasRead(String note) {
+        return read.stream()
+                .anyMatch(entry ->
+                        new BsonString(note).equals(entry.getDocument("o").get("_id")));
+    }
+
+    private static ClusterTime write(String note) {
+        Document reply = group.primary()
+                .client()
+                .getDatabase("test")
+                .runCommand(new Document("insert", "notes")
+                        .append("documents", List.of(new Document("_id", note)))
+                        .append("writeConcern", new Document("w", "majority")));
+        return ClusterTime.of(reply.get("operationTime", BsonTimestamp.class));
+    }
+
+    private static MongoCollection<Document> notes(Node member) {
+        return member.client().getDatabase("test").getCollection("notes");
+    }
+
+    /** Other members' cursors wait for data, and a tail's does not. */
+    private static int tailsOn(Node member) {
+        return member.client()
+                .getDatabase("admin")
+                .aggregate(List.of(
+                        Document.parse("{$currentOp: {idleCursors: true, allUsers: true}}"),
+                        Document.parse("{$match: {ns: 'local.oplog.rs', 'cursor.awaitData': false}}")))
+                .into(new ArrayList<>())
+                .size();
+    }
+
+    private static void set(List<Node> members, String failPoint, String mode) {
+        members.forEach(member -> member.admin(new Document("configureFailPoint", failPoint).append("mode", mode)));
+    }
+
+    /** Skips over waits, and keeps the time of day right. */
+    private static final class SkippingClock implements Clock {
+        private final Clock real = new SystemClock();
+        private Duration skipped = Duration.ZERO;
+
+        void skip(Duration duration) {
+            skipped = skipped.plus(duration);
+        }
+
+        @Override
+        public Instant now() {
+            return real.now();
+        }
+
+        @Override
+        public Duration uptime() {
+            return real.uptime().plus(skipped);
+        }
+
+        @Override
+        public void sleep(Duration duration) {
+            real.sleep(duration);
+        }
+    }
+}
