@@ -3,6 +3,7 @@ package cutline.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.ConnectionString;
+import com.mongodb.MongoCredential;
 import com.mongodb.ReadConcern;
 import com.mongodb.WriteConcern;
 import com.mongodb.client.MongoCollection;
@@ -16,6 +17,8 @@ import cutline.job.Site;
 import cutline.kit.Lab;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Folders;
+import cutline.lab.sandbox.LocalCluster;
 import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.ReplicaSet;
 import cutline.mongo.Connector;
@@ -24,6 +27,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import org.bson.BsonString;
 import org.bson.BsonTimestamp;
 import org.bson.Document;
@@ -32,6 +36,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** A tail beside a secondary. Whichever members it reads, it must give exactly the oplog that the group ends up with. */
@@ -39,9 +44,12 @@ class TailIT {
     @RegisterExtension
     static final Lab LAB = new Lab();
 
+    private static final String VERSION = System.getProperty("mongodb", ClusterSpec.DEFAULT_VERSION);
+    private static final String ACKNOWLEDGES_ONLY_WHAT_IT_APPLIED = "7.*";
     private static final String STOP_APPLYING = "pauseBatchApplicationBeforeCompletion";
     private static final String STOP_FETCHING = "stopReplProducer";
     private static ReplicaSet group;
+    private static MongoCredential login;
 
     private final SkippingClock clock = new SkippingClock();
     private final List<RawBsonDocument> read = new ArrayList<>();
@@ -50,14 +58,18 @@ class TailIT {
 
     @BeforeAll
     static void start() {
-        group = LAB.cluster(ClusterSpec.replicaSet().testCommands()).groups().getFirst();
+        LocalCluster cluster =
+                LAB.cluster(ClusterSpec.replicaSet().version(VERSION).keyFile().testCommands());
+        group = cluster.groups().getFirst();
+        login = MongoCredential.createScramSha256Credential(
+                "sandbox", "admin", Folders.read(cluster.keyFile()).toCharArray());
     }
 
     @BeforeEach
     void standBesideASecondary() {
         group.awaitHealthy();
         own = group.secondaries().getFirst();
-        Member member = Member.at(LAB.closing(new Connector(new ConnectionString(own.uri()))), own.address());
+        Member member = Member.at(LAB.closing(new Connector(new ConnectionString(own.uri()), login)), own.address());
         Member.Place place = member.locate().orElseThrow();
         Site site = new Site(
                 member,
@@ -95,13 +107,9 @@ class TailIT {
     }
 
     @Test
+    @DisabledIfSystemProperty(named = "mongodb", matches = ACKNOWLEDGES_ONLY_WHAT_IT_APPLIED)
     void itReadsThePrimaryWhileEverySecondaryTrailsAndThenReturns() {
-        ClusterTime first = write("first");
-        Await.until(
-                "its own member to have that",
-                () -> notes(own).withReadConcern(ReadConcern.MAJORITY).countDocuments(Filters.eq("first")) == 1);
-        Tail tail = tailFrom(first);
-        assertThat(tailsOn(own)).isOne();
+        Tail tail = tailOwnMember();
 
         set(group.secondaries(), STOP_APPLYING, "alwaysOn");
         write("unapplied");
@@ -119,12 +127,13 @@ class TailIT {
     }
 
     @Test
+    @DisabledIfSystemProperty(named = "mongodb", matches = ACKNOWLEDGES_ONLY_WHAT_IT_APPLIED)
     void itStartsOnThePrimaryAndPassesOverWhatThatRollsBack() {
         Node primary = group.primary();
         List<Node> secondaries = group.secondaries();
         set(secondaries, STOP_APPLYING, "alwaysOn");
         write("held up");
-        Tail tail = tailFrom(write("unapplied"));
+        Tail tail = tailFrom(write("behind it"));
         assertThat(tailsOn(primary)).isOne();
         set(secondaries, STOP_APPLYING, "off");
 
@@ -143,6 +152,37 @@ class TailIT {
         primary.start();
         Await.until("the rollback", () -> notes(primary).countDocuments(Filters.eq("doomed")) == 0);
         assertThat(hasRead("doomed")).isFalse();
+    }
+
+    @Test
+    void itLeavesADeposedPrimaryThatTrails() {
+        Tail tail = tailOwnMember();
+        Node deposed = group.primary();
+        set(List.of(own), STOP_APPLYING, "alwaysOn");
+        write("missed");
+        readThrough(tail, "missed");
+        assertThat(tailsOn(deposed)).isOne();
+        set(List.of(own), STOP_APPLYING, "off");
+
+        deposed.admin(new Document("replSetStepDown", 10));
+        Await.until("a new primary", () -> !group.primary().equals(deposed));
+        group.awaitHealthy();
+        set(List.of(deposed), STOP_APPLYING, "alwaysOn");
+        write("after the step-down");
+
+        readThrough(tail, "after the step-down");
+        assertThat(tailsOn(deposed)).isZero();
+    }
+
+    private Tail tailOwnMember() {
+        String note = "first " + UUID.randomUUID();
+        ClusterTime first = write(note);
+        Await.until(
+                "its own member to have that",
+                () -> notes(own).withReadConcern(ReadConcern.MAJORITY).countDocuments(Filters.eq(note)) == 1);
+        Tail tail = tailFrom(first);
+        assertThat(tailsOn(own)).isOne();
+        return tail;
     }
 
     private Tail tailFrom(ClusterTime time) {
