@@ -1,12 +1,15 @@
 package cutline.restore;
 
+import com.mongodb.MongoNamespace;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
 import cutline.oplog.Namespaces;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.bson.BsonDocument;
@@ -30,6 +33,7 @@ final class MixedCluster {
     private final MongoClient client;
     private final String version;
     private final ReadWriteLock listing = new ReentrantReadWriteLock(true);
+    private final Map<MongoNamespace, Object> ids = new ConcurrentHashMap<>();
     private volatile List<Place> places = List.of();
 
     MixedCluster(MongoClient client, String version) {
@@ -65,6 +69,13 @@ final class MixedCluster {
             write.run();
         } finally {
             listing.readLock().unlock();
+        }
+    }
+
+    /** Such writes to one collection take turns, or two could put one id on two shards. */
+    void reusingIds(MongoCollection<BsonDocument> target, Runnable write) {
+        synchronized (ids.computeIfAbsent(target.getNamespace(), _ -> new Object())) {
+            write.run();
         }
     }
 

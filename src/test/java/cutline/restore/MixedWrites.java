@@ -2,6 +2,7 @@ package cutline.restore;
 
 import com.google.common.collect.Multiset;
 import com.mongodb.MongoException;
+import com.mongodb.ReadConcern;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Aggregates;
@@ -92,8 +93,7 @@ final class MixedWrites {
                 pick(cluster.isVersion7() ? TRANSACTIONAL : EnumSet.of(Kind.PLAIN, Kind.SHARDED, Kind.CAPPED));
         switch (write) {
             case INSERT -> target.insertOne(session, document());
-            // One shard key for all, or equal ids would meet on two shards and stop every migration.
-            case INSERT_ANY_ID -> target.insertOne(session, updates.document(values.value()));
+            case INSERT_ANY_ID -> cluster.reusingIds(target, () -> insertAnyId(session, target));
             case BATCH ->
                 target.insertMany(session, documents(random.nextInt(2, 12)), new InsertManyOptions().ordered(false));
             case UPDATE -> update(session, target);
@@ -102,7 +102,7 @@ final class MixedWrites {
                 target.findOneAndUpdate(session, sample(target), Updates.push("trail", values.value()));
             case DELETE -> target.deleteOne(session, sample(target));
             case DELETE_MANY -> target.deleteMany(session, Filters.eq("k", random.nextInt(KEYS)));
-            case REINSERT -> reinsert(session, target);
+            case REINSERT -> cluster.reusingIds(target, () -> reinsert(session, target));
             case SHARD_KEY -> changeShardKey(session, pick(EnumSet.of(Kind.SHARDED)));
             case TRADE_UNIQUE -> trade(session, target);
             case TRANSACTION, ABORTED_TRANSACTION -> transact(session, write == Write.TRANSACTION);
@@ -113,6 +113,16 @@ final class MixedWrites {
                                 Stream.generate(this::measurement).limit(8).toList());
             case EDIT_SERIES -> editSeries(session, pick(EnumSet.of(Kind.SERIES)));
         }
+    }
+
+    /** A shard refuses only the ids that it holds itself, so this looks on the others. */
+    private void insertAnyId(ClientSession session, MongoCollection<BsonDocument> target) {
+        BsonValue id = values.value();
+        Bson same = new BsonDocument("_id", new BsonDocument("$eq", id));
+        if (target.withReadConcern(ReadConcern.SNAPSHOT).find(same).first() != null) {
+            throw new MongoException("the id is taken");
+        }
+        target.insertOne(session, updates.document(id));
     }
 
     private void update(ClientSession session, MongoCollection<BsonDocument> target) {
