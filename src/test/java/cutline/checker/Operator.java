@@ -10,12 +10,16 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Deals the steps of a run: a fixed opening, which every run finishes, then shuffled decks until time is up. */
 record Operator(
         Backups backups, Restores restores, @Nullable Nemesis nemesis, History history) {
     private static final List<Step> OPENING = List.of(Step.FULL, Step.CONTEST, Step.LOAD, Step.REWIND);
+    private static final List<Step> USUAL = Stream.of(Step.values())
+            .filter(step -> step != Step.WRITE_TO_STAGING)
+            .toList();
     private static final int LONGEST_REST_S = 8;
 
     enum Step {
@@ -23,6 +27,8 @@ record Operator(
         HOURLY,
         CONTEST,
         CANCEL_BACKUP,
+        IN_A_ROW,
+        CUT_OFF_BACKUP,
         TIDY,
         LOAD,
         REWIND,
@@ -30,6 +36,8 @@ record Operator(
         PART,
         DOCUMENTS,
         CANCEL_RESTORE,
+        MOVE_IN_REWIND,
+        WRITE_TO_STAGING,
         LOSE_MAJORITY,
         BLACK_OUT_BACKUP,
         BLACK_OUT_RESTORE
@@ -43,7 +51,7 @@ record Operator(
         Deque<Step> deck = new ArrayDeque<>();
         while (Instant.now().isBefore(deadline)) {
             if (deck.isEmpty()) {
-                deck.addAll(dice.shuffled(only.isEmpty() ? List.of(Step.values()) : only));
+                deck.addAll(dice.shuffled(only.isEmpty() ? USUAL : only));
             }
             take(deck.remove(), dice.split());
         }
@@ -57,6 +65,7 @@ record Operator(
             case HOURLY -> backups.hourly();
             case CONTEST -> backups.contest();
             case CANCEL_BACKUP -> backups.cancelled(dice);
+            case IN_A_ROW -> backups.inARow(dice);
             case TIDY -> backups.tidy();
             case LOAD -> restores.whole("load", dice);
             case REWIND -> restores.whole("rewind", dice);
@@ -64,16 +73,19 @@ record Operator(
             case PART -> restores.part(dice);
             case DOCUMENTS -> restores.documents(dice);
             case CANCEL_RESTORE -> restores.cancelled(dice);
-            case LOSE_MAJORITY, BLACK_OUT_BACKUP, BLACK_OUT_RESTORE -> {
+            case MOVE_IN_REWIND -> restores.amidChunkMoves(dice);
+            case WRITE_TO_STAGING -> restores.withIntruder(dice);
+            case CUT_OFF_BACKUP, LOSE_MAJORITY, BLACK_OUT_BACKUP, BLACK_OUT_RESTORE -> {
                 if (nemesis != null) {
-                    takeWithMajorityDown(step, nemesis, dice);
+                    takeWithOwnFault(step, nemesis, dice);
                 }
             }
         }
     }
 
-    private void takeWithMajorityDown(Step step, Nemesis faults, Dice dice) {
+    private void takeWithOwnFault(Step step, Nemesis faults, Dice dice) {
         switch (step) {
+            case CUT_OFF_BACKUP -> backups.cutOff(faults, dice);
             case LOSE_MAJORITY -> backups.withoutMajority(faults, dice);
             case BLACK_OUT_BACKUP -> backups.throughBlackout(faults, dice);
             default -> restores.throughBlackout(faults::blackOutAfter, dice);

@@ -3,6 +3,7 @@ package cutline.checker;
 import cutline.checker.record.Command;
 import cutline.checker.record.Crash;
 import cutline.checker.record.History;
+import cutline.checker.record.Intrusion;
 import cutline.checker.record.Operation;
 import cutline.checker.record.Outage;
 import cutline.checker.record.Reading;
@@ -36,6 +37,7 @@ record Report(
                         + count(history.all(Crash.class), crash -> crash.hadOldDisk() ? "on an old disk" : "otherwise"),
                 "client writes " + count(writes, write -> write.isAcknowledged() ? "acknowledged" : "unknown"),
                 "backups and restores " + count(history.all(Operation.class), Report::kind),
+                "writes to staging " + history.all(Intrusion.class).size(),
                 "commands by exit status " + count(commands, command -> command.verb() + " " + command.status()),
                 "documents compared in get and export "
                         + history.all(Reading.class).stream()

@@ -25,7 +25,11 @@ public record Backups(Terminal terminal, Camera camera, Auditor auditor, History
     /** Hours. */
     private static final String[] ENDLESS = {"backup", "--full", "--max-rate", "200", "--no-wait"};
 
+    private static final String[] QUICK = {"backup", "--full", "--no-wait"};
+    private static final List<String[]> WAITED_FOR =
+            List.of(new String[] {"backup"}, new String[] {"backup", "--full"});
     private static final int RACERS = 3;
+    private static final int ROW = 4;
 
     public Optional<Picture> hourly() {
         terminal.awaitIdle();
@@ -50,6 +54,32 @@ public record Backups(Terminal terminal, Camera camera, Auditor auditor, History
         sleepUninterruptibly(dice.seconds(0, 14));
         terminal.run("cancel");
         finish(request, true);
+    }
+
+    /** Each is asked for the moment that the last has answered, and some are cancelled as their workers start. */
+    public void inARow(Dice dice) {
+        terminal.awaitIdle();
+        List<Operation> row = new ArrayList<>();
+        for (int i = 0; i < ROW; i++) {
+            boolean cancels = dice.oneIn(3);
+            Command request = terminal.run(cancels ? QUICK : dice.pick(WAITED_FOR));
+            if (cancels) {
+                terminal.run("cancel");
+            }
+            row.add(terminal.follow(request, cancels));
+        }
+        row.forEach(this::readBack);
+    }
+
+    /** An agent loses the store as it begins a copy, or as it ends the backup. */
+    public void cutOff(Nemesis nemesis, Dice dice) {
+        terminal.awaitIdle();
+        List<Operation> backup = new ArrayList<>();
+        nemesis.cutOffWriterOf(
+                dice.pick(List.of("/images/", "/outcomes/", "/outcomes/")),
+                dice,
+                () -> backup.add(terminal.follow(terminal.run(QUICK), false)));
+        backup.forEach(this::readBack);
     }
 
     public void throughBlackout(Nemesis nemesis, Dice dice) {
@@ -117,7 +147,10 @@ public record Backups(Terminal terminal, Camera camera, Auditor auditor, History
     }
 
     private Optional<Picture> finish(Command request, boolean cancelSent) {
-        Operation backup = terminal.follow(request, cancelSent);
+        return readBack(terminal.follow(request, cancelSent));
+    }
+
+    private Optional<Picture> readBack(Operation backup) {
         if (!backup.isDone()) {
             return Optional.empty();
         }

@@ -51,14 +51,13 @@ final class Churn {
         this.history = history;
     }
 
-    void moveChunk(Dice dice) {
-        boolean parcels = !dice.oneIn(3);
-        String namespace = parcels ? Names.PARCELS : Names.ROUTES;
-        int from = dice.below(CHUNKS) * (parcels ? database.keys(Names.PARCELS) : Database.DEPOT_COUNT) / CHUNKS;
+    void moveChunk(List<String> namespaces, Dice dice) {
+        String namespace = dice.pick(namespaces);
+        int chunk = dice.below(CHUNKS);
         try {
             String shard = dice.pick(database.shards());
-            database.moveRange(namespace, parcels ? "_id" : Database.DEPOT, from, shard);
-            history.note("moved " + namespace + " from " + from + " to " + shard);
+            database.moveRange(namespace, chunk, CHUNKS, shard);
+            history.note("moved chunk " + chunk + " of " + namespace + " to " + shard);
         } catch (MongoException e) {
             history.note("a chunk move failed: " + e.getMessage());
         }

@@ -3,14 +3,18 @@ package cutline.checker.act;
 import cutline.checker.Dice;
 import cutline.checker.Loops;
 import cutline.checker.record.History;
+import cutline.checker.record.Names;
 import cutline.checker.record.Write;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** All the database's clients, which start and stop together. */
 public final class Clients implements AutoCloseable {
     static final Duration BETWEEN_WRITES = Duration.ofMillis(10);
+
+    private static final List<String> MOVED = List.of(Names.PARCELS, Names.PARCELS, Names.ROUTES);
 
     private final Database database;
     private final Camera camera;
@@ -43,7 +47,7 @@ public final class Clients implements AutoCloseable {
         }
         Churn churn = new Churn(database, history);
         Dice moves = dice.split();
-        running.repeat(() -> moves.seconds(1, 8), () -> churn.moveChunk(moves));
+        running.repeat(() -> moves.seconds(1, 8), () -> churn.moveChunk(MOVED, moves));
     }
 
     /** Returns once every request has had its answer. */

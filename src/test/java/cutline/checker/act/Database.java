@@ -4,6 +4,9 @@ import com.google.common.base.Splitter;
 import com.mongodb.MongoNamespace;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoCollection;
+import com.mongodb.client.model.Collation;
+import com.mongodb.client.model.CollationStrength;
+import com.mongodb.client.model.CreateCollectionOptions;
 import com.mongodb.client.model.IndexOptions;
 import cutline.checker.Dice;
 import cutline.checker.record.Key;
@@ -23,8 +26,25 @@ public record Database(MongoClient client, int megabytes) {
     static final int DEPOT_COUNT = 100;
     static final String BADGE = "badge";
 
-    private static final Map<String, Integer> KEYS =
-            Map.of(Names.PARCELS, 6_000, Names.SCANS, 600, Names.DEPOTS, 60, Names.ACCOUNTS, 120, Names.ROUTES, 200);
+    private static final Map<String, Integer> KEYS = Map.of(
+            Names.PARCELS,
+            6_000,
+            Names.SCANS,
+            600,
+            Names.DEPOTS,
+            60,
+            Names.ACCOUNTS,
+            120,
+            Names.ROUTES,
+            200,
+            Names.LABELS,
+            240);
+    private static final Map<String, String> RANGE_KEYS =
+            Map.of(Names.PARCELS, "_id", Names.ROUTES, DEPOT, Names.LABELS, Seen.NUMBER);
+    private static final Collation IGNORING_CASE = Collation.builder()
+            .locale("en")
+            .collationStrength(CollationStrength.SECONDARY)
+            .build();
     private static final Set<String> INTERNAL = Set.of("admin", "config", "local");
     private static final int FILLER_BYTES = 400;
     private static final int PHOTO_BYTES = 20_000;
@@ -41,10 +61,21 @@ public record Database(MongoClient client, int megabytes) {
         shard(Names.PARCELS, 1);
         List.of(Names.SCANS, Names.ACCOUNTS, Names.PHOTOS, Names.LATE).forEach(namespace -> shard(namespace, "hashed"));
         admin(new Document("shardCollection", Names.ROUTES).append("key", new Document(DEPOT, 1)));
+        client.getDatabase(Names.STEADY)
+                .createCollection(
+                        new MongoNamespace(Names.LABELS).getCollectionName(),
+                        new CreateCollectionOptions().collation(IGNORING_CASE));
+        admin(new Document("shardCollection", Names.LABELS)
+                .append("key", new Document(Seen.NUMBER, 1))
+                .append("collation", new Document("locale", "simple")));
+        // As sh.disableBalancing does. A rewind need not try in place what the balancer may move.
+        collection("config.collections")
+                .updateOne(new Document("_id", Names.LABELS), Document.parse("{$set: {noBalance: true}}"));
         List<String> shards = shards();
         for (int i = shards.size() - 1; i >= 0; i--) {
-            moveRange(Names.PARCELS, "_id", i * keys(Names.PARCELS) / shards.size(), shards.get(i));
-            moveRange(Names.ROUTES, DEPOT, i * DEPOT_COUNT / shards.size(), shards.get(i));
+            for (String namespace : RANGE_KEYS.keySet()) {
+                moveRange(namespace, i, shards.size(), shards.get(i));
+            }
         }
         for (String namespace : Names.BUSY) {
             collection(namespace)
@@ -99,9 +130,11 @@ public record Database(MongoClient client, int megabytes) {
         admin(new Document("shardCollection", namespace).append("key", new Document("_id", kind)));
     }
 
-    void moveRange(String namespace, String field, int from, String shard) {
+    /** Moves the range that begins {@code part} in {@code parts} of the way through the shard key's values. */
+    void moveRange(String namespace, int part, int parts, String shard) {
+        int values = namespace.equals(Names.ROUTES) ? DEPOT_COUNT : keys(namespace);
         admin(new Document("moveRange", namespace)
-                .append("min", new Document(field, from))
+                .append("min", new Document(RANGE_KEYS.get(namespace), part * values / parts))
                 .append("toShard", shard));
     }
 

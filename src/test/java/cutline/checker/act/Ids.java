@@ -4,6 +4,7 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import cutline.checker.record.Key;
 import cutline.checker.record.Names;
+import cutline.checker.record.Seen;
 import java.util.Arrays;
 import org.bson.BsonBinary;
 import org.bson.BsonBinarySubType;
@@ -49,13 +50,15 @@ final class Ids {
         };
     }
 
+    /** With the shard key where that is the number, as an upsert needs it. */
     static BsonDocument filter(Key key) {
-        return new BsonDocument("_id", of(key));
+        BsonDocument filter = new BsonDocument("_id", of(key));
+        return key.namespace().equals(Names.LABELS) ? filter.append(Seen.NUMBER, new BsonInt32(key.id())) : filter;
     }
 
     /** As {@code --id} takes it. */
     static String typed(Key key) {
-        String json = filter(key).toJson(CANONICAL);
+        String json = new BsonDocument("_id", of(key)).toJson(CANONICAL);
         return json.substring(json.indexOf(':') + 1, json.length() - 1).strip();
     }
 }

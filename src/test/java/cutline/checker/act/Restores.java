@@ -23,6 +23,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -46,14 +47,32 @@ public record Restores(
         List<String> methods) {
     private static final Duration BETWEEN_LATE_WRITES = Duration.ofMillis(20);
     private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(1);
+    private static final Duration BETWEEN_MEDDLINGS = Duration.ofMillis(30);
+    private static final int LATEST_FIRST_MOVE_S = 3;
     private static final int LONGEST_WAIT_TO_CANCEL_S = 12;
     private static final int MOST_DOCUMENTS = 5;
     private static final Pattern UNDO_TIME = Pattern.compile("To undo it, restore to (\\d+,\\d+)");
 
+    /** What is done to a restore while it runs, beside the clients' usual work. */
+    private enum Meddling {
+        NONE,
+        CANCEL,
+        MOVE_CHUNKS,
+        WRITE_TO_STAGING
+    }
+
     /** {@code surround} is given the command that starts the restore, and must run it. */
-    private record Plan(String method, Scope scope, boolean cancels, Consumer<Runnable> surround) {
+    private record Plan(String method, Scope scope, Meddling meddling, Consumer<Runnable> surround) {
         Plan(String method, Scope scope) {
-            this(method, scope, false, Runnable::run);
+            this(method, scope, Meddling.NONE);
+        }
+
+        Plan(String method, Scope scope, Meddling meddling) {
+            this(method, scope, meddling, Runnable::run);
+        }
+
+        boolean cancels() {
+            return meddling == Meddling.CANCEL;
         }
     }
 
@@ -72,7 +91,7 @@ public record Restores(
     }
 
     public void documents(Dice dice) {
-        String only = dice.pick(List.of(Names.PARCELS, Names.SCANS, Names.ROUTES, Names.PHOTOS));
+        String only = dice.pick(List.of(Names.PARCELS, Names.SCANS, Names.ROUTES, Names.PHOTOS, Names.LABELS));
         List<Key> keys = Stream.generate(() -> new Key(only, dice.below(Writer.HOT_KEYS)))
                 .limit(1 + dice.below(MOST_DOCUMENTS))
                 .distinct()
@@ -81,7 +100,17 @@ public record Restores(
     }
 
     public void cancelled(Dice dice) {
-        restore(new Plan(dice.pick(methods), Scope.WHOLE, true, Runnable::run), dice);
+        restore(new Plan(dice.pick(methods), Scope.WHOLE, Meddling.CANCEL), dice);
+    }
+
+    public void amidChunkMoves(Dice dice) {
+        restore(new Plan("rewind", wholeOr(Names.LABELS, dice), Meddling.MOVE_CHUNKS), dice);
+    }
+
+    public void withIntruder(Dice dice) {
+        // A rewind of one of these collections alone would stage nothing.
+        Scope scope = wholeOr(dice.pick(Names.WITHOUT_MONEY), dice);
+        restore(new Plan(scope.isWhole() && dice.oneIn(2) ? "rewind" : "load", scope, Meddling.WRITE_TO_STAGING), dice);
     }
 
     public void throughBlackout(Consumer<Runnable> blackOutAfter, Dice dice) {
@@ -90,14 +119,21 @@ public record Restores(
             start.run();
             sleepUninterruptibly(delay);
         });
-        restore(new Plan(dice.pick(methods), Scope.WHOLE, false, surround), dice);
+        restore(new Plan(dice.pick(methods), Scope.WHOLE, Meddling.NONE, surround), dice);
+    }
+
+    private static Scope wholeOr(String only, Dice dice) {
+        return dice.oneIn(3) ? new Scope(only, only, List.of()) : Scope.WHOLE;
     }
 
     /** A restore that leaves the cluster dirty is repaired as the manual says: by restoring again. */
     private void restore(Plan plan, Dice dice) {
         terminal.awaitIdle();
         clients.close();
-        if (!attempt(plan, dice.oneIn(2), () -> recentTarget(dice), dice)) {
+        // A collection with a collation is rewound in place only if its ranges have stood still since the target.
+        Supplier<Picture> target =
+                plan.meddling() == Meddling.MOVE_CHUNKS ? this::newestTarget : () -> recentTarget(dice);
+        if (!attempt(plan, dice.oneIn(2), target, dice)) {
             Plan repair = new Plan("load", Scope.WHOLE);
             terminal.until(
                     "a restore to repair the cluster",
@@ -125,6 +161,7 @@ public record Restores(
             if (amidWrites) {
                 clients.write(loops, plan.scope().as(), write -> busy.add(history.add(write)));
             }
+            meddle(plan, loops, () -> !late.isEmpty() && !late.getLast().isAcknowledged(), dice.split());
             operation = run(plan, target, dice);
             terminal.awaitIdle();
         }
@@ -140,6 +177,25 @@ public record Restores(
             history.add(new Leftovers(operation, stagingThatStays(operation, after)));
         }
         return clean;
+    }
+
+    private void meddle(Plan plan, Loops loops, BooleanSupplier writesRefused, Dice dice) {
+        if (plan.meddling() == Meddling.MOVE_CHUNKS) {
+            // A move that ends before the write block is simply part of the plan, so most begin with the block.
+            Instant time = Instant.now().plus(dice.seconds(0, LATEST_FIRST_MOVE_S));
+            BooleanSupplier due = plan.scope().isWhole() && !dice.oneIn(4)
+                    ? writesRefused
+                    : () -> Instant.now().isAfter(time);
+            List<String> moved = dice.oneIn(4) ? List.of(Names.PARCELS, Names.ROUTES) : List.of(Names.LABELS);
+            Churn churn = new Churn(database, history);
+            loops.repeat(() -> BETWEEN_MEDDLINGS, () -> {
+                if (due.getAsBoolean()) {
+                    churn.moveChunk(moved, dice);
+                }
+            });
+        } else if (plan.meddling() == Meddling.WRITE_TO_STAGING) {
+            loops.repeat(() -> BETWEEN_MEDDLINGS, new Intruder(database, history, dice)::step);
+        }
     }
 
     /** No load runs meanwhile, so only the agents can drop it. It counts if a read begun after the bound shows it. */

@@ -10,6 +10,9 @@ import cutline.checker.record.Outage;
 import cutline.lab.sandbox.Child;
 import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.ReplicaSet;
+import cutline.lab.server.Fault;
+import cutline.lab.server.FaultyStoreProxy.Rule;
+import cutline.lab.server.StoreCall;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -17,10 +20,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Keeps breaking the store, the router and one node of each group, all at once. A majority goes only when the operator asks. */
 public final class Nemesis implements AutoCloseable {
@@ -83,6 +89,37 @@ public final class Nemesis implements AutoCloseable {
         });
     }
 
+    /**
+     * While {@code meanwhile} runs, the first process to write a key that contains {@code part} is cut off from the store
+     * for a time, just before that write or just after it.
+     */
+    public void cutOffWriterOf(String part, Dice own, Runnable meanwhile) {
+        boolean before = own.oneIn(2);
+        Duration span = own.seconds(1, LONGEST_FAULT_S);
+        CompletableFuture<StoreCall> first = new CompletableFuture<>();
+        Predicate<StoreCall> held = call -> {
+            if (call.isPut() && call.target().contains(part) && first.complete(call)) {
+                return before;
+            }
+            return first.isDone() && first.join().pid() == call.pid();
+        };
+        Rule cut = rig.proxy().inject(held, Fault.HOLD);
+        CompletableFuture<Void> mended = first.thenAcceptAsync(
+                call -> {
+                    sleepUninterruptibly(span);
+                    cut.close();
+                    history.add(
+                            new Outage("CUT_AGENT_AT_A_WRITE", call.target(), call.arrived(), Instant.now(), false));
+                },
+                Thread::startVirtualThread);
+        try (cut) {
+            meanwhile.run();
+            if (first.isDone()) {
+                mended.join();
+            }
+        }
+    }
+
     /** Returns once everything is well. */
     @Override
     public void close() {
@@ -104,7 +141,7 @@ public final class Nemesis implements AutoCloseable {
             default -> holder(group).orElse(anyone);
         };
         Instant from = Instant.now();
-        Node hit = faults.inject(kind, chosen, own.seconds(1, LONGEST_FAULT_S));
+        Node hit = faults.inject(kind, chosen, own.seconds(1, LONGEST_FAULT_S), own.split());
         history.add(new Outage(kind.name(), hit.name(), from, Instant.now(), false));
     }
 
@@ -130,11 +167,16 @@ public final class Nemesis implements AutoCloseable {
         history.add(new Outage(kills ? "KILL_ROUTER" : "PAUSE_ROUTER", router.name(), from, Instant.now(), false));
     }
 
+    /** The operation's holder, or the log's if there is none. */
     private Optional<Node> holder(ReplicaSet group) {
         return history.answers("status").reversed().stream()
                 .limit(1)
-                .flatMap(status -> status.part("operation").stream())
-                .flatMap(operation -> Command.rows(operation, "groups").stream())
+                .flatMap(status -> Stream.concat(
+                        status.part("operation").stream()
+                                .flatMap(operation -> Command.rows(operation, "groups").stream()),
+                        status.rows("groups").stream()
+                                .filter(row -> row.isDocument("log"))
+                                .map(row -> row.getDocument("log"))))
                 .flatMap(row -> group.members().stream()
                         .filter(member -> member.address().equals(Command.text(row, "holder"))))
                 .findFirst();

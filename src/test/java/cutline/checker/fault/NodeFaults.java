@@ -3,6 +3,7 @@ package cutline.checker.fault;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import com.mongodb.MongoException;
+import cutline.checker.Dice;
 import cutline.checker.act.Terminal;
 import cutline.checker.record.Crash;
 import cutline.checker.record.History;
@@ -18,6 +19,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -29,6 +31,11 @@ import org.jspecify.annotations.Nullable;
 /** The ways to break one member of a group, or its agent. Each returns once the group is whole again. */
 public final class NodeFaults {
     private static final Duration UNREPLICATED = Duration.ofSeconds(2);
+
+    private static final int LONGEST_TRAIL_S = 5;
+    private static final String STOP_FETCHING = "stopReplProducer";
+    /** With the second a member goes on fetching, and from 8.0 counts towards a majority with what it has not applied. */
+    private static final List<String> STOPS = List.of(STOP_FETCHING, "rsSyncApplyStop");
 
     /** For a command that an agent had already sent to its service manager. */
     private static final Duration SERVICE_SETTLES = Duration.ofMillis(500);
@@ -43,7 +50,11 @@ public final class NodeFaults {
         KILL_MEMBER,
         KILL_MACHINE,
         PAUSE_MEMBER,
+        TRAIL_MEMBER,
+        FLAP_MEMBER,
+        TRAIL_MAJORITY,
         ROLL_BACK_PRIMARY,
+        TRAIL_AND_ROLL_BACK,
         EMPTY_DISK,
         OLD_DISK
     }
@@ -61,11 +72,12 @@ public final class NodeFaults {
     }
 
     /** Returns the member that was hit, as some faults choose their own. */
-    Node inject(Kind kind, Node chosen, Duration span) {
+    Node inject(Kind kind, Node chosen, Duration span, Dice dice) {
         // A member with an old disk may have seemed well, and exited since.
         heal();
         Node member = switch (kind) {
-            case ROLL_BACK_PRIMARY -> group.primary();
+            case TRAIL_MAJORITY, ROLL_BACK_PRIMARY -> group.primary();
+            case TRAIL_MEMBER, FLAP_MEMBER, TRAIL_AND_ROLL_BACK -> secondaryLike(chosen);
             case OLD_DISK -> copied == null ? chosen : copied;
             default -> chosen;
         };
@@ -81,7 +93,15 @@ public final class NodeFaults {
             case KILL_MEMBER -> during(span, member::kill, member.process()::start);
             case KILL_MACHINE -> during(span, () -> killMachine(member), member.process()::start);
             case PAUSE_MEMBER -> during(span, member::pause, member::resume);
+            case TRAIL_MEMBER -> trail(List.of(member), dice.pick(STOPS), span);
+            case TRAIL_MAJORITY -> trail(peersOf(member), dice.pick(STOPS), span);
+            case FLAP_MEMBER -> flap(member, span, dice);
             case ROLL_BACK_PRIMARY -> rollBack(member, span);
+            case TRAIL_AND_ROLL_BACK -> {
+                setFailPoint(member, STOP_FETCHING, "alwaysOn");
+                sleepUninterruptibly(dice.seconds(1, LONGEST_TRAIL_S));
+                rollBack(group.primary(), span);
+            }
             case EMPTY_DISK -> emptyDisk(member);
             case OLD_DISK -> oldDisk(member, agent);
         }
@@ -139,20 +159,46 @@ public final class NodeFaults {
         during(span, rig.cable(member)::cut, rig.cable(member)::mend);
     }
 
+    private Node secondaryLike(Node chosen) {
+        List<Node> secondaries = group.secondaries();
+        return secondaries.contains(chosen) || secondaries.isEmpty() ? chosen : secondaries.getFirst();
+    }
+
+    private static void trail(List<Node> members, String stop, Duration span) {
+        members.forEach(member -> setFailPoint(member, stop, "alwaysOn"));
+        sleepUninterruptibly(span);
+        members.forEach(member -> setFailPoint(member, stop, "off"));
+    }
+
+    private List<Node> peersOf(Node member) {
+        return group.members().stream().filter(other -> !other.equals(member)).toList();
+    }
+
+    /** It falls a few seconds behind and catches up, again and again. */
+    private static void flap(Node member, Duration span, Dice dice) {
+        String stop = dice.pick(STOPS);
+        Instant end = Instant.now().plus(span);
+        while (Instant.now().isBefore(end)) {
+            trail(List.of(member), stop, dice.seconds(0, LONGEST_TRAIL_S));
+            sleepUninterruptibly(dice.seconds(0, 1));
+        }
+    }
+
     /** The primary takes writes that reach nobody, and dies. */
     private void rollBack(Node primary, Duration span) {
-        List<Node> others = group.members().stream()
-                .filter(member -> !member.equals(primary))
-                .toList();
-        during(UNREPLICATED, () -> others.forEach(other -> stopReplication(other, "alwaysOn")), primary::kill);
-        others.forEach(other -> stopReplication(other, "off"));
+        List<Node> others = peersOf(primary);
+        during(
+                UNREPLICATED,
+                () -> others.forEach(other -> setFailPoint(other, STOP_FETCHING, "alwaysOn")),
+                primary::kill);
+        others.forEach(other -> setFailPoint(other, STOP_FETCHING, "off"));
         sleepUninterruptibly(span);
         awaitSuccessor();
         primary.process().start();
     }
 
-    private static void stopReplication(Node member, String mode) {
-        Document command = new Document("configureFailPoint", "stopReplProducer").append("mode", mode);
+    private static void setFailPoint(Node member, String name, String mode) {
+        Document command = new Document("configureFailPoint", name).append("mode", mode);
         Await.until(
                 member + " to take a fail point", () -> member.admin(command).containsKey("ok"));
     }

@@ -17,13 +17,15 @@ public final class Names {
     public static final String ROUTES = STEADY + ".routes";
     /** Large documents, as many as {@code --megabytes} asks for. */
     public static final String PHOTOS = STEADY + ".photos";
+    /** It has a default collation, and its ranges move only during the rewinds that are meant to meet that. */
+    public static final String LABELS = STEADY + ".labels";
     /** Written only while a restore runs. */
     public static final String LATE = STEADY + ".late";
 
-    public static final List<String> BUSY = List.of(PARCELS, SCANS, DEPOTS, ACCOUNTS, ROUTES, PHOTOS);
-    public static final List<String> WITHOUT_MONEY = List.of(PARCELS, SCANS, DEPOTS, ROUTES, PHOTOS);
+    public static final List<String> BUSY = List.of(PARCELS, SCANS, DEPOTS, ACCOUNTS, ROUTES, PHOTOS, LABELS);
+    public static final List<String> WITHOUT_MONEY = List.of(PARCELS, SCANS, DEPOTS, ROUTES, PHOTOS, LABELS);
     public static final List<String> STEADY_COLLECTIONS =
-            List.of(PARCELS, SCANS, DEPOTS, ACCOUNTS, ROUTES, PHOTOS, LATE);
+            List.of(PARCELS, SCANS, DEPOTS, ACCOUNTS, ROUTES, PHOTOS, LABELS, LATE);
 
     private Names() {}
 

@@ -11,15 +11,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
-import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
 
 /** The fence as the store saw it: who created each link and slot, and what the links say. */
 final class FenceRules {
     private static final String LINKS = "/links/";
+    private static final Pattern IMAGE_CHAIN = Pattern.compile("(.*)/groups/[^/]+/images/([^/]+)");
+    private static final long CLOSING_TOKEN = Long.MAX_VALUE;
     /** The proxy notes an answer a little after the store gave it. */
     private static final Duration NOTING_SLACK = Duration.ofSeconds(2);
 
@@ -94,6 +97,40 @@ final class FenceRules {
                 }
             }
         }
+        Matcher image = IMAGE_CHAIN.matcher(links.getFirst().chain());
+        if (image.matches() && objects.containsKey(image.replaceFirst("$1/outcomes/$2"))) {
+            checkClosed(links);
+        }
+    }
+
+    /** Once a backup has ended, nobody can add to it, and what it does not name is gone. */
+    private void checkClosed(List<Link> links) {
+        Link last = links.getLast();
+        List<String> objections = new ArrayList<>();
+        if (last.number("token") != CLOSING_TOKEN) {
+            objections.add("it is not closed");
+        }
+        reservedAfter(links).stream()
+                .filter(slot -> !objects.containsKey(slot))
+                .forEach(slot -> objections.add(slot + " was never plugged"));
+        String named = links.stream().map(link -> link.body().toJson()).collect(Collectors.joining());
+        objects.values().stream()
+                .filter(object -> object.key().startsWith(last.chain() + "/slots/"))
+                .filter(slot -> slot.bytes() > 0 && slot.deleteAsked() == null)
+                .filter(slot -> !named.contains(slot.key().substring(slot.key().indexOf("groups/"))))
+                .forEach(slot -> objections.add(slot + " was never committed, and is still there"));
+        verdict.requireNone(Promise.FENCE, objections, "the chain of an ended backup, up to " + told(last));
+    }
+
+    /** The slots that the last holder to append left reserved. */
+    private static List<String> reservedAfter(List<Link> links) {
+        return links.reversed().stream()
+                .filter(link -> !link.isSeal())
+                .limit(1)
+                .flatMap(link -> link.body().getArray("reserved").stream()
+                        .map(number -> "%s/slots/%012d"
+                                .formatted(link.chain(), number.asNumber().longValue())))
+                .toList();
     }
 
     private void checkCommitsOwnSlots(Link link) {
@@ -111,14 +148,11 @@ final class FenceRules {
     /** By a successor's first link, each slot that its predecessor left reserved must be shut. */
     private void checkPlugged(List<Link> earlier, Link first) {
         List<StoreWrite> written = creations.getOrDefault(first.key(), List.of());
-        List<Link> appends = earlier.stream().filter(link -> !link.isSeal()).toList();
-        if (appends.isEmpty() || written.isEmpty()) {
+        if (written.isEmpty()) {
             return;
         }
         List<String> open = new ArrayList<>();
-        for (BsonValue number : appends.getLast().body().getArray("reserved")) {
-            String slot =
-                    "%s/slots/%012d".formatted(first.chain(), number.asNumber().longValue());
+        for (String slot : reservedAfter(earlier)) {
             if (!objects.containsKey(slot)) {
                 open.add(slot + " was never plugged");
             }

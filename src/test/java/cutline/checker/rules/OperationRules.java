@@ -3,6 +3,7 @@ package cutline.checker.rules;
 import cutline.checker.record.Command;
 import cutline.checker.record.Contest;
 import cutline.checker.record.History;
+import cutline.checker.record.Intrusion;
 import cutline.checker.record.MajorityLoss;
 import cutline.checker.record.Operation;
 import cutline.checker.record.Outage;
@@ -54,7 +55,12 @@ record OperationRules(History history, Verdict verdict, boolean majorityMayFail)
                         .anyMatch(outage -> outage.tookMajority()
                                 && outage.until().isAfter(operation.request().started())
                                 && outage.from().isBefore(operation.outcome().ended()));
+        boolean intruded = history.all(Intrusion.class).stream()
+                .anyMatch(intrusion ->
+                        intrusion.sent().isAfter(operation.request().started())
+                                && intrusion.sent().isBefore(operation.outcome().ended()));
         boolean excused = operation.cancelSent()
+                || intruded
                 || (lostMajority && operation.request().verb().equals("backup"));
         verdict.require(Promise.COMPLETES, operation.isDone() || excused, operation::toString);
         if (operation.cancelSent() && operation.request().verb().equals("restore") && !operation.isDone()) {
