@@ -103,8 +103,6 @@ final class Catalog {
         BsonDocument placed = tracked.get(namespace(first));
         if (placed != null && !flag(placed, "unsplittable")) {
             facts.putAll(sharding(placed));
-        } else if (placed != null && !permitsMigrations(placed)) {
-            facts.put(Snapshot.MIGRATIONS, "forbidden");
         }
         return new Entry(
                 text(first, "db"),

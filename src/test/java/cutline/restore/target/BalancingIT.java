@@ -50,6 +50,35 @@ class BalancingIT {
         }
     }
 
+    /** That is why a restore does not bring the ban back. */
+    @ParameterizedTest
+    @ValueSource(strings = {"8.0.23", "8.3.7"})
+    void aBanOnAnUnshardedCollectionForbidsNothing(String version) {
+        LocalCluster local = LAB.cluster(ClusterSpec.sharded(2)
+                .members(1)
+                .version(version)
+                .mongodArguments(
+                        "--setParameter=reshardingMinimumOperationDurationMillis=0",
+                        "--setParameter=reshardingDelayBeforeRemainingOperationTimeQueryMillis=0"));
+        try (Cluster cluster = Cluster.connect(new ConnectionString(local.uri()))) {
+            Hosts hosts = new Hosts(cluster, List.copyOf(cluster.connector().hosts()), () -> {});
+            Balancing balancing = new Balancing(hosts);
+            Name name = new Name("shop", "orders");
+            BsonDocument shard = Fields.of("shardCollection", name, "key", Fields.of("k", 1));
+            hosts.router().run("admin", Fields.of("enableSharding", "shop", "primaryShard", "shard0"));
+            hosts.router().run("admin", shard);
+            hosts.router().run("admin", Fields.of("setAllowMigrations", name, "allowMigrations", false));
+            hosts.router().run("admin", Fields.of("unshardCollection", name, "toShard", "shard1"));
+            assertThat(balancing.isPinned(name)).isTrue();
+
+            hosts.router().run("admin", Fields.of("moveCollection", name, "toShard", "shard0"));
+            assertThat(owner(hosts, name)).isEqualTo("shard0");
+
+            hosts.router().run("admin", shard);
+            assertThat(balancing.isPinned(name)).isFalse();
+        }
+    }
+
     private static void move(Hosts hosts, Name name) {
         hosts.router()
                 .send(
