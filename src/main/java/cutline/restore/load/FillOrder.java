@@ -5,13 +5,17 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/**
- * The order in which a group fills its collections, which are known by their number.
- *
- * @param first these come first, and the rest follow by number; it is saved with the progress, so it is kept short
- */
-record FillOrder(List<Integer> first) {
+/** The order in which a group fills its collections, which are known by their number. */
+final class FillOrder {
     private static final int MOST_FIRST = 64;
+
+    private final List<Integer> first;
+    private final List<Integer> firstByNumber;
+
+    FillOrder(List<Integer> first) {
+        this.first = first;
+        this.firstByNumber = Ordering.natural().sortedCopy(first);
+    }
 
     static FillOrder largestFirst(List<Long> sizes) {
         List<Integer> large = IntStream.range(0, sizes.size())
@@ -22,12 +26,17 @@ record FillOrder(List<Integer> first) {
                 Ordering.from(Comparator.<Integer, Long>comparing(sizes::get)).greatestOf(large, MOST_FIRST));
     }
 
+    /** These come first, and the rest follow by number. It is saved with the progress, so it is kept short. */
+    List<Integer> first() {
+        return first;
+    }
+
     int at(int place) {
         if (place < first.size()) {
             return first.get(place);
         }
         int collection = place - first.size();
-        for (int taken : Ordering.natural().sortedCopy(first)) {
+        for (int taken : firstByNumber) {
             if (taken <= collection) {
                 collection++;
             }

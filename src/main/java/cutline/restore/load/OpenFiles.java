@@ -18,12 +18,12 @@ import org.bson.BsonDocument;
 import org.bson.BsonInt64;
 
 /** Every collection and index is an open file, and a member that runs out of them aborts, as do its peers after it. */
-record OpenFiles(Hosts hosts) {
+public record OpenFiles(Hosts hosts) {
     /** For the journal, sorts, and the connections that the restore itself adds. */
     private static final int RESERVE = 200;
 
     /** Refuses unless every primary can open the files of {@code collections} too. Their databases must exist. */
-    void requireRoomFor(List<Planned> collections) {
+    public void requireRoomFor(List<Planned> collections) {
         Map<String, Endpoint> homes = new HashMap<>();
         Map<Endpoint, Long> needed = new HashMap<>();
         for (Planned collection : collections) {

@@ -15,13 +15,10 @@ final class Permits {
     /** Waits for {@code permits} now. The result runs {@code work}, on any thread, and then frees them. */
     Runnable reserve(int permits, Runnable work) {
         acquire(permits);
-        return () -> {
-            try {
-                work.run();
-            } finally {
-                free.release(permits);
-            }
-        };
+        return () -> thenRelease(permits, () -> {
+            work.run();
+            return true;
+        });
     }
 
     void run(Runnable work) {
@@ -30,6 +27,10 @@ final class Permits {
 
     <T> T get(int permits, Supplier<T> work) {
         acquire(permits);
+        return thenRelease(permits, work);
+    }
+
+    private <T> T thenRelease(int permits, Supplier<T> work) {
         try {
             return work.get();
         } finally {

@@ -1,18 +1,25 @@
 package cutline.restore.target;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.mongodb.ConnectionString;
+import cutline.base.Refused;
 import cutline.bson.Fields;
 import cutline.kit.Lab;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.mongo.Cluster;
+import cutline.past.CollectionAt;
+import cutline.restore.load.OpenFiles;
 import cutline.restore.plan.Name;
+import cutline.restore.plan.Planned;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -55,6 +62,26 @@ class MongoTargetIT {
 
         target.drop(live, before.get(staging));
         assertThat(target.collections(db::equals)).doesNotContainKey(live);
+    }
+
+    @Test
+    void aLoadIsRefusedIfAPrimaryCannotOpenItsFiles() {
+        Name name = create(new Name("files", "orders"), false, false);
+        OpenFiles files = new OpenFiles(hosts);
+
+        files.requireRoomFor(List.of(withIndexes(name, 64)));
+
+        assertThatThrownBy(() -> files.requireRoomFor(List.of(withIndexes(name, Integer.MAX_VALUE))))
+                .isInstanceOf(Refused.class)
+                .hasMessageContainingAll("a load needs 2147483848 more", "raise mongod's limit on open files");
+    }
+
+    private static Planned withIndexes(Name name, int count) {
+        List<BsonDocument> indexes = Collections.nCopies(count, new BsonDocument());
+        return new Planned(
+                name,
+                new CollectionAt(name.db(), name.collection(), new BsonDocument(), indexes, null, List.of()),
+                List.of());
     }
 
     private static Name create(Name name, boolean sharded, boolean series) {
