@@ -50,13 +50,23 @@ final class FreshViews implements Route {
     }
 
     @Override
+    public void requireStagingIntact(Crew crew) {
+        run(current -> current.requireStagingIntact(crew));
+    }
+
+    @Override
+    public boolean mayWrapOplog() {
+        return call(Route::mayWrapOplog);
+    }
+
+    @Override
     public void change(Crew crew, ClusterTime blockedAt) {
         run(current -> current.change(crew, blockedAt));
     }
 
     @Override
-    public Optional<List<Swap>> replan(Crew crew, ClusterTime frozenAt) {
-        return call(current -> current.replan(crew, frozenAt));
+    public Optional<List<Swap>> replan(Crew crew) {
+        return call(current -> current.replan(crew));
     }
 
     @Override

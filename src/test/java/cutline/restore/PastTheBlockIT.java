@@ -3,24 +3,37 @@ package cutline.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoCollection;
 import cutline.base.ClusterTime;
+import cutline.bson.Fields;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.Child;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Sandbox;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client that passes the write block, as root does, changes a definition late in the switch, or writes to staging. */
 class PastTheBlockIT {
     @RegisterExtension
     static final Lab LAB = new Lab();
+
+    private static final Map<String, UUID> UUIDS = new HashMap<>();
 
     private static Sandbox sandbox;
     private static Restoring cluster;
@@ -28,7 +41,8 @@ class PastTheBlockIT {
 
     @BeforeAll
     static void start() {
-        sandbox = LAB.sandbox(ClusterSpec.sharded(1).members(1).testCommands());
+        sandbox = LAB.sandbox(
+                ClusterSpec.sharded(1).members(1).testCommands().oplogMb(8).mongodArguments("--syncdelay=1"));
         cluster = new Restoring(sandbox);
         run("shop", "{insert: 'notes', documents: [{_id: 1}]}");
         run("shop", "{createIndexes: 'notes', indexes: [{key: {at: 1}, name: 'at'}]}");
@@ -36,9 +50,15 @@ class PastTheBlockIT {
         run("shop", "{create: 'visits', timeseries: {timeField: 't', metaField: 'm'}}");
         run("shop", "{create: 'open', viewOn: 'notes', pipeline: [], collation: {locale: 'fr'}}");
         run("shop", "{insert: 'system.js', documents: [{_id: 'one', value: 1}]}");
+        run("shop", "{create: 'recent', capped: true, size: 4096, max: 5}");
+        run("admin", "{shardCollection: 'shop.orders', key: {a: 1}}");
+        run("shop", "{createIndexes: 'orders', indexes: [{key: {a: 1, b: 1}, name: 'wider'}]}");
         sandbox.init();
         sandbox.cli().json("backup");
         good = cluster.remember();
+        List.of("notes", "recent", "system.buckets.visits")
+                .forEach(name ->
+                        UUIDS.put(name.replace("system.buckets.", ""), new Rewinding(sandbox, "shop").uuid(name)));
     }
 
     @ParameterizedTest
@@ -53,6 +73,7 @@ class PastTheBlockIT {
             load   | shop.visits    | createIndexes: 'visits', indexes: [{key: {t: 1}, name: 'ttl', \
                                           expireAfterSeconds: 5, partialFilterExpression: {m: 1}}]
             load   | shop.system.js | delete: 'system.js', deletes: [{q: {}, limit: 0}]
+            load   | shop.orders    | refineCollectionShardKey: 'shop.orders', key: {a: 1, b: 1}
             """)
     void theRestoreFailsAndAnotherRepairsIt(String method, String name, String command) {
         // The expiry of 'sessions' is the last thing that the switch sets.
@@ -65,10 +86,12 @@ class PastTheBlockIT {
         Cli.Running restore = sandbox.cli().start(restore(method, good));
         run("admin", "{waitForFailPoint: 'failCommand', timesEntered: %d, maxTimeMS: 90000}".formatted(hits + 1));
 
-        Menagerie.run(
-                sandbox.cluster().shard(0).primary().client(),
-                "shop",
-                "{%s, mayBypassWriteBlocking: true}".formatted(command));
+        String passing = "{%s, mayBypassWriteBlocking: true}".formatted(command);
+        if (command.startsWith("refineCollectionShardKey")) {
+            run("admin", passing);
+        } else {
+            Menagerie.run(shard(), "shop", passing);
+        }
         Cli.Result failed = restore.await();
         Cli.Result repair = sandbox.cli().run(restore(method, good));
 
@@ -78,36 +101,200 @@ class PastTheBlockIT {
         cluster.assertHolds(good);
     }
 
-    @Test
-    void aWriteToStagingWhileARewindRewritesFailsIt() {
-        run("depot", "{insert: 'kept', documents: [{_id: 1}]}");
-        run("depot", "{insert: 'dropped', documents: [{_id: 1}]}");
-        Snapshot whole = cluster.remember();
-        run("depot", "{insert: 'kept', documents: [{_id: 2}]}");
-        run("depot", "{drop: 'dropped'}");
-        MongoClient shard = sandbox.cluster().shard(0).primary().client();
-        String trap = "{configureFailPoint: 'failCommand', mode: {times: 1}, data: {failCommands: ['delete'],"
-                + " namespace: 'depot.kept', blockConnection: true, blockTimeMS: 4000}}";
-        long hits = Menagerie.run(shard, "admin", trap).getNumber("count").longValue();
-        Cli.Running restore = sandbox.cli().start(restore("rewind", whole));
-        Menagerie.run(
-                shard,
-                "admin",
-                "{waitForFailPoint: 'failCommand', timesEntered: %d, maxTimeMS: 90000}".formatted(hits + 1));
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            router      | notes  | an insert        | insert: '@', documents: [{_id: 2}, {_id: 3}]
+            router      | visits | an insert        | insert: '@', documents: [{t: {$date: 0}}]
+            shard       | notes  | an update        | update: '@', updates: [{q: {}, u: {replaced: true}}]
+            transaction | notes  | a delete         | delete: '@', deletes: [{q: {}, limit: 0}]
+            router      | notes  | its index at     | collMod: '@', index: {name: 'at', hidden: true}
+            shard       | notes  | its index more   | createIndexes: '@', indexes: [{key: {more: 1}, name: 'more'}]
+            admin       | notes  | its shard key    | shardCollection: 'shop.@', key: {_id: 1}
+            """)
+    void aChangeToVerifiedStagingFailsALoadCleanly(String via, String name, String reason, String template) {
+        Snapshot before = cluster.judge().now();
+        Cli.Running restore;
+        try (Trap block = Trap.on(cluster.client(), "setUserWriteBlockMode")) {
+            restore = cluster.start(good);
+            block.awaitHits(1);
+            String command = "{" + template.replace("@", stagingOf(name)) + "}";
+            switch (via) {
+                case "router" -> run("shop", command);
+                case "admin" -> run("admin", command);
+                case "shard" -> Menagerie.run(shard(), "shop", command);
+                default -> inTransaction(command);
+            }
+        }
 
-        String staging = Iterables.find(
-                shard.getDatabase("depot").listCollectionNames(), name -> name.startsWith("cutline.staging."));
-        Menagerie.run(
-                shard,
-                "depot",
-                "{insert: '%s', documents: [{_id: 2}], mayBypassWriteBlocking: true}".formatted(staging));
+        assertFailsCleanly(restore, before, "the staging copy of shop." + name, reason);
+    }
+
+    @Test
+    void anOptionThatIsChangedBeforeTheFillFailsALoadCleanly() {
+        Snapshot before = cluster.judge().now();
+        Child holder = sandbox.agent(sandbox.cluster().shard(0).primary());
+        holder.pause();
+        Cli.Running restore = cluster.start(good);
+
+        run("shop", "{collMod: '%s', validator: {a: 1}}".formatted(stagingOf("notes")));
+        holder.resume();
+
+        assertFailsCleanly(restore, before, "the staging copy of shop.notes", "its option validator");
+    }
+
+    @Test
+    void aWriteIsFoundWhileAnotherCollectionIsStillBeingFilled() {
+        Snapshot before = cluster.judge().now();
+        try (Trap cap = Trap.on(shard(), "collMod")) {
+            Cli.Running restore = cluster.start(good);
+            // Enough tries for the holder to give up once, so that a successor inherits the verified collections.
+            cap.awaitHits(14);
+
+            run("shop", "{update: '%s', updates: [{q: {}, u: {$set: {n: 1}}}]}".formatted(stagingOf("notes")));
+
+            assertFailsCleanly(restore, before, "the staging copy of shop.notes", "an update");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNewLeaderVerifiesAgainWhatTheOplogHasLost(boolean written) {
+        Snapshot before = cluster.judge().now();
+        Child leader = sandbox.agent(sandbox.cluster().groups().getFirst().primary());
+        Cli.Running restore;
+        try (Trap block = Trap.on(cluster.client(), "setUserWriteBlockMode")) {
+            restore = cluster.start(good);
+            block.awaitHits(1);
+            leader.kill();
+            if (written) {
+                run("shop", "{update: '%s', updates: [{q: {}, u: {$set: {n: 1}}}]}".formatted(stagingOf("notes")));
+            }
+            wrapOplog();
+            Menagerie.run(shard(), "admin", "{replSetStepDown: 1, force: true}");
+        }
+        leader.start();
+
+        if (written) {
+            assertFailsCleanly(restore, before, "the staging copy of shop.notes differs");
+        } else {
+            restore.await().succeeded();
+            cluster.assertHolds(good);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"setUserWriteBlockMode,", "renameCollection,shop"})
+    void aStaleHolderThatRepeatsTheWorkRaisesNoAlarm(String heldAt, String only) {
+        Cli.Running restore;
+        try (Trap trap = Trap.on(cluster.client(), heldAt)) {
+            restore = only == null ? cluster.start(good) : cluster.start(good, "--only", only);
+            trap.awaitHits(1);
+
+            String notes = stagingOf("notes");
+            List.of(
+                            "{insert: '%s', documents: [{_id: 1}]}".formatted(notes),
+                            "{createIndexes: '%s', indexes: [{key: {at: 1}, name: 'at'}]}".formatted(notes),
+                            "{collMod: '%s', cappedSize: 4096, cappedMax: 5}".formatted(stagingOf("recent")))
+                    .forEach(command -> Menagerie.run(shard(), "shop", command));
+        }
+
+        restore.await().succeeded();
+        cluster.assertHolds(good);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{delete: '@', deletes: [{q: {}, limit: 0}]}", "{collMod: '@', validator: {a: 1}}"})
+    void aChangeToStagingJustBeforeAPartialSwitchFailsIt(String template) {
+        Cli.Running restore;
+        try (Trap rename = Trap.on(cluster.client(), "renameCollection")) {
+            restore = cluster.start(good, "--only", "shop.notes");
+            rename.awaitHits(1);
+            run("shop", template.replace("@", stagingOf("notes")));
+        }
+        Cli.Result failed = restore.await();
+        Cli.Result repair = cluster.attempt(good, "--only", "shop.notes");
+
+        assertThat(failed.status()).as(failed.toString()).isOne();
+        assertThat(failed.json().getString("reason")).contains("changed a staging collection", "mixed state");
+        repair.succeeded();
+        cluster.assertHolds(good);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"depot,false,an insert", "store,true,differs from the backup"})
+    void aWriteToStagingWhileARewindRewritesFailsIt(String db, boolean wrapped, String reason) {
+        run(db, "{insert: 'kept', documents: [{_id: 1}]}");
+        run(db, "{insert: 'dropped', documents: [{_id: 1}]}");
+        Snapshot whole = cluster.remember();
+        run(db, "{insert: 'kept', documents: [{_id: 2}]}");
+        run(db, "{drop: 'dropped'}");
+        Cli.Running restore;
+        try (Trap rewrite = Trap.on(shard(), "delete", "namespace: '%s.kept'".formatted(db))) {
+            restore = sandbox.cli().start(restore("rewind", whole));
+            rewrite.awaitHits(1);
+
+            String staging = Iterables.find(names(db), name -> name.startsWith("cutline.staging."));
+            Menagerie.run(
+                    shard(),
+                    db,
+                    "{insert: '%s', documents: [{_id: 2}], mayBypassWriteBlocking: true}".formatted(staging));
+            if (wrapped) {
+                wrapOplog();
+            }
+        }
         Cli.Result failed = restore.await();
         Cli.Result repair = sandbox.cli().run(restore("rewind", whole));
 
         assertThat(failed.status()).as(failed.toString()).isOne();
-        assertThat(failed.json().getString("reason")).contains("past the write block", staging, "mixed state");
+        assertThat(failed.json().getString("reason"))
+                .contains("the staging copy of " + db + ".dropped", reason, "mixed state");
         repair.succeeded();
         cluster.assertHolds(whole);
+        run(db, "{dropDatabase: 1}");
+    }
+
+    private static void inTransaction(String command) {
+        try (ClientSession session = cluster.client().startSession()) {
+            session.withTransaction(
+                    () -> cluster.client().getDatabase("shop").runCommand(session, BsonDocument.parse(command)));
+        }
+    }
+
+    /** Writes what no restore or log keeps, until the shard's oplog has lost all that it holds now. */
+    private static void wrapOplog() {
+        MongoCollection<BsonDocument> oplog = Menagerie.collection(shard(), "local", "oplog.rs");
+        BsonDocument last = oplog.find().sort(Fields.of("$natural", -1)).first();
+        Await.until("the oplog to wrap", () -> {
+            Menagerie.run(shard(), "admin", "{appendOplogNote: 1, data: {pad: '%s'}}".formatted("x".repeat(200_000)));
+            return oplog.find().first().getTimestamp("ts").compareTo(last.getTimestamp("ts")) > 0;
+        });
+    }
+
+    private static void assertFailsCleanly(Cli.Running restore, Snapshot before, String... reasons) {
+        Cli.Result failed = restore.await();
+        assertThat(failed.status()).as(failed.toString()).isOne();
+        assertThat(failed.json().getString("reason")).contains(reasons).contains("No live data was changed");
+        Await.until(
+                "the staging collections to go", () -> !names("shop").toString().contains("cutline.staging"));
+        cluster.assertHolds(before);
+    }
+
+    /** A staging name ends in the UUID that its collection had in the backup. */
+    private static String stagingOf(String name) {
+        String ending = UUIDS.get(name).toString();
+        return Await.value(
+                "staging",
+                () -> names("shop").stream()
+                        .filter(each -> each.startsWith("cutline.staging.") && each.endsWith(ending))
+                        .findAny());
+    }
+
+    private static List<String> names(String db) {
+        return shard().getDatabase(db).listCollectionNames().into(new ArrayList<>());
+    }
+
+    private static MongoClient shard() {
+        return sandbox.cluster().shard(0).primary().client();
     }
 
     private static String[] restore(String method, Snapshot to) {

@@ -3,6 +3,8 @@ package cutline.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.mongodb.client.ClientSession;
+import com.mongodb.client.MongoClient;
 import cutline.base.ClusterTime;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
@@ -12,7 +14,10 @@ import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Sandbox;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.bson.BsonDocument;
+import org.bson.Document;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,6 +41,10 @@ class UnfinishedRestoreIT {
         run("admin", "{shardCollection: 'shop.visits', key: {m: 1}, timeseries: {timeField: 't', metaField: 'm'}}");
         run("shop", "{createIndexes: 'orders', indexes: [{key: {at: 1}, name: 'ttl', expireAfterSeconds: 60}]}");
         Menagerie.insert(cluster.client(), "shop", "orders", 100, i -> "{_id: %d}".formatted(i));
+        run("admin", "{enableSharding: 'left', primaryShard: 'shard0'}");
+        run("admin", "{enableSharding: 'right', primaryShard: 'shard1'}");
+        List.of("left", "right")
+                .forEach(db -> Menagerie.insert(cluster.client(), db, "notes", 3, "{_id: %d}"::formatted));
         sandbox.init();
         sandbox.cli().json("backup");
         good = cluster.remember();
@@ -105,6 +114,36 @@ class UnfinishedRestoreIT {
     }
 
     @Test
+    void aTransactionOnStagingThatIsPreparedBeforeTheReadBackFailsTheRestore() {
+        MongoClient coordinator = sandbox.cluster().shard(0).primary().client();
+        MongoClient filled = sandbox.cluster().shard(1).primary().client();
+        Child worker = sandbox.agent(sandbox.cluster().shard(1).primary());
+        worker.pause();
+        Cli.Running restore = cluster.start(good, "--only", "right", "--no-undo");
+        String staging = Await.value(
+                "staging",
+                () -> filled.getDatabase("right").listCollectionNames().into(new ArrayList<>()).stream()
+                        .filter(name -> name.startsWith("cutline.staging."))
+                        .findAny());
+        String hang = "{configureFailPoint: 'hangBeforeWritingDecision', mode: '%s'}";
+        Menagerie.run(coordinator, "admin", hang.formatted("alwaysOn"));
+        CompletableFuture<?> committed = CompletableFuture.runAsync(() -> touchLeftAndInsertInto(staging));
+        Await.until(
+                "the prepared transaction", () -> isRunning(filled, "{'transaction.timePreparedMicros': {$gt: 0}}"));
+
+        worker.resume();
+        Await.until(
+                "the restore to wait for it",
+                () -> isRunning(filled, "{$or: [{prepareReadConflicts: {$gt: 0}}, {waitingForLock: true}]}"));
+        Menagerie.run(coordinator, "admin", hang.formatted("off"));
+        committed.join();
+
+        assertThat(restore.await().status()).isEqualTo(1);
+        assertThat(restore.await().json().getString("reason"))
+                .contains("the staging copy of right.notes", "No live data was changed");
+    }
+
+    @Test
     void theOperatorsOwnWriteBlockStays() {
         run("admin", "{setUserWriteBlockMode: 1, global: true}");
 
@@ -113,6 +152,25 @@ class UnfinishedRestoreIT {
         assertThatThrownBy(UnfinishedRestoreIT::write).hasMessageContaining("User writes blocked");
         run("admin", "{setUserWriteBlockMode: 1, global: false}");
         cluster.assertHolds(good);
+    }
+
+    private static void touchLeftAndInsertInto(String staging) {
+        MongoClient client = cluster.client();
+        try (ClientSession session = client.startSession()) {
+            session.startTransaction();
+            client.getDatabase("left").getCollection("notes").insertOne(session, new Document());
+            client.getDatabase("right").getCollection(staging).insertOne(session, new Document());
+            session.commitTransaction();
+        }
+    }
+
+    private static boolean isRunning(MongoClient member, String operation) {
+        String list = "{aggregate: 1, pipeline: [{$currentOp: {idleSessions: true}}, {$match: %s}], cursor: {}}"
+                .formatted(operation);
+        return !Menagerie.run(member, "admin", list)
+                .getDocument("cursor")
+                .getArray("firstBatch")
+                .isEmpty();
     }
 
     private static void failOnRouter(String mode, String data) {

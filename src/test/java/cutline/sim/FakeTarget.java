@@ -76,8 +76,8 @@ record FakeTarget(World world, SimProcess process, String restore) implements Ta
     }
 
     @Override
-    public boolean logsBackTo(ClusterTime time) {
-        return true;
+    public Optional<String> stagingChangeSince(ClusterTime time, Set<UUID> collections) {
+        throw new UnsupportedOperationException("every simulated restore blocks writes");
     }
 
     @Override

@@ -70,6 +70,11 @@ final class Batches implements Cursor<List<byte[]>> {
         return position;
     }
 
+    /** The start of the next part, once this one has been read. */
+    Open nextPart() {
+        return new Open(position.collection(), position.part() + 1, null, position.fingerprint(), false);
+    }
+
     @Override
     public void close() {
         cursor.close();

@@ -1,6 +1,7 @@
 package cutline.restore.load;
 
 import com.google.common.collect.Lists;
+import cutline.base.ClusterTime;
 import cutline.base.Parallel;
 import cutline.bson.Fingerprint;
 import cutline.past.CollectionAt;
@@ -18,37 +19,35 @@ import org.bson.BsonDocument;
 final class CollectionFill {
     private final Assignment job;
     private final StagingCopy copy;
+    private final Shared shared;
     private final FillTracker tracker;
-    private final Throttle throttle;
-    private final Turns turns;
     private final Size size;
     private final CollectionAt source;
     private final List<Part> parts;
     private final Indexes indexes;
     private final List<BsonDocument> specs;
 
-    CollectionFill(Assignment job, StagingCopy copy, FillTracker tracker, Throttle throttle, Turns turns, Size size) {
-        this.job = job;
+    /** What all of a group's fills use together. */
+    record Shared(FillTracker tracker, Throttle throttle, Turns turns, Watch watch, int buildsAtOnce) {}
+
+    CollectionFill(StagingCopy copy, Size size, Shared shared) {
+        this.job = copy.job();
         this.copy = copy;
-        this.tracker = tracker;
-        this.throttle = throttle;
-        this.turns = turns;
+        this.shared = shared;
+        this.tracker = shared.tracker();
         this.size = size;
         this.source = copy.planned().source();
-        this.parts = job.blueprint().partsFor(copy.planned(), job.shard());
+        this.parts = copy.parts();
         this.indexes = copy.indexes();
         this.specs = Indexes.specsOf(source);
     }
 
-    void run(Open from) {
+    /** Returns the position after the last document. */
+    Open run(Open from) {
         boolean indexed = !from.inserted() && indexesComeFirst();
-        Open position = from.inserted() ? from : turns.fill(size, () -> insertAll(from, indexed));
-        turns.finish(size, () -> finish(position.fingerprint(), indexed));
-        tracker.verified(
-                position,
-                parts.stream()
-                        .mapToLong(part -> FillProgress.mark(copy.uuid(), part))
-                        .sum());
+        Open position = from.inserted() ? from : shared.turns().fill(size, () -> insertAll(from, indexed));
+        shared.turns().finish(size, () -> finish(position.fingerprint(), indexed));
+        return position;
     }
 
     private Open insertAll(Open from, boolean indexesFirst) {
@@ -97,23 +96,25 @@ final class CollectionFill {
                         .addBytesRead(batch.stream()
                                 .mapToLong(document -> document.length)
                                 .sum());
-                pipeline.add(throttle.admit(batch, () -> copy.insert(batch, parts.size() > 1)), batches.position());
+                pipeline.add(
+                        shared.throttle().admit(batch, () -> copy.insert(batch, parts.size() > 1)), batches.position());
             }
             pipeline.drain();
-            return new Open(
-                    from.collection(), from.part() + 1, null, batches.position().fingerprint(), false);
+            return batches.nextPart();
         }
     }
 
     /** One build uses one core, so the indexes are shared among several, and the documents are read back meanwhile. */
     private void finish(Fingerprint expected, boolean indexed) {
         copy.restoreCap();
+        ClusterTime full = copy.group().awaitMajority();
+        shared.watch().begin(copy, full);
         List<Runnable> steps = new ArrayList<>();
-        steps.add(() ->
-                LargeDocuments.runInTurnIf(size.goesAlone(), job.hold()::progressed, () -> copy.verify(expected)));
+        steps.add(() -> LargeDocuments.runInTurnIf(
+                size.goesAlone(), job.hold()::progressed, () -> copy.verify(expected, full)));
         if (!indexed) {
             job.hold().note("building indexes and verifying");
-            int perBuild = Math.max(1, Math.ceilDiv(specs.size(), indexes.buildsAtOnce()));
+            int perBuild = Math.max(1, Math.ceilDiv(specs.size(), shared.buildsAtOnce()));
             Lists.partition(specs, perBuild).forEach(some -> steps.add(() -> indexes.build(some)));
         }
         Parallel.forEach(steps.size(), steps, Runnable::run);

@@ -1,6 +1,7 @@
 package cutline.restore.load;
 
 import com.google.common.hash.Hashing;
+import cutline.base.ClusterTime;
 import cutline.bson.Fingerprint;
 import cutline.past.CollectionAt.Part;
 import cutline.restore.plan.Planned;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param verified the sum of {@link #mark} over the parts that are verified and indexed
  * @param bytes of the verified collections
  * @param first see {@link FillOrder}
+ * @param swept null if nothing shows that the verified collections have stayed so
  */
 public record FillProgress(
         int next,
@@ -27,8 +29,13 @@ public record FillProgress(
         long counted,
         long verified,
         long bytes,
-        @Nullable List<Integer> first) {
-    static final FillProgress START = new FillProgress(0, List.of(), false, 0, 0, 0, null);
+        @Nullable List<Integer> first,
+        @Nullable Swept swept) {
+    /** No client has changed a collection that counts as verified on {@code shard}, up to {@code to}; see {@link Watch}. */
+    public record Swept(String shard, ClusterTime to) {}
+
+    static final FillProgress START =
+            new FillProgress(0, List.of(), false, 0, 0, 0, null, new Swept("", ClusterTime.MIN));
 
     /**
      * A collection under way. A majority holds everything up to this point.

@@ -1,7 +1,9 @@
 package cutline.restore.load;
 
 import cutline.base.Clock;
+import cutline.base.ClusterTime;
 import cutline.restore.load.FillProgress.Open;
+import cutline.restore.load.FillProgress.Swept;
 import cutline.restore.steps.Shift;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -11,6 +13,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Hands a group's collections out to its threads, and saves their {@link FillProgress} about once a second. */
 final class FillTracker {
@@ -27,6 +31,7 @@ final class FillTracker {
     private long verified;
     private long verifiedBytes;
     private long expectedBytes;
+    private @Nullable Swept swept;
     private Duration lastSaved;
     private boolean savedAsInserted;
 
@@ -41,6 +46,7 @@ final class FillTracker {
         this.counted = saved.counted();
         this.verified = saved.verified();
         this.verifiedBytes = saved.bytes();
+        this.swept = saved.swept();
         this.lastSaved = clock.uptime();
         saved.open().forEach(position -> open.put(position.collection(), position));
     }
@@ -51,6 +57,18 @@ final class FillTracker {
         if (next == 0) {
             order = FillOrder.largestFirst(sizes);
         }
+    }
+
+    /** The collections that earlier holders have verified. Ask before the first {@link #take}. */
+    synchronized List<Integer> alreadyVerified() {
+        return IntStream.range(0, next)
+                .mapToObj(order::at)
+                .filter(collection -> !open.containsKey(collection))
+                .toList();
+    }
+
+    synchronized @Nullable ClusterTime sweptTo() {
+        return swept == null ? null : swept.to();
     }
 
     /** What a predecessor left comes first. */
@@ -76,6 +94,12 @@ final class FillTracker {
         reached(position);
     }
 
+    /** Call it before {@link #verified}, so that no saved sweep is older than a verified collection's inserts. */
+    synchronized void swept(@Nullable Swept latest) {
+        swept = latest;
+        saveIfDue();
+    }
+
     synchronized void verified(Open position, long marks) {
         open.remove(position.collection());
         verified += marks;
@@ -87,7 +111,14 @@ final class FillTracker {
         savedAsInserted = allInserted();
         report();
         shift.save(new FillProgress(
-                next, List.copyOf(open.values()), savedAsInserted, counted, verified, verifiedBytes, order.first()));
+                next,
+                List.copyOf(open.values()),
+                savedAsInserted,
+                counted,
+                verified,
+                verifiedBytes,
+                order.first(),
+                swept));
         lastSaved = clock.uptime();
     }
 

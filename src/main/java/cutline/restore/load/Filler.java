@@ -1,21 +1,29 @@
 package cutline.restore.load;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import cutline.base.ClusterTime;
 import cutline.base.Parallel;
-import cutline.past.ClusterAt;
-import cutline.past.CollectionAt.Part;
+import cutline.restore.load.CollectionFill.Shared;
 import cutline.restore.load.FillProgress.Open;
+import cutline.restore.load.FillProgress.Swept;
 import cutline.restore.load.Turns.Size;
-import cutline.restore.plan.Name;
 import cutline.restore.plan.Planned;
 import cutline.restore.steps.Shift;
 import cutline.restore.target.Assignment;
-import cutline.restore.target.Catalog;
 import cutline.restore.target.Endpoint;
+import cutline.restore.target.Indexes;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.UUID;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /**
  * One group's part of the fill: several collections at a time and the largest first, so that their index builds, which use
@@ -23,10 +31,15 @@ import java.util.UUID;
  */
 final class Filler {
     private static final int COLLECTIONS_AT_ONCE = 16;
+    private static final Size NOTHING = new Size(0, false);
+
+    private record Finished(StagingCopy copy, Open position) {}
 
     private final Assignment job;
     private final List<Planned> collections;
     private final FillTracker tracker;
+    private final Queue<Finished> unswept = new ConcurrentLinkedQueue<>();
+    private final CountDownLatch filling = new CountDownLatch(COLLECTIONS_AT_ONCE);
 
     Filler(Assignment job, List<Planned> collections, Shift shift) {
         this.job = job;
@@ -37,39 +50,68 @@ final class Filler {
     void run() {
         boolean holdsData = job.blueprint().placement().targets().contains(job.shard());
         Endpoint group = new Endpoint(job.site().place().primary(), job.hold()::progressed);
-        // Only ever by staging name: the UUID outlives the rename, and would lead a stale holder to the live
-        // collection.
-        Map<Name, UUID> here = holdsData
-                ? Catalog.read(group, job.blueprint().scope()::touches).collections()
-                : Map.of();
+        Map<Integer, StagingCopy> copies = holdsData ? StagingCopy.on(job, job.shard(), group, collections) : Map.of();
         job.hold().note("filling");
-        List<Size> sizes =
-                job.hold().waiting(() -> Parallel.map(COLLECTIONS_AT_ONCE, collections, each -> size(each, here)));
+        List<Size> sizes = Parallel.map(
+                COLLECTIONS_AT_ONCE,
+                IntStream.range(0, collections.size()).boxed().toList(),
+                number -> Optional.ofNullable(copies.get(number))
+                        .map(StagingCopy::size)
+                        .orElse(NOTHING));
         tracker.expect(sizes.stream().map(Size::bytes).toList());
-        Throttle throttle = new Throttle(job, group, "filling");
-        Turns turns = new Turns();
-        Parallel.forEach(COLLECTIONS_AT_ONCE, Collections.nCopies(COLLECTIONS_AT_ONCE, here), _ -> {
-            for (Optional<Open> next = tracker.take(); next.isPresent(); next = tracker.take()) {
-                Planned collection = collections.get(next.get().collection());
-                UUID uuid = here.get(collection.staging(job.operation()));
-                if (uuid == null) {
-                    tracker.verified(next.get(), 0);
-                } else {
-                    Size size = sizes.get(next.get().collection());
-                    new CollectionFill(
-                                    job, new StagingCopy(job, group, collection, uuid), tracker, throttle, turns, size)
-                            .run(next.get());
-                }
-            }
-        });
+        List<StagingCopy> verified = tracker.alreadyVerified().stream()
+                .map(copies::get)
+                .filter(Objects::nonNull)
+                .toList();
+        Watch watch = new Watch(group, verified, tracker.sweptTo());
+        Shared shared = new Shared(
+                tracker, new Throttle(job, group, "filling"), new Turns(), watch, Indexes.buildsAtOnce(group));
+
+        List<Runnable> threads = new ArrayList<>();
+        threads.add(() -> sweepUntilFilled(watch));
+        threads.addAll(Collections.nCopies(COLLECTIONS_AT_ONCE, () -> fillInTurn(copies, sizes, shared)));
+        Parallel.forEach(threads.size(), threads, Runnable::run);
         tracker.save();
     }
 
-    private Size size(Planned collection, Map<Name, UUID> here) {
-        ClusterAt past = job.blueprint().past();
-        List<Part> parts = here.containsKey(collection.staging(job.operation()))
-                ? job.blueprint().partsFor(collection, job.shard())
-                : List.of();
-        return new Size(parts.stream().mapToLong(past::estimateBytes).sum(), past.hasLargeDocuments(parts));
+    private void fillInTurn(Map<Integer, StagingCopy> copies, List<Size> sizes, Shared shared) {
+        for (Optional<Open> next = tracker.take(); next.isPresent(); next = tracker.take()) {
+            Open from = next.get();
+            StagingCopy copy = copies.get(from.collection());
+            if (copy == null) {
+                tracker.verified(from, 0);
+            } else {
+                unswept.add(
+                        new Finished(copy, new CollectionFill(copy, sizes.get(from.collection()), shared).run(from)));
+            }
+        }
+        filling.countDown();
+    }
+
+    /** A copy counts as verified only after a sweep, so that one saved time can stand for them all. */
+    private void sweepUntilFilled(Watch watch) {
+        boolean filled;
+        do {
+            filled = awaitFilled();
+            List<Finished> finished = Lists.newArrayList(Iterables.consumingIterable(unswept));
+            watch.sweep(Lists.transform(finished, Finished::copy));
+            ClusterTime sweptTo = watch.sweptTo();
+            tracker.swept(sweptTo == null ? null : new Swept(job.shard(), sweptTo));
+            finished.forEach(each -> tracker.verified(each.position(), marks(each.copy())));
+        } while (!filled);
+    }
+
+    private boolean awaitFilled() {
+        try {
+            return filling.await(Watch.SWEEP_EVERY.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (InterruptedException e) {
+            throw Parallel.cancelled();
+        }
+    }
+
+    private static long marks(StagingCopy copy) {
+        return copy.parts().stream()
+                .mapToLong(part -> FillProgress.mark(copy.uuid(), part))
+                .sum();
     }
 }

@@ -20,12 +20,14 @@ public final class LoadRoute implements Route {
     private final Assignment job;
     private final Scope scope;
     private final Staging staging;
+    private final Guard guard;
     private final Furnishing furnishing;
 
     public LoadRoute(Assignment job) {
         this.job = job;
         this.scope = job.request().scope();
         this.staging = new Staging(job, "fill", job.blueprint().collections());
+        this.guard = new Guard(job);
         this.furnishing = new Furnishing(job);
     }
 
@@ -45,6 +47,11 @@ public final class LoadRoute implements Route {
         Map<Name, UUID> live = job.target().collections(scope::touches);
         return Swap.replacing(
                 Maps.filterKeys(live, name -> name.ordinary() && scope.covers(name)), staging.built(crew, live));
+    }
+
+    @Override
+    public void requireStagingIntact(Crew crew) {
+        guard.requireIntact(crew, List.of(staging));
     }
 
     @Override

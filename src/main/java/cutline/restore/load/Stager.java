@@ -46,9 +46,13 @@ final class Stager {
         this.prefix = Name.stagingPrefix(job.operation());
     }
 
-    void stage(List<Planned> collections) {
+    /** {@code present} is what an earlier leader has already created. */
+    void stage(List<Planned> collections, Set<Name> present) {
         new Furnishing(job).createDatabases();
-        new OpenFiles(hosts).requireRoomFor(unstaged(collections));
+        new OpenFiles(hosts)
+                .requireRoomFor(collections.stream()
+                        .filter(collection -> !present.contains(collection.staging(job.operation())))
+                        .toList());
         List<String> shards = collections.stream()
                 .flatMap(collection -> collection.ranges().stream())
                 .map(Chunk::shard)
@@ -61,14 +65,6 @@ final class Stager {
     /** The zones are needed only while collections are sharded. */
     void removeZones() {
         zones.removeStaging(zone -> zone.collection().startsWith(prefix));
-    }
-
-    private List<Planned> unstaged(List<Planned> collections) {
-        Set<Name> present =
-                job.target().collections(job.blueprint().scope()::touches).keySet();
-        return collections.stream()
-                .filter(collection -> !present.contains(collection.staging(job.operation())))
-                .toList();
     }
 
     private void stage(Planned collection) {

@@ -1,5 +1,6 @@
 package cutline.restore.load;
 
+import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
@@ -11,10 +12,13 @@ import cutline.restore.steps.Ending;
 import cutline.restore.steps.Shift;
 import cutline.restore.steps.Swap;
 import cutline.restore.target.Assignment;
+import cutline.restore.target.Endpoint;
 import cutline.restore.target.Hosts;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 
 /**
@@ -29,8 +33,7 @@ public record Staging(Assignment job, String task, List<Planned> collections) {
         Stager stager = new Stager(job);
         if (!crew.hasStarted(task)) {
             job.hold().note("creating staging collections");
-            Ending.discardLeftovers(job.target(), job.operation(), crew);
-            stager.stage(collections);
+            stager.stage(collections, Ending.discardLeftovers(job.target(), job.operation(), crew));
         }
         crew.start(task);
         stager.removeZones();
@@ -59,6 +62,21 @@ public record Staging(Assignment job, String task, List<Planned> collections) {
     /** For every group's holder, when it is given {@link #task}. */
     public void fill(Shift shift) {
         new Filler(job, collections, shift).run();
+    }
+
+    /** For the leader, after {@link #build}: one for each group, which goes on where its holder left off. */
+    List<Watch> watches(Crew crew) {
+        Map<String, ClusterTime> sweptTo = new HashMap<>();
+        progress(crew).stream()
+                .flatMap(progress -> Stream.ofNullable(progress.swept()))
+                .forEach(swept -> sweptTo.put(swept.shard(), swept.to()));
+        return Parallel.map(Hosts.SIDE_BY_SIDE, job.blueprint().placement().targets(), shard -> {
+            Endpoint group = job.hosts().shard(shard);
+            return new Watch(
+                    group,
+                    List.copyOf(StagingCopy.on(job, shard, group, collections).values()),
+                    sweptTo.get(shard));
+        });
     }
 
     private Swap.Staged staged(Planned collection, Map<Name, UUID> live) {

@@ -1,22 +1,34 @@
 package cutline.restore.load;
 
 import com.google.common.collect.Lists;
+import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Refused;
 import cutline.bson.Fields;
 import cutline.bson.Fingerprint;
 import cutline.mongo.ErrorCodes;
+import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
+import cutline.past.CollectionAt.Part;
+import cutline.restore.load.FillProgress.Open;
+import cutline.restore.load.Turns.Size;
 import cutline.restore.plan.Name;
 import cutline.restore.plan.Planned;
+import cutline.restore.steps.Switch;
 import cutline.restore.target.Assignment;
+import cutline.restore.target.Catalog;
+import cutline.restore.target.Definitions;
 import cutline.restore.target.Endpoint;
+import cutline.restore.target.Expiry;
 import cutline.restore.target.Indexes;
 import cutline.restore.target.InsertOptions;
 import cutline.restore.target.Rejected;
+import cutline.run.LargeDocuments;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import org.bson.BsonArray;
@@ -29,8 +41,36 @@ import org.bson.RawBsonDocument;
  * One staging collection on one group. Every command carries its UUID, so the server refuses them all once it has been
  * renamed or dropped. Until then a stale holder can only insert what its successor would.
  */
-record StagingCopy(Assignment job, Endpoint group, Planned planned, UUID uuid) {
+record StagingCopy(Assignment job, String shard, Endpoint group, Planned planned, UUID uuid) {
     private static final long READ_BYTES = 4 << 20;
+
+    /** Those of {@code collections} that {@code group} holds, by their number. */
+    static Map<Integer, StagingCopy> on(Assignment job, String shard, Endpoint group, List<Planned> collections) {
+        // Only ever by staging name: the UUID outlives the rename, and would lead a stale holder to the live
+        // collection.
+        Map<Name, UUID> here =
+                Catalog.read(group, job.blueprint().scope()::touches).collections();
+        Map<Integer, StagingCopy> copies = new HashMap<>();
+        for (int number = 0; number < collections.size(); number++) {
+            UUID uuid = here.get(collections.get(number).staging(job.operation()));
+            if (uuid != null) {
+                copies.put(number, new StagingCopy(job, shard, group, collections.get(number), uuid));
+            }
+        }
+        return copies;
+    }
+
+    List<Part> parts() {
+        return job.blueprint().partsFor(planned, shard);
+    }
+
+    Size size() {
+        ClusterAt past = job.blueprint().past();
+        List<Part> parts = parts();
+        return job.hold()
+                .waiting(() ->
+                        new Size(parts.stream().mapToLong(past::estimateBytes).sum(), past.hasLargeDocuments(parts)));
+    }
 
     Indexes indexes() {
         return new Indexes(group, name(), uuid);
@@ -63,11 +103,14 @@ record StagingCopy(Assignment job, Endpoint group, Planned planned, UUID uuid) {
         }
     }
 
-    /** Reads everything back in storage order. {@code dbHash} would block writes to the live database meanwhile. */
-    void verify(Fingerprint expected) {
+    /**
+     * Reads everything back in storage order, with all that was written up to {@code since}. {@code dbHash} would block writes
+     * to the live database meanwhile.
+     */
+    void verify(Fingerprint expected, ClusterTime since) {
+        awaitPreparedWrites(expected, since);
         long batchSize = Math.max(1, READ_BYTES / Math.max(1, expected.bytes() / Math.max(1, expected.documents())));
-        BsonDocument find =
-                command("find").append("hint", Fields.of("$natural", 1)).append("batchSize", new BsonInt64(batchSize));
+        BsonDocument find = findAll().append("batchSize", new BsonInt64(batchSize));
         Fingerprint found =
                 Fingerprint.of(visitor -> group.scan(name().db(), find, visitor), source().keepsInsertionOrder());
         if (!found.equals(expected)) {
@@ -75,6 +118,66 @@ record StagingCopy(Assignment job, Endpoint group, Planned planned, UUID uuid) {
                     + found.documents() + " documents of " + found.bytes() + " bytes, and should hold "
                     + expected.documents() + " of " + expected.bytes());
         }
+    }
+
+    /** For a holder that did not fill it, and so has to fold it first. */
+    void verifyAgainstBackup(ClusterTime since, Turns turns) {
+        Size size = size();
+        requireDefinition();
+        turns.finish(
+                size,
+                () -> LargeDocuments.runInTurnIf(
+                        size.goesAlone(),
+                        job.hold()::progressed,
+                        () -> verify(job.hold().waiting(this::fold), since)));
+    }
+
+    /** Fails unless it has the options and indexes that a finished copy should have. */
+    void requireDefinition() {
+        BsonDocument wanted = source().options().clone();
+        wanted.remove(Expiry.SECONDS);
+        BsonDocument listed =
+                Catalog.options(group, name(), uuid).orElseThrow(() -> changed("it was dropped or renamed"));
+        Definitions.differentOption(wanted, listed)
+                .map(option -> "its option " + option)
+                .or(() -> Definitions.differentIndex(
+                                Indexes.specsOf(source()), indexes().list())
+                        .map(index -> "its index " + index))
+                .ifPresent(change -> {
+                    throw changed(change);
+                });
+    }
+
+    Failure changed(String how) {
+        return Switch.changedInStaging(name(), planned.name(), how);
+    }
+
+    /**
+     * A transaction's writes are logged when it is prepared, and seen only when it commits. Only a cursor's first batch waits
+     * for that, so this one skips over the whole collection.
+     */
+    private void awaitPreparedWrites(Fingerprint expected, ClusterTime since) {
+        BsonDocument find = findAll();
+        find.putAll(Fields.of(
+                "skip", expected.documents(),
+                "limit", 1,
+                "readConcern", Fields.of("level", "local", "afterClusterTime", since.bson())));
+        group.all(name().db(), find);
+    }
+
+    private Fingerprint fold() {
+        Open position = Open.start(0);
+        for (Part part : parts()) {
+            try (Batches batches = Batches.of(job.blueprint().past(), source(), part, position)) {
+                batches.forEachRemaining(_ -> {});
+                position = batches.nextPart();
+            }
+        }
+        return position.fingerprint();
+    }
+
+    private BsonDocument findAll() {
+        return command("find").append("hint", Fields.of("$natural", 1));
     }
 
     private BsonDocument send(BsonDocument insert) {

@@ -5,6 +5,7 @@ import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Units;
 import cutline.control.Operation;
+import cutline.restore.load.Guard;
 import cutline.restore.plan.Name;
 import cutline.restore.plan.Scope;
 import cutline.restore.steps.Crew;
@@ -25,7 +26,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -42,6 +42,7 @@ public final class RewindRoute implements Route {
     private final Outlook outlook;
     private final Stagings stagings;
     private final ShardWork work;
+    private final Guard guard;
     private final Furnishing furnishing;
     private final List<String> remarks = new ArrayList<>();
 
@@ -52,6 +53,7 @@ public final class RewindRoute implements Route {
         this.outlook = new Outlook(job);
         this.stagings = new Stagings(job, orders, outlook);
         this.work = new ShardWork(job, orders, outlook);
+        this.guard = new Guard(job);
         this.furnishing = new Furnishing(job);
     }
 
@@ -78,27 +80,28 @@ public final class RewindRoute implements Route {
     }
 
     @Override
+    public void requireStagingIntact(Crew crew) {
+        guard.requireIntact(crew, stagings.through(rounds(crew).current()));
+    }
+
+    @Override
+    public boolean mayWrapOplog() {
+        return true;
+    }
+
+    @Override
     public void change(Crew crew, ClusterTime blockedAt) {
-        rounds(crew).run();
+        guard.keepUpDuring(crew, stagings.through(Task.FIRST_BLOCKED_ROUND), rounds(crew)::run);
         furnishing.vacate(crew);
     }
 
     @Override
-    public Optional<List<Swap>> replan(Crew crew, ClusterTime frozenAt) {
+    public Optional<List<Swap>> replan(Crew crew) {
         int last = rounds(crew).current();
         if (IntStream.rangeClosed(Task.FIRST_BLOCKED_ROUND + 1, last)
                 .mapToObj(Task.FILL::in)
                 .noneMatch(crew::hasStarted)) {
             return Optional.empty();
-        }
-        if (blocksWrites() && job.target().logsBackTo(frozenAt)) {
-            // The switch will look for writes to staging only from the new plan on.
-            List<Swap.Staged> early =
-                    built(crew, Task.FIRST_BLOCKED_ROUND, job.target().collections(scope::touches));
-            Switch.requireNoWrites(
-                    job.target(),
-                    frozenAt,
-                    early.stream().map(Swap.Staged::uuid).collect(Collectors.toSet()));
         }
         return Optional.of(swaps(crew, last));
     }

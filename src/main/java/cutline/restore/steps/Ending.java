@@ -1,5 +1,6 @@
 package cutline.restore.steps;
 
+import com.google.common.collect.Maps;
 import cutline.base.Failure;
 import cutline.base.Records;
 import cutline.base.Refused;
@@ -14,10 +15,12 @@ import cutline.restore.plan.Placement;
 import cutline.restore.plan.Request;
 import cutline.store.StoreUnavailable;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 
@@ -158,10 +161,13 @@ public final class Ending {
         discard(target, name -> name.visible().collection().startsWith(prefix));
     }
 
-    /** Drops other restores' staging. Each goes only if this leader still led after it was listed, so none is a later one's. */
-    public static void discardLeftovers(Target target, String operation, Crew crew) {
+    /**
+     * Drops other restores' staging, and returns this one's. Each goes only if this leader still led after it was listed, so
+     * none is a later one's.
+     */
+    public static Set<Name> discardLeftovers(Target target, String operation, Crew crew) {
         String own = Name.stagingPrefix(operation);
-        discard(target, name -> {
+        return discard(target, name -> {
             boolean foreign = !name.visible().collection().startsWith(own);
             if (foreign) {
                 crew.check();
@@ -170,13 +176,17 @@ public final class Ending {
         });
     }
 
-    /** Drops the staging collections that pass {@code unwanted}, and whatever goes with them. */
-    private static void discard(Target target, Predicate<Name> unwanted) {
-        List<Map.Entry<Name, UUID>> staged = target.collections(db -> true).entrySet().stream()
-                .filter(collection -> collection.getKey().inStaging() && unwanted.test(collection.getKey()))
+    /** Drops the staging collections that pass {@code unwanted}, and whatever goes with them. Returns the others. */
+    private static Set<Name> discard(Target target, Predicate<Name> unwanted) {
+        Map<Name, UUID> staged = Maps.filterKeys(target.collections(db -> true), Name::inStaging);
+        List<Map.Entry<Name, UUID>> doomed = staged.entrySet().stream()
+                .filter(collection -> unwanted.test(collection.getKey()))
                 .toList();
-        Switch.each(target, staged, collection -> target.drop(collection.getKey(), collection.getValue()));
+        Switch.each(target, doomed, collection -> target.drop(collection.getKey(), collection.getValue()));
         target.clearStagingTraces(unwanted);
+        Set<Name> left = new HashSet<>(staged.keySet());
+        doomed.forEach(collection -> left.remove(collection.getKey()));
+        return left;
     }
 
     private Result result(State state, State.Verdict verdict) {

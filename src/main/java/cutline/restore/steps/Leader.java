@@ -80,6 +80,8 @@ public final class Leader {
             Ending.discardLeftovers(target, state().operation(), crew);
         }
         route.prepare(crew);
+        // Only what comes after this is left to search while writes are blocked.
+        route.requireStagingIntact(crew);
         if (wantsUndo() && route.blocksWrites()) {
             // A log that is behind catches up now, and not while writes are blocked.
             history.awaitRestorable(state().operation(), history.justLoggedOr(target.now()), hold);
@@ -129,19 +131,24 @@ public final class Leader {
         State.Frozen frozen = Objects.requireNonNull(state().frozen());
         Optional<List<Swap>> replanned = durably(() -> {
             route.change(crew, blockedAt());
-            return route.replan(crew, frozen.at());
+            return route.replan(crew);
         });
-        // A rewind's own writes can wrap the oplog, in which the switch must find all that came after this time.
-        boolean wrapped = state().request().method() == Request.Method.REWIND && !target.logsBackTo(frozen.at());
         State.Frozen plan =
                 replanned.map(swaps -> freeze(swaps, frozen.undoable())).orElse(frozen);
-        ClusterTime since = wrapped ? target.now() : plan.at();
+        ClusterTime since = replanned.isEmpty() && route.mayWrapOplog() ? stagingIntactAt() : plan.at();
         leadership.advance(state -> state.changing(plan).switching(since));
     }
 
     private State.Frozen freeze(List<Swap> swaps, boolean undoable) {
         int pages = new FrozenPlans(control).save(state(), swaps);
-        return new State.Frozen(hold.token(), pages, target.now(), undoable);
+        return new State.Frozen(hold.token(), pages, stagingIntactAt(), undoable);
+    }
+
+    /** The switch must find in the oplogs all that came after this time. */
+    private ClusterTime stagingIntactAt() {
+        ClusterTime now = target.now();
+        route.requireStagingIntact(crew);
+        return now;
     }
 
     private void switchOver() {
@@ -160,6 +167,8 @@ public final class Leader {
         if (route.blocksWrites()) {
             swaps.requireNames();
             swaps.requireNoWrites(frozen);
+        } else {
+            swaps.requireNoWritesToStaging(frozen);
         }
         return cleanAt;
     }

@@ -22,11 +22,19 @@ public interface Route {
      */
     List<Swap> plan(Crew crew, ClusterTime blockedAt);
 
+    /** Fails if a client has changed, before the call, what is staged. The leader calls it after several of the steps. */
+    default void requireStagingIntact(Crew crew) {}
+
+    /** Whether {@link #change} can write so much that an oplog loses what came before. */
+    default boolean mayWrapOplog() {
+        return false;
+    }
+
     /** Live changes that come before the swaps. The cluster is marked dirty. */
     void change(Crew crew, ClusterTime blockedAt);
 
-    /** The plan that replaces the one frozen at {@code frozenAt}, if {@link #change} has had to stage more. */
-    default Optional<List<Swap>> replan(Crew crew, ClusterTime frozenAt) {
+    /** The plan that replaces the frozen one, if {@link #change} has had to stage more. */
+    default Optional<List<Swap>> replan(Crew crew) {
         return Optional.empty();
     }
 

@@ -46,7 +46,7 @@ public record State(
     /**
      * Where {@link FrozenPlans} keeps the swaps.
      *
-     * @param at no staging collection had its live name yet
+     * @param at every staging collection was as verified, and none had its live name yet
      * @param undoable whether the state at {@link Block#at} can be restored
      */
     public record Frozen(long token, int pages, ClusterTime at, boolean undoable) {}

@@ -3,6 +3,7 @@ package cutline.restore.steps;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Parallel;
+import cutline.oplog.Namespaces;
 import cutline.restore.plan.Name;
 import cutline.restore.plan.Scope;
 import java.util.HashMap;
@@ -17,6 +18,8 @@ import java.util.stream.Collectors;
 
 /** Carries out a frozen plan, and proves that it stands. Any number of leaders may run it at once, or late. */
 public record Switch(Target target, Scope scope, List<Swap> swaps) {
+    private static final String LEAVE_STAGING = "; no client may write to " + Namespaces.STAGING_PREFIX + "*";
+
     /** Drops come first: a time series and a collection of the same name cannot exist side by side. */
     void perform() {
         each(target, swaps.stream().filter(swap -> swap.incoming() == null).toList(), this::apply);
@@ -41,12 +44,19 @@ public record Switch(Target target, Scope scope, List<Swap> swaps) {
     }
 
     void requireNoWrites(State.Frozen frozen) {
-        Set<UUID> switchedIn = swaps.stream()
-                .filter(swap -> swap.staging() != null && swap.staging().inStaging())
-                .map(swap -> Objects.requireNonNull(swap.incoming()))
-                .collect(Collectors.toSet());
+        Set<UUID> switchedIn = switchedIn();
         if (!switchedIn.isEmpty()) {
             requireNoWrites(target, frozen.at(), switchedIn);
+        }
+    }
+
+    /** For a switch without the block, where clients may write to a collection as soon as it has its live name. */
+    void requireNoWritesToStaging(State.Frozen frozen) {
+        Set<UUID> switchedIn = switchedIn();
+        if (!switchedIn.isEmpty()) {
+            target.stagingChangeSince(frozen.at(), switchedIn).ifPresent(write -> {
+                throw new Failure("a client changed a staging collection (" + write + ")" + LEAVE_STAGING);
+            });
         }
     }
 
@@ -62,12 +72,24 @@ public record Switch(Target target, Scope scope, List<Swap> swaps) {
                 + "); stop the clients that log in with the root or restore role");
     }
 
+    public static Failure changedInStaging(Name staging, Name live, String change) {
+        return new Failure("a client changed " + staging.visible() + ", the staging copy of " + live.visible() + " ("
+                + change + ")" + LEAVE_STAGING);
+    }
+
     static <T> void each(Target target, List<T> items, Consumer<T> command) {
         if (target.parallelism() == 1) {
             items.forEach(command);
         } else {
             Parallel.forEach(target.parallelism(), items, command);
         }
+    }
+
+    private Set<UUID> switchedIn() {
+        return swaps.stream()
+                .filter(swap -> swap.staging() != null && swap.staging().inStaging())
+                .map(swap -> Objects.requireNonNull(swap.incoming()))
+                .collect(Collectors.toSet());
     }
 
     private void apply(Swap swap) {

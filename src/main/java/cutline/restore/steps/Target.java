@@ -41,8 +41,8 @@ public interface Target {
     /** Describes a write to a document or an index of one of {@code collections} after {@code time}, if there was one. */
     Optional<String> writeSince(ClusterTime time, Set<UUID> collections);
 
-    /** Whether the oplog of every data group's primary still holds all that came after {@code time}. */
-    boolean logsBackTo(ClusterTime time);
+    /** Describes a change after {@code time} that one of {@code collections} had under its staging name, if there was one. */
+    Optional<String> stagingChangeSince(ClusterTime time, Set<UUID> collections);
 
     /** Removes what is left of staging once its collections are gone, for the names that pass {@code staging}. */
     void clearStagingTraces(Predicate<Name> staging);

@@ -7,9 +7,11 @@ import cutline.oplog.Namespaces;
 import cutline.restore.plan.Name;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Predicate;
+import org.bson.BsonBinary;
 import org.bson.BsonDocument;
 
 /**
@@ -39,9 +41,17 @@ public record Catalog(Map<Name, UUID> collections, Map<Name, BsonDocument> views
     }
 
     public static boolean holds(Endpoint endpoint, Name name, UUID uuid) {
-        Catalog catalog = new Catalog(new TreeMap<>(), new TreeMap<>());
-        catalog.add(list(endpoint, name.db(), Fields.of("name", name.collection())));
-        return uuid.equals(catalog.collections.get(name));
+        return options(endpoint, name, uuid).isPresent();
+    }
+
+    /** Empty unless {@code name} is {@code uuid}. */
+    public static Optional<BsonDocument> options(Endpoint endpoint, Name name, UUID uuid) {
+        return list(endpoint, name.db(), Fields.of("name", name.collection())).stream()
+                .map(Listed::entry)
+                .filter(entry ->
+                        new BsonBinary(uuid).equals(entry.getDocument("info").get("uuid")))
+                .map(entry -> entry.getDocument("options"))
+                .findAny();
     }
 
     private static List<Listed> list(Endpoint endpoint, String db, BsonDocument filter) {

@@ -9,6 +9,7 @@ import com.mongodb.WriteConcern;
 import com.mongodb.client.ClientSession;
 import com.mongodb.connection.ServerDescription;
 import com.mongodb.connection.TopologyVersion;
+import cutline.base.ClusterTime;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
@@ -97,9 +98,9 @@ public final class Endpoint {
         return write(db, copy(command).append("writeConcern", MAJORITY), Set.of());
     }
 
-    /** Returns once a majority of the group holds all that its primary held at the call. */
-    public void awaitMajority() {
-        configure(Server.ADMIN, NoOp.command());
+    /** Returns once a majority of the group holds all that its primary held at the call, with a time after all that. */
+    public ClusterTime awaitMajority() {
+        return ClusterTime.of(configure(Server.ADMIN, NoOp.command()).getTimestamp("operationTime"));
     }
 
     /** Starts a transaction that commits at majority. */

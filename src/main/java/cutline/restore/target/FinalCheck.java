@@ -2,10 +2,7 @@ package cutline.restore.target;
 
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
-import cutline.bson.Fields;
-import cutline.past.CollectionAt.Sharding;
 import cutline.restore.plan.Blueprint;
-import cutline.restore.plan.Name;
 import cutline.restore.plan.Planned;
 import cutline.restore.steps.Switch;
 import java.util.HashMap;
@@ -84,22 +81,8 @@ public final class FinalCheck {
     }
 
     private Optional<String> changedShardKey() {
-        Map<Name, List<String>> keys = new HashMap<>();
-        for (BsonDocument sharded : hosts.config("collections", Fields.of("unsplittable", Fields.of("$ne", true)))) {
-            keys.put(
-                    Name.parse(Fields.text(sharded, "_id")),
-                    List.copyOf(sharded.getDocument("key").keySet()));
-        }
-        return blueprint.collections().stream()
-                .filter(planned -> !keys.getOrDefault(planned.name(), List.of()).equals(keyFields(planned)))
-                .findFirst()
+        return new ShardKeys(hosts)
+                .firstChanged(blueprint.collections(), Planned::name)
                 .map(planned -> "a change to the shard key of " + planned.name().visible());
-    }
-
-    private static List<String> keyFields(Planned planned) {
-        Sharding sharding = planned.source().sharding();
-        return sharding != null && planned.isSharded()
-                ? List.copyOf(sharding.key().keySet())
-                : List.of();
     }
 }

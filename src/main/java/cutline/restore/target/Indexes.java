@@ -55,7 +55,7 @@ public record Indexes(Endpoint group, Name name, UUID uuid) {
     }
 
     /** How many builds the server runs side by side. A role made by version 0.1.0 may not ask. */
-    public int buildsAtOnce() {
+    public static int buildsAtOnce(Endpoint group) {
         BsonDocument reply = Fields.of(BUILDS_PARAMETER, USUAL_BUILDS);
         Rejected.unless(
                 () -> reply.putAll(group.run(Server.ADMIN, Fields.of("getParameter", 1, BUILDS_PARAMETER, 1))),
@@ -112,7 +112,7 @@ public record Indexes(Endpoint group, Name name, UUID uuid) {
         return copy;
     }
 
-    private List<BsonDocument> list() {
+    public List<BsonDocument> list() {
         return group.all(name.db(), Fields.of("listIndexes", name.collection())).stream()
                 .filter(Indexes::isSecondary)
                 .toList();

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +74,6 @@ public record MongoTarget(Hosts hosts) implements Target {
 
     @Override
     public void awaitMajority() {
-
         Parallel.forEach(Hosts.SIDE_BY_SIDE, hosts.allGroups(), Endpoint::awaitMajority);
     }
 
@@ -122,19 +122,12 @@ public record MongoTarget(Hosts hosts) implements Target {
 
     @Override
     public Optional<String> writeSince(ClusterTime time, Set<UUID> collections) {
-        return Parallel.map(
-                        Hosts.SIDE_BY_SIDE,
-                        hosts.dataGroups(),
-                        group -> OplogWrites.first(new OplogSince(hosts, group, time), collections))
-                .stream()
-                .flatMap(Optional::stream)
-                .findFirst();
+        return searchOplogs(time, oplog -> OplogWrites.first(oplog, collections));
     }
 
     @Override
-    public boolean logsBackTo(ClusterTime time) {
-        return Parallel.map(Hosts.SIDE_BY_SIDE, hosts.dataGroups(), OplogSince::startOf).stream()
-                .noneMatch(start -> start.isAfter(time));
+    public Optional<String> stagingChangeSince(ClusterTime time, Set<UUID> collections) {
+        return searchOplogs(time, oplog -> OplogWrites.firstInStaging(oplog, collections));
     }
 
     @Override
@@ -147,6 +140,16 @@ public record MongoTarget(Hosts hosts) implements Target {
             }
         }
         new Zones(hosts).removeStaging(staging);
+    }
+
+    private Optional<String> searchOplogs(ClusterTime since, Function<OplogSince, Optional<String>> search) {
+        return Parallel.map(
+                        Hosts.SIDE_BY_SIDE,
+                        hosts.dataGroups(),
+                        group -> search.apply(new OplogSince(hosts, group, since)))
+                .stream()
+                .flatMap(Optional::stream)
+                .findFirst();
     }
 
     /**

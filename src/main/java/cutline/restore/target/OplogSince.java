@@ -14,8 +14,8 @@ import org.slf4j.LoggerFactory;
 /** A group's whole oplog after one time. A primary that was synced since lacks its start, which a peer then supplies. */
 record OplogSince(Hosts hosts, Endpoint primary, ClusterTime time) {
     private static final Logger LOG = LoggerFactory.getLogger(OplogSince.class);
-    private static final String LOCAL = "local";
-    private static final String OPLOG = "oplog.rs";
+    static final String LOCAL = "local";
+    static final String OPLOG = "oplog.rs";
     private static final int PEER_CATCHES_UP_MILLIS = 10_000;
 
     static ClusterTime timeOf(BsonDocument entry) {

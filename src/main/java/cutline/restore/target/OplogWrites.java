@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.BsonRegularExpression;
 
@@ -16,26 +17,41 @@ final class OplogWrites {
     private static final List<String> INDEX_COMMANDS =
             List.of("createIndexes", "startIndexBuild", "commitIndexBuild", "dropIndexes");
 
+    /** A stale holder sets a cap once more, and the server logs that although nothing changes. */
+    private static final BsonDocument SAME_CAP = BsonDocument.parse("""
+            {'o.cappedSize': {$exists: true}, $expr: {$and: [
+                {$eq: ['$o.cappedSize', '$o2.collectionOptions_old.size']},
+                {$eq: [{$ifNull: ['$o.cappedMax', '$o2.collectionOptions_old.max']}, '$o2.collectionOptions_old.max']},
+                {$setIsSubset: [
+                    {$map: {input: {$objectToArray: '$o'}, in: '$$this.k'}}, ['collMod', 'cappedSize', 'cappedMax']]}]}}""");
+
     private OplogWrites() {}
 
     /** Describes the first write to the documents or indexes of {@code collections}, migrations aside. */
     static Optional<String> first(OplogSince oplog, Set<UUID> collections) {
-        BsonDocument write = Fields.of(
-                "op", new BsonRegularExpression("^[iud]$"),
-                "ui", Fields.of("$in", collections),
-                "fromMigrate", Fields.of("$ne", true));
+        BsonDocument write = writeTo(collections);
         List<BsonDocument> ofIndexes = INDEX_COMMANDS.stream()
                 .map(command -> Fields.of("o." + command, Fields.of("$exists", true)))
                 .toList();
         BsonDocument indexChange =
                 Fields.of("ui", Fields.of("$in", collections), "op", "c", "$or", ofIndexes, "$nor", builtLast());
-        BsonDocument filter = Fields.of(
-                "fromMigrate", Fields.of("$ne", true),
-                "$or", List.of(write, indexChange, Fields.of("o.applyOps", Fields.of("$elemMatch", write))));
-        BsonDocument names = Fields.of("ts", 1, "ns", 1, "o.applyOps.ns", 1);
-        return oplog.find(filter, names, 1).stream()
-                .findFirst()
-                .map(entry -> "a write to " + namespace(entry) + " at " + OplogSince.timeOf(entry));
+        return firstOf(oplog, write, indexChange);
+    }
+
+    /** Describes the first change of any kind that {@code collections} had before they were renamed into place. */
+    static Optional<String> firstInStaging(OplogSince oplog, Set<UUID> collections) {
+        BsonRegularExpression staging = new BsonRegularExpression(Pattern.quote(Namespaces.STAGING_PREFIX));
+        List<BsonDocument> naming = Stream.concat(
+                        INDEX_COMMANDS.stream().map(command -> "o." + command),
+                        Stream.of("o.collMod", "o.to", "o2.shardCollection", "o2.refineCollectionShardKey"))
+                .map(field -> Fields.of(field, staging))
+                .toList();
+        BsonDocument command = Fields.of(
+                "ui", Fields.of("$in", collections),
+                "op", Fields.of("$in", List.of("c", "n")),
+                "$or", naming,
+                "$nor", List.of(SAME_CAP));
+        return firstOf(oplog, writeTo(collections).append("ns", staging), command);
     }
 
     /** The commands that {@link #first} passes over, because the restore sends their like: it is for the caller to judge them. */
@@ -43,8 +59,29 @@ final class OplogWrites {
         List<BsonDocument> kinds = new ArrayList<>(builtLast());
         kinds.add(Fields.of("o.collMod", Fields.of("$exists", true)));
         BsonDocument filter = Fields.of(
-                "op", "c", "ui", Fields.of("$in", collections), "fromMigrate", Fields.of("$ne", true), "$or", kinds);
+                "op", "c",
+                "ui", Fields.of("$in", collections),
+                "fromMigrate", Fields.of("$ne", true),
+                "$or", kinds,
+                "$nor", List.of(SAME_CAP));
         return oplog.find(filter, Fields.of("ts", 1, "ui", 1, "o", 1), 0);
+    }
+
+    private static BsonDocument writeTo(Set<UUID> collections) {
+        return Fields.of(
+                "op", new BsonRegularExpression("^[iud]$"),
+                "ui", Fields.of("$in", collections),
+                "fromMigrate", Fields.of("$ne", true));
+    }
+
+    private static Optional<String> firstOf(OplogSince oplog, BsonDocument write, BsonDocument command) {
+        BsonDocument filter = Fields.of(
+                "fromMigrate", Fields.of("$ne", true),
+                "$or", List.of(write, command, Fields.of("o.applyOps", Fields.of("$elemMatch", write))));
+        BsonDocument names = Fields.of("ts", 1, "ns", 1, "o.applyOps.ns", 1);
+        return oplog.find(filter, names, 1).stream()
+                .findFirst()
+                .map(entry -> "a write to " + namespace(entry) + " at " + OplogSince.timeOf(entry));
     }
 
     /** The one kind of index that the restore itself builds during the switch; see {@link Expiry#isBuiltLast}. */

@@ -1,0 +1,81 @@
+package cutline.restore.load;
+
+import cutline.base.Parallel;
+import cutline.restore.plan.Planned;
+import cutline.restore.steps.Crew;
+import cutline.restore.steps.Switch;
+import cutline.restore.target.Assignment;
+import cutline.restore.target.Hosts;
+import cutline.restore.target.ShardKeys;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The leader's watch over staging, from where each group's holder left off until the switch. What it keeps only saves time: a
+ * successor starts from the holders' saved progress again.
+ */
+public final class Guard {
+    private static final Logger LOG = LoggerFactory.getLogger(Guard.class);
+
+    private final Assignment job;
+    private final Map<String, List<Watch>> watchesByTask = new HashMap<>();
+    private final Turns turns = new Turns();
+
+    public Guard(Assignment job) {
+        this.job = job;
+    }
+
+    /** Fails if a client has changed one of {@code built} before the call. */
+    public void requireIntact(Crew crew, List<Staging> built) {
+        if (built.isEmpty()) {
+            return;
+        }
+        Parallel.forEach(Hosts.SIDE_BY_SIDE, watches(crew, built), watch -> {
+            watch.sweep(List.of());
+            if (watch.sweptTo() == null) {
+                job.hold().note("verifying staging again, as an oplog has wrapped");
+                watch.verifyAgain(turns);
+            }
+        });
+        List<Planned> collections = built.stream()
+                .flatMap(staging -> staging.collections().stream())
+                .toList();
+        new ShardKeys(job.hosts())
+                .firstChanged(collections, collection -> collection.staging(job.operation()))
+                .ifPresent(collection -> {
+                    throw Switch.changedInStaging(
+                            collection.staging(job.operation()), collection.name(), "its shard key");
+                });
+    }
+
+    /** Keeps up with the oplogs while {@code work} may wrap them. Call {@link #requireIntact} afterwards for the result. */
+    public void keepUpDuring(Crew crew, List<Staging> built, Runnable work) {
+        List<Watch> watches = watches(crew, built);
+        Thread sweeper = Thread.startVirtualThread(() -> keepUp(watches));
+        try {
+            work.run();
+        } finally {
+            sweeper.interrupt();
+        }
+    }
+
+    private void keepUp(List<Watch> watches) {
+        while (!watches.isEmpty() && !Thread.currentThread().isInterrupted()) {
+            try {
+                job.site().clock().sleep(Watch.SWEEP_EVERY);
+                Parallel.forEach(Hosts.SIDE_BY_SIDE, watches, watch -> watch.sweep(List.of()));
+            } catch (RuntimeException e) {
+                LOG.debug("a sweep of staging is left to the next one", e);
+            }
+        }
+    }
+
+    private List<Watch> watches(Crew crew, List<Staging> built) {
+        return built.stream()
+                .flatMap(staging -> watchesByTask.computeIfAbsent(staging.task(), _ -> staging.watches(crew)).stream())
+                .toList();
+    }
+}
