@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Editing {@code config.collections} is no documented way to stop migrations, so each version must show that it is one. */
 class BalancingIT {
     private static final int CONFLICTING_OPERATION = 117;
+    private static final int NOT_SHARDED = 118;
 
     @RegisterExtension
     static final Lab LAB = new Lab();
@@ -74,8 +75,16 @@ class BalancingIT {
             hosts.router().run("admin", Fields.of("moveCollection", name, "toShard", "shard0"));
             assertThat(owner(hosts, name)).isEqualTo("shard0");
 
+            BsonDocument reshard = Fields.of("reshardCollection", name, "key", Fields.of("other", 1));
+            assertThatThrownBy(() -> hosts.router().run("admin", reshard))
+                    .isInstanceOfSatisfying(
+                            Rejected.class, e -> assertThat(e.code()).isEqualTo(NOT_SHARDED));
+            assertThat(balancing.isPinned(name)).isTrue();
+
             hosts.router().run("admin", shard);
             assertThat(balancing.isPinned(name)).isFalse();
+            move(hosts, name);
+            assertThat(owner(hosts, name)).isEqualTo("shard1");
         }
     }
 
