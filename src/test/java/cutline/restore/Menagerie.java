@@ -130,6 +130,8 @@ final class Menagerie {
                   {key: {s: 'hashed'}, name: 'hash', hidden: true},
                   {key: {s: 1}, name: 'german', collation: {locale: 'de'}},
                   {key: {d: 1}, name: 'becoming_unique'},
+                  {key: {t: 'hashed'}, name: 'hashed_ttl', expireAfterSeconds: 3600},
+                  {key: {t: -1}, name: 'odd_ttl', expireAfterSeconds: 0, hidden: true, partialFilterExpression: {d: 2}},
                   {key: {t: 1}, name: 'ttl', expireAfterSeconds: 3600}]}""");
         run("{collMod: 'indexed', index: {name: 'becoming_unique', prepareUnique: true}}");
     }

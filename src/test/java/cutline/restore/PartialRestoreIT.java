@@ -28,8 +28,10 @@ class PartialRestoreIT {
 
     @BeforeAll
     static void start() {
-        Sandbox sandbox = LAB.sandbox(
-                ClusterSpec.sharded(2).members(1).mongodArguments("--setParameter", "ttlMonitorSleepSecs=1"));
+        Sandbox sandbox = LAB.sandbox(ClusterSpec.sharded(2)
+                .members(1)
+                .testCommands()
+                .mongodArguments("--setParameter", "ttlMonitorSleepSecs=1"));
         sandbox.init();
         sandbox.cli().json("backup");
         cluster = new Restoring(sandbox);
@@ -116,6 +118,31 @@ class PartialRestoreIT {
     }
 
     @Test
+    void notEvenTheYearOneExpiresFromStaging() {
+        ttlMonitor(false);
+        insert("ancient", "sessions", 10, _ -> "{at: {$date: '0001-01-01T00:00:00Z'}}");
+        run("ancient", "{createIndexes: 'sessions', indexes: [{key: {at: 1}, name: 'at', expireAfterSeconds: 1}]}");
+        Snapshot good = cluster.remember();
+
+        Cli.Running restore;
+        try (Trap rename = Trap.on(cluster.client(), "renameCollection")) {
+            restore = cluster.start(good, "--only", "ancient");
+            rename.awaitHits(1);
+            long passes = ttlPasses();
+            ttlMonitor(true);
+            Await.until("a whole pass of the TTL monitor", () -> ttlPasses() > passes + 1);
+            ttlMonitor(false);
+        }
+
+        restore.await().succeeded();
+        assertThat(collection("ancient", "sessions").countDocuments()).isEqualTo(10);
+        ttlMonitor(true);
+        Await.until(
+                "the documents to expire",
+                () -> collection("ancient", "sessions").countDocuments() == 0);
+    }
+
+    @Test
     void keepsExpiryPausedUntilItIsResumed() {
         String now = "{$date: %d}".formatted(System.currentTimeMillis() - 60_000);
         insert("ttl", "sessions", 10, _ -> "{at: %s}".formatted(now));
@@ -185,6 +212,17 @@ class PartialRestoreIT {
                         shard.primary().client(),
                         "admin",
                         "{setParameter: 1, ttlMonitorEnabled: %b}".formatted(enabled)));
+    }
+
+    private static long ttlPasses() {
+        return cluster.sandbox().cluster().shards().stream()
+                .map(shard -> Menagerie.run(shard.primary().client(), "admin", "{serverStatus: 1}"))
+                .mapToLong(status -> status.getDocument("metrics")
+                        .getDocument("ttl")
+                        .getNumber("passes")
+                        .longValue())
+                .min()
+                .orElseThrow();
     }
 
     private static boolean isRestored(String namespace) {

@@ -39,7 +39,7 @@ final class CollectionFill {
         this.source = copy.planned().source();
         this.parts = copy.parts();
         this.indexes = copy.indexes();
-        this.specs = Indexes.specsOf(source);
+        this.specs = Indexes.stagingSpecsOf(source);
     }
 
     /** Returns the position after the last document. */

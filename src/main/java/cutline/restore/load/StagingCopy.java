@@ -141,7 +141,7 @@ record StagingCopy(Assignment job, String shard, Endpoint group, Planned planned
         Definitions.differentOption(wanted, listed)
                 .map(option -> "its option " + option)
                 .or(() -> Definitions.differentIndex(
-                                Indexes.specsOf(source()), indexes().list())
+                                Indexes.stagingSpecsOf(source()), indexes().list())
                         .map(index -> "its index " + index))
                 .ifPresent(change -> {
                     throw changed(change);

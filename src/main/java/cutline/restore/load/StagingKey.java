@@ -55,7 +55,7 @@ record StagingKey(CollectionAt source) {
     }
 
     private Optional<BsonDocument> supportingIndex() {
-        return Indexes.specsOf(source).stream()
+        return Indexes.stagingSpecsOf(source).stream()
                 .filter(this::supportsKey)
                 .min(Comparator.comparingInt(
                                 (BsonDocument spec) -> spec.getDocument("key").size())

@@ -24,7 +24,7 @@ import org.bson.BsonInt32;
 import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps restored documents from expiring: TTL indexes are built with a time of 68 years, and get their own at the end. */
+/** Keeps restored documents from expiring: TTL indexes have no time, or one of 68 years, and get their own at the end. */
 public final class Expiry {
     public static final String SECONDS = "expireAfterSeconds";
     private static final BsonInt32 NEVER = new BsonInt32(Integer.MAX_VALUE);
@@ -73,6 +73,18 @@ public final class Expiry {
 
     static BsonDocument held(BsonDocument indexSpec) {
         indexSpec.replace(SECONDS, NEVER);
+        return indexSpec;
+    }
+
+    /**
+     * Even a held index expires some dates, such as the year 1 that stands for none, and staging must lose nothing. So there it is a
+     * plain index, if {@code collMod} is sure to make a TTL index of it.
+     */
+    static BsonDocument staged(BsonDocument indexSpec, CollectionAt collection) {
+        BsonDocument key = indexSpec.getDocument("key");
+        if (key.size() == 1 && !key.containsKey("_id") && !collection.isCapped()) {
+            indexSpec.remove(SECONDS);
+        }
         return indexSpec;
     }
 

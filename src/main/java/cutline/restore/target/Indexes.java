@@ -36,6 +36,10 @@ public record Indexes(Endpoint group, Name name, UUID uuid) {
                 .toList();
     }
 
+    public static List<BsonDocument> stagingSpecsOf(CollectionAt source) {
+        return specsOf(source).stream().map(spec -> Expiry.staged(spec, source)).toList();
+    }
+
     /** Builds what is missing, and waits for any build that an earlier holder began. */
     public void build(List<BsonDocument> specs) {
         if (!specs.isEmpty()) {
