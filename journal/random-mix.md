@@ -52,7 +52,7 @@ alarm in them. Twelve further runs followed the first fixes: nine passed, and th
 | After a restore by files documents were missing, from collections that I took to have a TTL. Members restart in that route, and so lose the setting that had stopped expiry. | The test's mistake | That route runs on the other cluster, which starts with expiry off |
 | A rename across databases retries for ever if a `prepareUnique` index holds duplicates. | MongoDB 8.3.7 hangs | The deck steps round it |
 | The workload once put one `_id` on two shards, and a restore into a replica set was rightly refused. | The test's mistake | A write that reuses an id first looks for it on every shard, and such writes take turns |
-| A collection that was unsharded while its migrations were forbidden comes back without that ban. | A setting with no effect | On 8.0.23 and 8.3.7 `moveCollection` moves it all the same, `moveRange` refuses any unsharded collection, and `shardCollection` clears the ban. `BalancingIT` shows the first and last, and the judge no longer compares it |
+| A collection that was unsharded while its migrations were forbidden comes back without that ban. | A setting with no effect | On 8.0.23 and 8.3.7 `moveCollection` moves it all the same, `moveRange` refuses any unsharded collection, and `shardCollection` clears the ban. `BalancingIT` shows the first and last, and the judge lets that ban be lost, though not gained |
 | A 2dsphere index on 8.3 was restored where the judge expected none. 8.3.7 creates its version as a long, and a migration copies it as an int. The judge took the disagreement for a partial index. | The test's mistake | The judge compares that number by value, and expects an index to be left out only if a shard lacked it |
 | A client's retryable insert stopped an 8.0.23 shard on an invariant, in `LogRetryableApplyOpsForShardingHandler`. | MongoDB crashes | Not stepped round |
 

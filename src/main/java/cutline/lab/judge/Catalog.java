@@ -103,6 +103,8 @@ final class Catalog {
         BsonDocument placed = tracked.get(namespace(first));
         if (placed != null && !flag(placed, "unsplittable")) {
             facts.putAll(sharding(placed));
+        } else if (placed != null && !permitsMigrations(placed)) {
+            facts.put(Snapshot.IDLE_BAN, "forbidden");
         }
         return new Entry(
                 text(first, "db"),

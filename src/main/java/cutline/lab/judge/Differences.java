@@ -48,7 +48,8 @@ final class Differences {
     private static List<String> facts(Contents wanted, Contents found) {
         MapDifference<String, String> facts = Maps.difference(wanted.facts(), found.facts());
         List<String> texts = new ArrayList<>();
-        facts.entriesOnlyOnLeft().forEach((name, value) -> texts.add(name + " is missing: " + value));
+        Maps.filterKeys(facts.entriesOnlyOnLeft(), name -> !name.equals(Snapshot.IDLE_BAN))
+                .forEach((name, value) -> texts.add(name + " is missing: " + value));
         facts.entriesOnlyOnRight().forEach((name, value) -> texts.add(name + " should not exist: " + value));
         facts.entriesDiffering()
                 .forEach((name, values) ->

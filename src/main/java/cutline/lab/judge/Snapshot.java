@@ -20,12 +20,15 @@ public record Snapshot(BsonTimestamp time, Map<String, Contents> namespaces) {
     static final String SHARD_KEY = "shard key";
     static final String ZONES = "zones";
     static final String MIGRATIONS = "migrations";
+    /** It forbids nothing and {@code shardCollection} clears it, so it may be lost. It may not be gained. */
+    static final String IDLE_BAN = "migrations while unsharded";
+
     static final String BALANCING = "balancing";
     static final String INDEX = "index ";
     static final String DISPUTED = "not the same on all shards";
     static final String PARTIAL = DISPUTED + ", as some lack it";
 
-    private static final Set<String> SHARDING = Set.of(SHARD_KEY, ZONES, MIGRATIONS, BALANCING);
+    private static final Set<String> SHARDING = Set.of(SHARD_KEY, ZONES, MIGRATIONS, IDLE_BAN, BALANCING);
 
     /** One sentence for each way in which {@code actual} differs from this. Empty means equal. */
     public List<String> differencesTo(Snapshot actual) {
