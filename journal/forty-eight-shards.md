@@ -49,7 +49,8 @@ restore behind. We kept it.
 
 **`bytesRead` can fall short after a crash.** A backup whose every agent lost power reported 1.145 GB read of 1.181 GB. The count is saved
 with the lease every 2 s, and chunks are committed apart from it. To rule out lost data we loaded that backup and compared it with a load
-of an earlier time after the last write, which used the previous image and the log. They were equal.
+of an earlier time after the last write, which used the previous image and the log. They were equal. A successor now raises the count to what
+the chain holds. What a crashed holder read and never committed is recorded nowhere, so the bytes read twice remain a lower bound.
 
 ## Mistakes
 

@@ -3,6 +3,7 @@ package cutline.image;
 import cutline.base.ClusterTime;
 import cutline.chain.Chain;
 import cutline.chain.Link;
+import cutline.run.Key;
 import cutline.run.RunRef;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -67,6 +68,12 @@ final class Committed {
 
     synchronized long rawBytes() {
         return rawBytes;
+    }
+
+    /** The same, without the catalog. */
+    synchronized long documentBytes() {
+        return rawBytes
+                - runsOf(Key.CATALOG).stream().mapToLong(RunRef::rawBytes).sum();
     }
 
     synchronized long versions() {

@@ -63,6 +63,7 @@ public final class ImageCopy {
         ChainWriter<ImageState, Chunk> writer = hold.takeOver(chain);
         Base finished = writer.state().base();
         if (finished != null && finished.epoch() == request.epoch()) {
+            readCommitted(chain, writer, hold);
             return finished;
         }
         ImageCopy copy = new ImageCopy(site, hold, request, new RunReader(archive.store()), writer);
@@ -71,8 +72,16 @@ public final class ImageCopy {
         if (writer.state().epoch() != request.epoch()) {
             copy.storeCatalog();
         }
-        Committed committed = Committed.read(chain, writer.tail(), hold::progressed);
+        Committed committed = readCommitted(chain, writer, hold);
         return copy.finish(group, committed, copy.copyCollections(committed, release));
+    }
+
+    /** Also counts as read what a holder committed and then crashed before it had saved the count in its lease. */
+    private static Committed readCommitted(
+            Chain<ImageState, Chunk> chain, ChainWriter<ImageState, Chunk> writer, Hold hold) {
+        Committed committed = Committed.read(chain, writer.tail(), hold::progressed);
+        hold.addBytesRead(Math.max(0, committed.documentBytes() - hold.bytesRead()));
+        return committed;
     }
 
     private void storeCatalog() {

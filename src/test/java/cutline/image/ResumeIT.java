@@ -150,6 +150,23 @@ class ResumeIT {
         Truth.assertExact(primary, store, second);
     }
 
+    @Test
+    void whatACrashedHolderCommittedCountsAsRead() {
+        Data.load(parcels, COUNT, Data::orderedId, 1);
+        rig.copy(primary, new WatchedStore(), backup + "-undisturbed", 0);
+        long once = rig.bytesRead();
+
+        store.failFromUpload(5);
+        assertThatThrownBy(() -> rig.copyWithoutSaving(primary, store, backup, RATE))
+                .isInstanceOf(StoreUnavailable.class);
+        store.heal();
+        rig.copyWithoutSaving(primary, store, backup, 0);
+        assertThat(rig.bytesRead()).as("after a crash part-way").isEqualTo(once);
+
+        rig.copy(primary, store, backup, 0);
+        assertThat(rig.bytesRead()).as("after a crash at the end").isEqualTo(once);
+    }
+
     private void assertResumes(String label, IntFunction<Object> ids) {
         Data.load(parcels, COUNT, ids, 4);
         Base base = Data.during(random -> Data.change(parcels, COUNT, ids, random), () -> {

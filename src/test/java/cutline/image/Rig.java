@@ -7,6 +7,8 @@ import cutline.archive.Archive;
 import cutline.archive.Base;
 import cutline.base.Clock;
 import cutline.base.SystemClock;
+import cutline.control.Lease;
+import cutline.control.Progress;
 import cutline.job.Hold;
 import cutline.job.Site;
 import cutline.lab.sandbox.Node;
@@ -34,6 +36,21 @@ final class Rig implements AutoCloseable {
     }
 
     Base copy(Node node, ObjectStore store, String backup, long epoch, long bytesPerSecond) {
+        return copy(node, store, backup, epoch, bytesPerSecond, UnaryOperator.identity());
+    }
+
+    /** A turn that ends as in a crash: nothing that it counted reaches the lease. */
+    Base copyWithoutSaving(Node node, ObjectStore store, String backup, long bytesPerSecond) {
+        return copy(node, store, backup, EPOCH, bytesPerSecond, lease -> lease.with(new Progress(0, 0, 0, "")));
+    }
+
+    private Base copy(
+            Node node,
+            ObjectStore store,
+            String backup,
+            long epoch,
+            long bytesPerSecond,
+            UnaryOperator<Lease> lastChange) {
         Member member = new Member(connector, node.address(), node.address());
         Member.Place place = member.locate().orElseThrow();
         Archive archive = new Archive(store);
@@ -53,7 +70,7 @@ final class Rig implements AutoCloseable {
             return base;
         } finally {
             bytesRead = hold.bytesRead();
-            hold.release(UnaryOperator.identity());
+            hold.release(lastChange);
         }
     }
 
