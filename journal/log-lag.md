@@ -9,9 +9,8 @@ goal of 5 s. The group that was behind had a fresh majority, and no lease change
 That can happen, but it does not explain 8 s. From MongoDB 8.0 a secondary acknowledges a write when it has journalled the entry, before
 applying it, and it serves the entry only once it is applied. So both secondaries can be far behind a majority that they themselves
 make up. An agent compares its member with what a majority has *applied*, finds nothing wrong, and keeps the lease. Pausing both
-secondaries' appliers gave the same signs as the 48 shards: a majority under 1 s old, the holder's member 6 s behind, and no takeover.
-
-The fail point for that is `pauseBatchApplicationBeforeCompletion`. We first tried `rsSyncApplyStop`, which holds the majority back too.
+secondaries' appliers, with the fail point `pauseBatchApplicationBeforeCompletion`, gave the same signs as the 48 shards: writes still
+acknowledged at majority, a lag of 7 to 8.5 s, and no takeover.
 
 **The floor came from phases.** A slice was stored 2 s after the one before, at any point of a second, and an idle group's last no-op
 could be another second old. The cluster has the lag of its worst group, and among many groups one always has a bad phase.
@@ -41,24 +40,32 @@ The lease rule stays as it was. It covers a member that is cut off from its prim
 
 ## Figures
 
-Four shards of three and a config group on one 32-core machine, which other work kept at a load average of 23 to 72. The agents of
-each build took turns on one cluster, three times. A run is 96 samples of `lab fleet watch` over 35 s, so p99 is close to the maximum.
-Writes are 200 updates a second on each shard, but in the last row.
+Four shards of three and a config group, on MongoDB 8.0.23 and one 32-core machine, which other work kept at a load average of 33 to 107.
+The agents of each build took turns on one cluster, three times. A run is 96 samples of `lab fleet watch` over 35 s, so p99 is close to
+the maximum. Writes are 200 updates a second on each shard.
 
 | One shard's members | p50 before, s | p50 after | p99 before | p99 after |
 |---|---|---|---|---|
-| Healthy, no writes | 2.7, 2.8, 2.6 | 1.3, 1.2, 1.3 | 3.8, 3.9, 3.8 | 2.2, 2.2, 2.2 |
-| Healthy | 2.2, 2.7, 2.4 | 1.2, 1.2, 1.2 | 3.1, 3.8, 3.4 | 2.1, 2.2, 2.2 |
-| The holder's secondary stops applying for 3.7 s in every 4.3 | 2.7, 3.3, 3.0 | 1.3, 1.3, 1.2 | 5.8, 6.9, 5.9 | 2.5, 2.4, 2.3 |
-| Both secondaries stop applying for 5.7 s in every 6.3 | 4.2, 4.2, 4.6 | 1.2, 1.3, 1.2 | 7.9, 7.6, 8.1 | 2.2, 2.2, 2.3 |
-| Both secondaries share one core, and are offered 5,000 updates a second | 2.3, 2.9, 3.1 | 1.4, 1.4, 1.4 | 3.8, 4.3, 7.3 | 2.5, 2.5, 2.5 |
+| Healthy, no writes | 2.4, 2.6, 2.8 | 1.3, 1.2, 1.3 | 3.8, 4.0, 3.7 | 2.2, 2.2, 2.3 |
+| Healthy | 2.4, 2.2, 2.3 | 1.3, 1.3, 1.2 | 3.8, 3.3, 3.0 | 2.2, 2.2, 2.2 |
+| The holder's secondary stops applying for 3.7 s in every 4.3 | 3.2, 2.5, 4.0 | 1.3, 1.3, 1.2 | 6.1, 7.1, 6.6 | 2.2, 2.3, 2.2 |
+| Both secondaries stop applying for 5.7 s in every 6.3 | 3.7, 4.5, 5.2 | 1.3, 1.2, 1.2 | 7.3, 8.1, 8.5 | 2.4, 2.2, 2.2 |
 
-The third row had two takeovers in all with each build, and the others none. No healthy run changed its source.
-The healthy runs stored 2 to 7% more log objects, because the old period was 2 s plus the time to store a slice.
+There was one takeover, in the third row with the old build. The new build changed its source two or three times in each run of the
+last two rows, and once in the six healthy runs.
+
+| In the healthy runs, a second | Before | After |
+|---|---|---|
+| Log objects stored, with no writes | 2.4 to 2.5 | 2.4 to 2.6 |
+| The same, under writes | 4.2 to 4.3 | 4.5 |
+| Commands on the config primary, besides replication | 24 to 26 | 25 to 26 |
+
+The old period was 2 s plus the time to store a slice, hence a few more objects now. A slice sends nothing to the control tables, and a
+nudge goes to its own group's primary, so more groups add nothing to the config primary's load at the beat.
 
 ## What is left
 
 - Every group now uploads at the same moment. A store with little bandwidth to spare will take longer over each slice.
-- A read from a frozen member still blocks until the member wakes or the lease moves.
+- A read from a frozen member, which may now be the primary, still blocks until the member wakes or the lease moves.
 - The nudge and the sense of being late use the agent's clock. A wrong one can add to the lag, and cannot change what is stored.
 - If the majority itself lags, no member can do better.
