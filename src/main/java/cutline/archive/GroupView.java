@@ -93,7 +93,20 @@ public final class GroupView {
                 .orElseThrow(
                         () -> new Refused("group " + group.name() + " has no image and log for " + time.describe()));
         List<String> image = List.of(base.manifest());
-        return new Sources(RunSet.listedIn(manifests, image, image), base.from(), logRuns(base.from(), time), time);
+        return new Sources(
+                RunSet.listedIn(manifests, image, image),
+                base.from(),
+                logRuns(base.from(), time),
+                time,
+                logRuns(lastCopyThrough(base), base.from()));
+    }
+
+    /** The start of the backup's image that {@code base} is or was compacted from, if that is still listed. */
+    private ClusterTime lastCopyThrough(Base base) {
+        return bases.stream()
+                .filter(copy -> !layers.bases().contains(copy) && !copy.time().isAfter(base.time()))
+                .map(Base::from)
+                .reduce(ClusterTime.MIN, ClusterTime::max);
     }
 
     /** Whether every change after {@code after} and up to {@code through} is stored. */

@@ -1,16 +1,22 @@
 package cutline.compaction;
 
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import cutline.archive.RunSet;
 import cutline.archive.Sources;
+import cutline.fold.Folded;
+import cutline.fold.Position;
 import cutline.past.GroupAt;
 import cutline.run.Cursor;
+import cutline.run.Key;
 import cutline.run.KeyRange;
 import cutline.run.LargeDocuments;
 import cutline.run.RunReader;
 import cutline.run.RunRef;
 import cutline.run.RunWriter;
 import cutline.run.Version;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -20,6 +26,7 @@ final class Images {
     private static final int MAX_PIECES = 8192;
     private static final long MIN_PIECE_BYTES = 512 << 10;
     private static final long SAMPLE_RUN_BYTES = 4 << 20;
+    private static final byte[] NO_BODY = {};
 
     private final Sources sources;
     private final GroupAt state;
@@ -34,9 +41,20 @@ final class Images {
     }
 
     Cursor<Version> in(KeyRange range) {
-        return state.documents(range)
-                .map(each ->
-                        new Version(each.key(), sources.time(), each.position(), Version.Kind.IMAGE, each.bytes()));
+        // Consumed, so that a large document is not held while the next is folded.
+        Cursor<Iterator<Version>> documents = state.documents(range)
+                .map(document -> Iterators.consumingIterator(new ArrayList<>(versionsOf(document)).iterator()));
+        return Cursor.of(Iterators.concat(documents), documents::close);
+    }
+
+    /** An image holds half of a position. Where order counts, an insert without a body goes before it for the rest. */
+    private List<Version> versionsOf(Folded document) {
+        Key key = document.key();
+        Position position = document.position();
+        Version image = new Version(key, sources.time(), position.place(), Version.Kind.IMAGE, document.bytes());
+        return position.isLogged() && state.isCapped(key)
+                ? List.of(new Version(key, position.time(), position.ordinal(), Version.Kind.INSERT, NO_BODY), image)
+                : List.of(image);
     }
 
     /** What a base of them would take in the store, from evenly spread pieces. A small group is measured whole. */

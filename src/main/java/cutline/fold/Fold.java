@@ -32,7 +32,7 @@ public record Fold(ClusterTime from, ClusterTime time) {
             @Override
             protected @Nullable Folded computeNext() {
                 while (versions.hasNext()) {
-                    Replay replay = new Replay(versions.peek().key());
+                    Replay replay = new Replay(versions.peek().key(), from);
                     while (replay.continuesIn(versions)) {
                         replay.apply(versions.next());
                     }
@@ -58,11 +58,11 @@ public record Fold(ClusterTime from, ClusterTime time) {
                     if (replay != null && replay.continuesIn(versions)) {
                         Version cause = versions.next();
                         replay.apply(cause);
-                        if (replay.unfounded == null) {
+                        if (replay.unfounded == null && !isInBase(cause, from)) {
                             return new State(cause, replay.document);
                         }
                     } else if (versions.hasNext()) {
-                        replay = new Replay(versions.peek().key());
+                        replay = new Replay(versions.peek().key(), from);
                     } else {
                         return endOfData();
                     }
@@ -72,24 +72,31 @@ public record Fold(ClusterTime from, ClusterTime time) {
         return Cursor.of(states, sorted::close);
     }
 
+    /** An insert that the base accounts for is let through, as it may say where the document stands. */
     private PeekingIterator<Version> counted(Iterator<Version> versions) {
         return Iterators.peekingIterator(Iterators.filter(
                 versions,
-                version -> !version.time().isAfter(time)
-                        && (version.kind() == Kind.IMAGE || version.time().isAfter(from))));
+                version ->
+                        !version.time().isAfter(time) && (version.kind() == Kind.INSERT || !isInBase(version, from))));
+    }
+
+    private static boolean isInBase(Version version, ClusterTime from) {
+        return version.kind() != Kind.IMAGE && !version.time().isAfter(from);
     }
 
     /** One document, as its versions are applied. */
     private static final class Replay {
         private final Key key;
+        private final ClusterTime from;
         private byte @Nullable [] document;
-        private long position;
+        private Position position = Position.NONE;
         private boolean sawInsert;
         /** A change that had nothing to apply to, and that no whole version or delete has followed. */
         private @Nullable Version unfounded;
 
-        Replay(Key key) {
+        Replay(Key key, ClusterTime from) {
             this.key = key;
+            this.from = from;
         }
 
         /** False after this document's last version, by when it must be known. */
@@ -108,13 +115,18 @@ public record Fold(ClusterTime from, ClusterTime time) {
         void apply(Version version) {
             switch (version.kind()) {
                 case IMAGE -> {
-                    position = sawInsert ? position : version.ordinal();
+                    // A compacted image has its insert's time, and the insert just before it has the ordinal too.
+                    if (!sawInsert && position.place() != version.ordinal()) {
+                        position = Position.ofImage(version.ordinal());
+                    }
                     become(version.body());
                 }
                 case INSERT -> {
-                    sawInsert = true;
-                    position = version.time().value();
-                    become(version.body());
+                    position = Position.ofInsert(version);
+                    if (!isInBase(version, from)) {
+                        sawInsert = true;
+                        become(version.body());
+                    }
                 }
                 case REPLACE -> become(version.body());
                 case DELETE -> {

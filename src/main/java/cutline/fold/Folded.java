@@ -7,4 +7,4 @@ import cutline.run.Key;
  *
  * @param position sorts the documents of a capped collection into insertion order
  */
-public record Folded(Key key, byte[] bytes, long position) {}
+public record Folded(Key key, byte[] bytes, Position position) {}

@@ -9,6 +9,7 @@ import cutline.archive.Span;
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
 import cutline.fold.Folded;
+import cutline.fold.Position;
 import cutline.inspect.GroupTrail.Event;
 import cutline.oplog.Namespaces;
 import cutline.past.ClusterAt;
@@ -126,7 +127,7 @@ public final class History {
             } else if (key != null && document == null) {
                 copies.remove(event.part(), key);
             } else if (key != null && document != null) {
-                copies.put(event.part(), key, new Folded(key, document, 0));
+                copies.put(event.part(), key, new Folded(key, document, Position.NONE));
             }
         }
         return catalogChanged;

@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -31,8 +32,13 @@ import java.util.stream.Collectors;
 public final class GroupAt {
     private final RunReader reader;
     private final RunSet runs;
+    private final RunSet earlierLog;
     private final Fold fold;
     private final Supplier<Catalog> catalog = Suppliers.memoize(this::readCatalog);
+    private final Supplier<Set<UUID>> capped = Suppliers.memoize(() -> catalog().stream()
+            .filter(CatalogEntry::isCapped)
+            .map(CatalogEntry::uuid)
+            .collect(Collectors.toSet()));
 
     /** @param lastDrops a collection can leave a shard and come back under the same UUID, without its old documents */
     private record Catalog(Map<UUID, CatalogEntry> entries, Map<Key, ClusterTime> lastDrops) {}
@@ -44,6 +50,7 @@ public final class GroupAt {
     public GroupAt(RunReader reader, Sources sources) {
         this.reader = reader;
         this.runs = sources.runs();
+        this.earlierLog = sources.earlierLog();
         this.fold = new Fold(sources.from(), sources.time());
     }
 
@@ -62,7 +69,21 @@ public final class GroupAt {
 
     /** In key order. A range that covers {@link Key#CATALOG} yields the catalog's entries as documents too. */
     public Cursor<Folded> documents(KeyRange range) {
-        return fold.documents(existing(() -> reader.scan(runs.in(range), range)));
+        Cursor<Folded> folded = fold.documents(existing(() -> reader.scan(runs.in(range), range)));
+        EarlierInserts inserts = new EarlierInserts(reader, earlierLog, range);
+        Cursor<Folded> placed = folded.map(document ->
+                document.position().lacksOrdinal() && isCapped(document.key()) ? inserts.complete(document) : document);
+        return Cursor.of(placed, () -> {
+            try (inserts) {
+                folded.close();
+            }
+        });
+    }
+
+    /** Whether the key is that of a document of a capped collection. */
+    public boolean isCapped(Key key) {
+        Set<UUID> collections = capped.get();
+        return !collections.isEmpty() && collections.contains(key.collection());
     }
 
     /** Those of {@code sortedKeys} that existed. */

@@ -6,7 +6,7 @@ import cutline.base.ClusterTime;
  * One fact about one document. Versions sort by key, effective time, images last, then ordinal.
  *
  * @param ordinal for a logged change, its place in its oplog entry or transaction; for an image of a capped
- *     collection, the document's place in insertion order; otherwise 0
+ *     collection, the document's place in insertion order, which is its insert's time if compaction knew that
  * @param body BSON, whose meaning {@code kind} gives
  */
 public record Version(Key key, ClusterTime time, long ordinal, Kind kind, byte[] body) implements Comparable<Version> {

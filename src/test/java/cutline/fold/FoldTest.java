@@ -81,7 +81,26 @@ class FoldTest {
                 new Version(key(0, 1), new ClusterTime(8), 2, Kind.IMAGE, bytes(new BsonDocument())),
                 new Version(key(0, 2), new ClusterTime(8), 1, Kind.IMAGE, bytes(new BsonDocument())),
                 version(2, 9, Kind.REPLACE, "{a: 1}"));
-        assertThat(documents(5, 9, versions)).extracting(Folded::position).containsExactly(7L, 1L);
+        assertThat(documents(5, 9, versions))
+                .extracting(Folded::position)
+                .containsExactly(new Position(7, 0), Position.ofImage(1));
+    }
+
+    @Test
+    void anInsertBeforeTheBaseGivesOnlyTheOrdinalOfTheImageThatNamesItsTime() {
+        List<Version> versions = List.of(
+                new Version(key(0, 1), new ClusterTime(3), 6, Kind.INSERT, new byte[0]),
+                new Version(key(0, 1), new ClusterTime(5), 3, Kind.IMAGE, bytes(new BsonDocument())),
+                new Version(key(0, 2), new ClusterTime(3), 7, Kind.INSERT, new byte[0]),
+                new Version(key(0, 2), new ClusterTime(5), 4, Kind.IMAGE, bytes(new BsonDocument())));
+        assertThat(documents(5, 9, versions))
+                .extracting(Folded::position)
+                .containsExactly(new Position(3, 6), Position.ofImage(4));
+        assertThat(new Fold(new ClusterTime(5), new ClusterTime(9))
+                        .states(Cursor.of(versions))
+                        .toList())
+                .extracting(state -> state.cause().kind())
+                .containsExactly(Kind.IMAGE, Kind.IMAGE);
     }
 
     @Test

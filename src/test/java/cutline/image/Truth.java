@@ -13,6 +13,7 @@ import cutline.bson.RawDocument;
 import cutline.fold.CatalogEntry;
 import cutline.fold.Fold;
 import cutline.fold.Folded;
+import cutline.fold.Position;
 import cutline.lab.sandbox.Node;
 import cutline.mongo.Connector;
 import cutline.mongo.NoOp;
@@ -135,7 +136,8 @@ final class Truth {
                 new BsonDocument("find", new BsonString(entry.name())),
                 time,
                 bytes -> expected.add(hash(bytes)));
-        Comparator<Digest> order = Comparator.comparingLong(entry.isCapped() ? Digest::position : Digest::hash);
+        Comparator<Digest> order =
+                entry.isCapped() ? Comparator.comparing(Digest::position) : Comparator.comparingLong(Digest::hash);
         List<Long> actual = folded.stream().sorted(order).map(Digest::hash).toList();
         if (!entry.isCapped()) {
             expected.sort(Comparator.naturalOrder());
@@ -175,5 +177,5 @@ final class Truth {
         return Hashing.farmHashFingerprint64().hashBytes(document).asLong();
     }
 
-    private record Digest(long position, long hash) {}
+    private record Digest(Position position, long hash) {}
 }

@@ -262,7 +262,7 @@ class LoggedChangesIT {
                 .findAny()
                 .orElseThrow();
         softly.assertThat(group.documents(KeyRange.of(entry.uuid())).toList().stream()
-                        .sorted(Comparator.comparingLong(Folded::position))
+                        .sorted(Comparator.comparing(Folded::position))
                         .map(document -> RawDocument.of(document.bytes()).decode())
                         .toList())
                 .as(name)
