@@ -10,16 +10,12 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Deals the steps of a run: a fixed opening, which every run finishes, then shuffled decks until time is up. */
 record Operator(
         Backups backups, Restores restores, @Nullable Nemesis nemesis, History history) {
     private static final List<Step> OPENING = List.of(Step.FULL, Step.CONTEST, Step.LOAD, Step.REWIND);
-    private static final List<Step> USUAL = Stream.of(Step.values())
-            .filter(step -> step != Step.WRITE_TO_STAGING)
-            .toList();
     private static final int LONGEST_REST_S = 8;
 
     enum Step {
@@ -51,7 +47,7 @@ record Operator(
         Deque<Step> deck = new ArrayDeque<>();
         while (Instant.now().isBefore(deadline)) {
             if (deck.isEmpty()) {
-                deck.addAll(dice.shuffled(only.isEmpty() ? USUAL : only));
+                deck.addAll(dice.shuffled(only.isEmpty() ? List.of(Step.values()) : only));
             }
             take(deck.remove(), dice.split());
         }
