@@ -22,11 +22,15 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a restore leaves when it is cancelled or fails, and how that is put right. */
 class UnfinishedRestoreIT {
     @RegisterExtension
     static final Lab LAB = new Lab();
+
+    private static final int LONG_DOCUMENTS = 600;
 
     private static Sandbox sandbox;
     private static Restoring cluster;
@@ -45,6 +49,12 @@ class UnfinishedRestoreIT {
         run("admin", "{enableSharding: 'right', primaryShard: 'shard1'}");
         List.of("left", "right")
                 .forEach(db -> Menagerie.insert(cluster.client(), db, "notes", 3, "{_id: %d}"::formatted));
+        Menagerie.insert(
+                cluster.client(),
+                "right",
+                "long",
+                LONG_DOCUMENTS,
+                i -> "{_id: %d, pad: '%s'}".formatted(i, "x".repeat(10_000)));
         sandbox.init();
         sandbox.cli().json("backup");
         good = cluster.remember();
@@ -113,23 +123,35 @@ class UnfinishedRestoreIT {
         cluster.assertHolds(good);
     }
 
-    @Test
-    void aTransactionOnStagingThatIsPreparedBeforeTheReadBackFailsTheRestore() {
+    /** A transaction that follows the inserts of a large collection lies beyond the read-back's first batch. */
+    @ParameterizedTest
+    @CsvSource({"notes,0", "long," + LONG_DOCUMENTS})
+    void aTransactionOnStagingThatIsPreparedBeforeTheReadBackFailsTheRestore(String name, int insertedFirst) {
         MongoClient coordinator = sandbox.cluster().shard(0).primary().client();
         MongoClient filled = sandbox.cluster().shard(1).primary().client();
         Child worker = sandbox.agent(sandbox.cluster().shard(1).primary());
         worker.pause();
-        Cli.Running restore = cluster.start(good, "--only", "right", "--no-undo");
+        Cli.Running restore = cluster.start(good, "--only", "right." + name, "--no-undo");
         String staging = Await.value(
                 "staging",
                 () -> filled.getDatabase("right").listCollectionNames().into(new ArrayList<>()).stream()
-                        .filter(name -> name.startsWith("cutline.staging."))
+                        .filter(each -> each.startsWith("cutline.staging."))
                         .findAny());
         String hang = "{configureFailPoint: 'hangBeforeWritingDecision', mode: '%s'}";
         Menagerie.run(coordinator, "admin", hang.formatted("alwaysOn"));
-        CompletableFuture<?> committed = CompletableFuture.runAsync(() -> touchLeftAndInsertInto(staging));
-        Await.until(
-                "the prepared transaction", () -> isRunning(filled, "{'transaction.timePreparedMicros': {$gt: 0}}"));
+        CompletableFuture<?> committed;
+        try (Trap _ = Trap.on(filled, "appendOplogNote")) {
+            if (insertedFirst > 0) {
+                worker.resume();
+                Await.until(
+                        "the inserts",
+                        () -> Menagerie.collection(filled, "right", staging).countDocuments() == insertedFirst);
+            }
+            committed = CompletableFuture.runAsync(() -> touchLeftAndInsertInto(staging));
+            Await.until(
+                    "the prepared transaction",
+                    () -> isRunning(filled, "{'transaction.timePreparedMicros': {$gt: 0}}"));
+        }
 
         worker.resume();
         Await.until(
@@ -140,7 +162,7 @@ class UnfinishedRestoreIT {
 
         assertThat(restore.await().status()).isEqualTo(1);
         assertThat(restore.await().json().getString("reason"))
-                .contains("the staging copy of right.notes", "No live data was changed");
+                .contains("the staging copy of right." + name, "No live data was changed");
     }
 
     @Test

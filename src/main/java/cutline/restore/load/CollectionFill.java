@@ -107,11 +107,8 @@ final class CollectionFill {
     /** One build uses one core, so the indexes are shared among several, and the documents are read back meanwhile. */
     private void finish(Fingerprint expected, boolean indexed) {
         copy.restoreCap();
-        ClusterTime full = copy.group().awaitMajority();
-        shared.watch().begin(copy, full);
         List<Runnable> steps = new ArrayList<>();
-        steps.add(() -> LargeDocuments.runInTurnIf(
-                size.goesAlone(), job.hold()::progressed, () -> copy.verify(expected, full)));
+        steps.add(() -> readBack(expected));
         if (!indexed) {
             job.hold().note("building indexes and verifying");
             int perBuild = Math.max(1, Math.ceilDiv(specs.size(), shared.buildsAtOnce()));
@@ -119,5 +116,11 @@ final class CollectionFill {
         }
         Parallel.forEach(steps.size(), steps, Runnable::run);
         indexes.requireOnly(specs);
+    }
+
+    private void readBack(Fingerprint expected) {
+        ClusterTime full = copy.group().awaitMajority();
+        shared.watch().begin(copy, full);
+        LargeDocuments.runInTurnIf(size.goesAlone(), job.hold()::progressed, () -> copy.verify(expected, full));
     }
 }

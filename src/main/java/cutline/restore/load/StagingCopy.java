@@ -7,6 +7,7 @@ import cutline.base.Refused;
 import cutline.bson.Fields;
 import cutline.bson.Fingerprint;
 import cutline.mongo.ErrorCodes;
+import cutline.mongo.OpenTransactions;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Part;
@@ -108,7 +109,11 @@ record StagingCopy(Assignment job, String shard, Endpoint group, Planned planned
      * to the live database meanwhile.
      */
     void verify(Fingerprint expected, ClusterTime since) {
-        awaitPreparedWrites(expected, since);
+        // The table of transactions has a row for each session, and so can be longer than a small collection.
+        if (expected.bytes() < Turns.SMALL_BYTES
+                || OpenTransactions.oldestPrepare(group.server()).isPresent()) {
+            awaitPreparedWrites(expected, since);
+        }
         long batchSize = Math.max(1, READ_BYTES / Math.max(1, expected.bytes() / Math.max(1, expected.documents())));
         BsonDocument find = findAll().append("batchSize", new BsonInt64(batchSize));
         Fingerprint found =

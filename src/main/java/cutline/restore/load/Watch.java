@@ -78,8 +78,7 @@ final class Watch {
 
     /** Adds the copies that had a command to {@code toCompare}, and returns the next {@link #sweptTo}. */
     private @Nullable ClusterTime search(ClusterTime after, Set<UUID> toCompare) {
-        // A majority holds this time, so no election can put an entry before it. A copy that begins later is read after
-        // it.
+        // No election can put an entry before a time that a majority holds. A later copy is read back after it.
         ClusterTime now = group.awaitMajority();
         Map<UUID, Full> watched = Map.copyOf(full);
         ClusterTime firstFull =
