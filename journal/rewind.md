@@ -118,7 +118,7 @@ On an idle 8-core machine with 2 shards of 3 and 2 GB, one run each, with [the f
 The failure was real. The switch looked for clients' writes from before the rewriting, and the rewind's own had wrapped the 512 MB oplog,
 so an exact cluster was left dirty. It now looks from the start of the switch.
 Starting that look at the switch in every rewind was a mistake: a review wrote to a staging collection during the rewriting, and the rewind
-succeeded. It now starts there only if an oplog has lost the earlier part, and in that case such a write is still missed.
+succeeded. Staging is now [watched all along](staging-guard.md), so the look can start there.
 
 At 50% the six members took 85% of the cores and the agents under 10%. A third of all time was WiredTiger's eviction, and a little less
 was the secondaries applying. Sending differences instead of whole documents would shrink the oplog but not the pages to evict, and the
