@@ -22,6 +22,9 @@ Only the last was built.
 A full copy refuses every insert of a stale holder as a duplicate, so any later write is a client's. A stale holder's commands can be logged
 though they change nothing, so a command only makes the holder compare options and indexes again.
 
+A transaction prepared before the read-back is logged before the search begins, so the read-back waits for its decision. An election could undo that
+commit and hide the write again, so a read-back that spans one is repeated. We found this by reading, and no test stages the whole race.
+
 ## Cost
 
 `lab bench --size 1GB --writes 100 --run cutline --steps backup,restore`, two shards of three, with and without the watch in turn. The 32-core
@@ -54,6 +57,5 @@ the monitor. Staging now has a plain index, and the switch's `collMod` makes it 
 - A direct write to a shard that does not own the document, if the server logs it as a migration's. No router shows it.
 - Nobody searches a group's oplog between the end of its fill and the end of the slowest group's. If it wraps meanwhile, the leader
   folds and reads that group's staging again: right, but slow.
-- A transaction that wrote to staging, and whose commit an election undoes between the wait for prepared writes and the read-back.
 - A TTL index on a capped collection or on `_id` is still held at 68 years, since `collMod` may refuse to make one. An older date there
   fails the load.

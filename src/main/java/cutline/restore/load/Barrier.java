@@ -18,8 +18,12 @@ final class Barrier {
     /** Returns once a majority holds every write acknowledged so far. After an election some may be gone, so it throws. */
     void await() {
         group.awaitMajority();
+        requireNoElection();
+    }
+
+    void requireNoElection() {
         if (!election(group).equals(election)) {
-            throw new MongoException("an election may have undone inserts since the last saved progress");
+            throw new MongoException("an election may have undone writes since the last saved progress");
         }
     }
 

@@ -109,6 +109,7 @@ record StagingCopy(Assignment job, String shard, Endpoint group, Planned planned
      * to the live database meanwhile.
      */
     void verify(Fingerprint expected, ClusterTime since) {
+        Barrier barrier = new Barrier(group);
         // The table of transactions has a row for each session, and so can be longer than a small collection.
         if (expected.bytes() < Turns.SMALL_BYTES
                 || OpenTransactions.oldestPrepare(group.server()).isPresent()) {
@@ -118,6 +119,8 @@ record StagingCopy(Assignment job, String shard, Endpoint group, Planned planned
         BsonDocument find = findAll().append("batchSize", new BsonInt64(batchSize));
         Fingerprint found =
                 Fingerprint.of(visitor -> group.scan(name().db(), find, visitor), source().keepsInsertionOrder());
+        // An election can undo the commit that was waited for, and so hide that transaction from the read-back.
+        barrier.requireNoElection();
         if (!found.equals(expected)) {
             throw new Failure("the staging copy of " + planned.name() + " differs from the backup: it holds "
                     + found.documents() + " documents of " + found.bytes() + " bytes, and should hold "
