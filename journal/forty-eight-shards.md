@@ -1,6 +1,6 @@
 # What 48 shards showed
 
-The runs and their machines are in `docs/sizing.md`. We had the machines twice, for about 40 minutes each time, so most figures are
+The runs and their machines are in `docs/sizing.md`. We had the machines three times, for about 40 minutes each time, so most figures are
 single runs. [The speed curve](scaling-curve.md) has a page of its own.
 
 ## Fixed
@@ -29,6 +29,10 @@ changed nothing. With 48 shards, 4.8 GB and 20 ms of delay it took 75 s; 0.1.0 h
 application name in the primary's log, agents send 0.95: 0.40 writes, 0.28 reads, 0.20 for the driver's monitoring and 0.07 for the
 doorbell. The rest is `mongod` and `mongos` themselves. We changed nothing.
 
+**The restorable time trailed by 8.3 s at p99 when updates overloaded the members.** We first suspected compaction, but a run just after two loads gave
+4.1 s. The cause was [secondaries that acknowledge before they apply](log-lag.md). With that fixed, 48 overloaded shards gave 3.7 s, on smaller
+machines and with less data than the run that missed. Log uploads, which now all fall at the same moment, took 4 ms at the median and 9 ms at p99.
+
 ## Found and not fixed
 
 **A shard 30 s behind delays the cut by 75 to 89 s** when transactions cross it. A prepared transaction holds back every shard in it.
@@ -36,14 +40,12 @@ Its prepare, its decision and its commit entry can each wait for the laggard's m
 commits before the cut. Reading decisions from the coordinator's log could save the last of the three waits, at the price of one
 group's log depending on another's. We did not build that.
 
-**The restorable time trails by 8 to 9 s at p99 when updates overload the members.** We first suspected compaction, as it came just after
-loads, but a run just after two loads gave 4.1 s. We then had the watch name the group that was behind. In the run of 8.3 s, the samples that we kept
-showed that group's majority within 1.2 s and no prepared transaction, and no lease changed hands. In a milder run we also asked the
-holder's own member: it was 1.6 to 3.5 s behind while the majority was within 0.9 s. A holder stands back only at 3 s, judged by heartbeats
-up to 2 s old, and after 2 s of doubt. So the slower secondary is the likely cause, though we did not see it in the run that missed.
-A tighter rule would move leases more often just when members are busiest, and we had no time left to measure that.
+**A lagging shard's worker starts late**, at 31 s for a lag of 30 s. We did not look into whether it could start sooner.
 
-**A load starts in 2.5 to 3.2 s.** The command reads every catalog so that it can refuse at once, and the leader does so again once the
+**A store that is down for 6 s costs each of its groups up to nine takeovers.** A holder gives up after its retries and a peer tries, since the fault may be
+one host's. Copies went on from their last chunk 2 to 3 s after the store was started.
+
+**A load starts in 2.3 s.** The command reads every catalog so that it can refuse at once, and the leader does so again once the
 time is pinned. Without the first reading the shards would start in about half the time, but a mistyped name would take the lock and leave a failed
 restore behind. We kept it.
 
@@ -61,3 +63,4 @@ the chain holds. What a crashed holder read and never committed is recorded nowh
   each secondary, and at most 0.1 of an agent. Members with 8 cores each reached it.
 - A stale variable in our script set several drivers on one cluster, so backups ran during seeding and digests were taken at the wrong
   times. Some differed, which that would explain. We threw that round away and ran it again with one driver each, and every digest that was taken matched.
+- A plan's ports ran over one that the hosts already used, so one member did not start, and `wire` waited three minutes for it with every machine idle.

@@ -44,14 +44,49 @@ the leader has read the catalogs, and no longer alongside it.
 We expected staging and renaming through `mongos` to bend the load. In the router's log at 24 shards, sharding the three staging collections
 took 0.2 s and renaming them 0.25 s, and the 24 zones were removed while the shards filled. We changed none of it.
 
-## What is left
+## The second measurement
 
-With 500 MB a shard and a store for every three, the shares are 96% and 77% for a backup, and 99% and 78% for a load. We changed the data, the
-store and the code together, so we cannot say how much each gave. The median shard ends at the same time in all three sizes. The rest is:
+With 500 MB a shard and a store for every three, the shares were 96% and 77% for a backup, and 99% and 78% for a load. We changed the data, the
+store and the code together, so we cannot say how much each gave. The median shard ended at the same time in all three sizes. We saw three causes:
 
-- **The slowest of 48.** In one load shards ended between 31 and 57 s. Clusters of 3 shards alone took from 43 to 65 s.
-- **Two holders on one machine.** Each machine has members of three shards, and holders are chosen without regard to that. In one backup the
-  six last shards all shared their machine with another holder. One member to a machine would not show this.
-- **Closing the chains.** The leader seals and plugs 49 image chains before it reports a backup as done, which is about 640 requests and
-  0.9 s. Each took 5 ms, so the limit seems to be the leader's own processor. A finished holder could give up its reserved slots instead.
-  We left the fence alone for a cost that does not grow with the data.
+| Cause | Evidence | What we did |
+|---|---|---|
+| Closing the chains | The leader sealed and plugged 49 image chains before it reported a backup as done: 640 requests and 0.9 s | A holder gives up its unused slots with its last link. The cut to done went from 0.8–1.6 s to 0.5–0.6 s, on other machines |
+| Two holders on one machine | In one backup the six last shards all shared theirs with another holder | Measured again with a machine for each member |
+| The slowest of 48 | Clusters of 3 shards alone took from 43 to 65 s for a load | Measured again with the same machines in every size |
+
+Rehearsing that showed a fourth. The log and the backup went to a group's two secondaries in either order, and an agent that has not copied before
+needs 3 to 5 s more on one core. The log's holder now waits 0.2 s longer before it claims other work.
+
+## The third: the same machines in every size
+
+A small cluster on a few machines draws few lots, and 48 shards draw 48. So we cut one set of 144 machines into clusters of 3, of 48 and of 12, in
+that order. The slowest of the 16 small clusters is what 48 shards would take if coordination cost nothing. `docs/sizing.md` has the tables.
+
+| At 48 shards | Against the median cluster of 3 | Against the slowest |
+|---|---|---|
+| Backup | 81% | 96% |
+| Load | 64% | 89% |
+
+The load's first share is worse than the 78% before. With 200 MB a shard the fixed costs weigh more, and we suppose that one core has less slack than a
+share of four. Backups of 12 shards were slower than those of 48, which can only be the machines changing over a quarter of an hour. So differences
+of 15% between sizes are within this rig's noise.
+
+Slowness stays with the machines: shards' load times at 3 and at 48 correlate at 0.70, and one shard was last in all four loads of 12 and 48, and among the last three
+in both rounds of 3. One second of hashing on the holder's machine does not predict it (-0.1), so choosing holders by such a probe would not help.
+
+| What grows, in seconds | 3 shards | 48 |
+|---|---|---|
+| Backup: command to all workers started | 0.9 to 1.1 | 0.9 to 1.2 |
+| Backup: last copy to the end | 0.5 | 0.8 |
+| Load: command to the median shard's first batch | 3.1, 3.5 | 5.4, 8.8 |
+| Load: last fill to the end | 2.7 | 3.9 |
+
+Creating the staging collections took 0.8 s in one load of 48 and 4.1 s in the other, and we do not know why. We suspected the fill's wait for the log,
+but it touched 5 of 96 shard fills there, and none of the slowest seven in either load.
+
+| Option against the slowest shard | Verdict |
+|---|---|
+| Both secondaries copy a shard | Not built. It ends the rule of one fenced worker for a group, and speeds up 3 shards as much as 48 |
+| Move ranges off a slow shard in a load | Not built. The cluster would not come back as it was, and the balancer would move them again |
+| Measure with more data, so that fixed costs vanish | It would flatter the share and leave the wait for the slowest as it is |
