@@ -51,11 +51,13 @@ show nor rule out a cost of that size. The servers' logs of operations above 100
 the year 1, which Go and .NET use for an unset date. A backup that caught one such document would have failed every load that outlasted a pass of
 the monitor. Staging now has a plain index, and the switch's `collMod` makes it a TTL index.
 
+`--keep-ttl-paused` had the same flaw, and lost those documents. With it the index stays plain until `resume-ttl`. `collMod` cannot take a time
+away, so a rewind loads such a collection. On 7.0.34, 8.0.23 and 8.3.7, `collMod` gave a time to each plain index that `createIndexes` took
+with one (ascending on a capped collection, hashed `_id`, `2dsphere`), except a text index. On a capped collection 7.0 refuses both.
+
 ## Not covered
 
 - A change under a partial restore's live name, after its rename. That is a client's own write, and applies on top.
 - A direct write to a shard that does not own the document, if the server logs it as a migration's. No router shows it.
 - Nobody searches a group's oplog between the end of its fill and the end of the slowest group's. If it wraps meanwhile, the leader
   folds and reads that group's staging again: right, but slow.
-- A TTL index on a capped collection or on `_id` is still held at 68 years, since `collMod` may refuse to make one. An older date there
-  fails the load.

@@ -63,7 +63,7 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
     /** {@code blueprint} is what {@link #check} gave for {@code request}. */
     public Preview preview(Request request, Blueprint blueprint) {
         Archive source = source(request.from());
-        return new Preview(source.view(), blueprint, hosts(request.routers()), () -> {
+        return new Preview(source.view(), blueprint, request.keepTtlPaused(), hosts(request.routers()), () -> {
             dirty().ifPresent(left -> left.requireRewindableTo(request.time()));
             return Rewindable.check(request, source, blueprint);
         });

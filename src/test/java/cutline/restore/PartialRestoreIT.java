@@ -2,6 +2,7 @@ package cutline.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ObjectArrays;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
 import cutline.kit.Lab;
@@ -18,6 +19,8 @@ import org.bson.BsonDocument;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Parts of a live cluster, TTL and accounts. Each test has a database of its own. */
 class PartialRestoreIT {
@@ -167,6 +170,62 @@ class PartialRestoreIT {
         Await.until(
                 "the documents to expire again",
                 () -> collection("ttl", "sessions").countDocuments() == 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"load", "rewind"})
+    void keepsEvenTheYearOneUntilExpiryIsResumed(String method) {
+        String db = "unset_" + method;
+        run("admin", "{shardCollection: '%s.sharded', key: {_id: 'hashed'}}".formatted(db));
+        run(db, "{create: 'capped', capped: true, size: 100000}");
+        String[] names = {"sharded", "capped", "plain"};
+        Snapshot good = rememberTheYearOneAndLetItExpire(db, names);
+
+        restoreBy(method, good, "--only", db, "--keep-ttl-paused");
+        long passes = ttlPasses();
+        Await.until("a whole pass of the TTL monitor", () -> ttlPasses() > passes + 1);
+
+        assertThat(count(db, names)).isEqualTo(30);
+        cluster.sandbox().cli().run("resume-ttl").succeeded();
+        Await.until("the documents to expire again", () -> count(db, names) == 0);
+    }
+
+    @Test
+    void aRewindOutlastsTheExpiryOfWhatItPutsBack() {
+        Snapshot good = rememberTheYearOneAndLetItExpire("fleeting", "sessions");
+
+        assertThat(restoreBy("rewind", good, "--only", "fleeting")).contains("Rewound 10 documents in place.");
+
+        Await.until("the documents to expire again", () -> count("fleeting", "sessions") == 0);
+    }
+
+    private static Snapshot rememberTheYearOneAndLetItExpire(String db, String... names) {
+        ttlMonitor(false);
+        for (String name : names) {
+            insert(db, name, 10, _ -> "{at: {$date: '0001-01-01T00:00:00Z'}}");
+            run(
+                    db,
+                    "{createIndexes: '%s', indexes: [{key: {at: 1}, name: 'at', expireAfterSeconds: 1}]}"
+                            .formatted(name));
+        }
+        Snapshot good = cluster.remember();
+        ttlMonitor(true);
+        Await.until("the documents to expire", () -> count(db, names) == 0);
+        return good;
+    }
+
+    private static String restoreBy(String method, Snapshot to, String... options) {
+        String[] restore = Rewinding.restore(to, "--method", method, "--yes");
+        return cluster.sandbox()
+                .cli()
+                .json(ObjectArrays.concat(restore, options, String.class))
+                .getString("reason");
+    }
+
+    private static long count(String db, String... names) {
+        return Stream.of(names)
+                .mapToLong(name -> collection(db, name).countDocuments())
+                .sum();
     }
 
     @Test

@@ -262,7 +262,9 @@ final class RewindDocumentsIT {
                 .succeeded()
                 .json();
 
-        assertThat(result.getString("reason")).contains("TTL expiry is paused").doesNotContain("anew", "blocked");
+        assertThat(result.getString("reason"))
+                .contains("TTL expiry is paused", "loaded 1 collection anew")
+                .doesNotContain("blocked");
         assertThat(shop.collection("sessions").countDocuments()).isEqualTo(20);
         assertThat(shop.restoring().judge().compare(good))
                 .singleElement()

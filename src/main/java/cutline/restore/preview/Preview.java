@@ -32,6 +32,7 @@ public final class Preview {
     private static final int SHARDS_AT_ONCE = 4;
 
     private final Blueprint blueprint;
+    private final boolean keepTtlPaused;
     private final Future<Catalog> live;
     private final Future<Sizes> sizes;
     private final Supplier<Present> present;
@@ -39,8 +40,10 @@ public final class Preview {
     private record Rewind(Forecast forecast, boolean inUse) {}
 
     /** {@code present} throws {@link Refused} if the cluster cannot be rewound. */
-    public Preview(ArchiveView source, Blueprint blueprint, Hosts hosts, Supplier<Present> present) {
+    public Preview(
+            ArchiveView source, Blueprint blueprint, boolean keepTtlPaused, Hosts hosts, Supplier<Present> present) {
         this.blueprint = blueprint;
+        this.keepTtlPaused = keepTtlPaused;
         this.live = source.store().ahead(() -> Catalog.read(hosts.router(), blueprint.scope()::touches));
         this.sizes = source.store().ahead(() -> new Sizes(source, blueprint));
         this.present = present;
@@ -100,7 +103,7 @@ public final class Preview {
 
     private Rewind rewind() {
         Present now = present.get();
-        Comparison comparison = new Comparison(blueprint, now);
+        Comparison comparison = new Comparison(blueprint, now, keepTtlPaused);
         Map<String, ChangeCount> changes = countChanges(now, comparison.kept());
         Draft draft = draft();
         changes.forEach((shard, count) -> draft.readLog(shard, count.logBytes()));

@@ -22,13 +22,15 @@ import org.bson.BsonDocument;
 /** Tells from the two catalogs which collections can be rewound where they are, and why the others are loaded anew. */
 public final class Comparison {
     private final Blueprint blueprint;
+    private final boolean keepTtlPaused;
     private final boolean shardsChanged;
     private final Set<Name> wantedNames;
     private final List<Kept> kept = new ArrayList<>();
     private final Map<Name, String> reloaded = new TreeMap<>();
 
-    public Comparison(Blueprint blueprint, Present present) {
+    public Comparison(Blueprint blueprint, Present present, boolean keepTtlPaused) {
         this.blueprint = blueprint;
+        this.keepTtlPaused = keepTtlPaused;
         this.shardsChanged = present.shardsChangedSince(blueprint.past().time());
         this.wantedNames = blueprint.collections().stream()
                 .map(collection -> collection.name().visible())
@@ -66,6 +68,10 @@ public final class Comparison {
         }
         if (collection.then().indexes().stream().anyMatch(spec -> Expiry.isBuiltLast(collection.then(), spec))) {
             return Optional.of("it is a time series with a TTL index, whose expiry cannot be held");
+        }
+        // No time is long enough for every date, and collMod cannot make a TTL index plain.
+        if (keepTtlPaused && Expiry.hasTtlIndex(collection.then())) {
+            return Optional.of("its TTL index must stay paused");
         }
         // A late drop of the newer index would remove the rebuilt one, as the server knows both by one name.
         return collection.shards().stream()

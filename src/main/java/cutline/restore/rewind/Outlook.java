@@ -72,7 +72,8 @@ final class Outlook {
         return job.hold().waiting(() -> {
             Present present = Present.at(horizon, view, reader);
             present.requireWholeLog(job.blueprint().past());
-            List<Kept> kept = new Comparison(job.blueprint(), present).kept();
+            List<Kept> kept =
+                    new Comparison(job.blueprint(), present, job.request().keepTtlPaused()).kept();
             outlines.savePresent(present.cluster(), Lists.transform(kept, Kept::uuid));
             return new Sight(present, kept);
         });

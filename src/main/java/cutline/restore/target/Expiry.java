@@ -24,7 +24,7 @@ import org.bson.BsonInt32;
 import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps restored documents from expiring: TTL indexes have no time, or one of 68 years, and get their own at the end. */
+/** Keeps restored documents from expiring: TTL indexes are plain in staging, have 68 years in a rewind, and get their own time at the end. */
 public final class Expiry {
     public static final String SECONDS = "expireAfterSeconds";
     private static final BsonInt32 NEVER = new BsonInt32(Integer.MAX_VALUE);
@@ -66,6 +66,10 @@ public final class Expiry {
         return rules;
     }
 
+    public static boolean hasTtlIndex(CollectionAt collection) {
+        return collection.indexes().stream().anyMatch(spec -> spec.containsKey(SECONDS));
+    }
+
     /** The server cannot change the time of a time series' TTL index, so that is left out until documents may expire. */
     public static boolean isBuiltLast(CollectionAt collection, BsonDocument indexSpec) {
         return collection.isTimeSeries() && indexSpec.containsKey(SECONDS);
@@ -78,11 +82,10 @@ public final class Expiry {
 
     /**
      * Even a held index expires some dates, such as the year 1 that stands for none, and staging must lose nothing. So there it is a
-     * plain index, if {@code collMod} is sure to make a TTL index of it.
+     * plain index, unless it is a text index, which expires nothing and which {@code collMod} takes for a compound one.
      */
-    static BsonDocument staged(BsonDocument indexSpec, CollectionAt collection) {
-        BsonDocument key = indexSpec.getDocument("key");
-        if (key.size() == 1 && !key.containsKey("_id") && !collection.isCapped()) {
+    static BsonDocument staged(BsonDocument indexSpec) {
+        if (indexSpec.getDocument("key").size() == 1) {
             indexSpec.remove(SECONDS);
         }
         return indexSpec;
@@ -91,11 +94,8 @@ public final class Expiry {
     /** Whether a logged {@code collMod} or index build does nothing but what {@link #settle} asks for. */
     static boolean settles(BsonDocument command, CollectionAt collection, boolean keepPaused) {
         Map<String, Long> wanted = new HashMap<>();
-        for (Rule rule : rulesOf(collection)) {
-            boolean absent = keepPaused && (rule.index() == null || rule.spec() != null);
-            if (!absent) {
-                wanted.put(Objects.toString(rule.index(), WHOLE), keepPaused ? NEVER.longValue() : rule.seconds());
-            }
+        if (!keepPaused) {
+            rulesOf(collection).forEach(rule -> wanted.put(Objects.toString(rule.index(), WHOLE), rule.seconds()));
         }
         Predicate<BsonDocument> isWanted =
                 spec -> Objects.equals(seconds(spec), wanted.get(CatalogEntry.indexName(spec)));
@@ -115,7 +115,7 @@ public final class Expiry {
         return definition.isNumber(SECONDS) ? definition.getNumber(SECONDS).longValue() : null;
     }
 
-    /** Stops a live collection's documents from expiring, until it is settled. */
+    /** Stops a live collection's documents from expiring until it is settled, but for those dated over 68 years ago. */
     public void hold(CollectionAt live) {
         rulesOf(live).forEach(rule -> apply(new Name(live.db(), live.name()), live.uuid(), rule, true));
     }
@@ -128,9 +128,12 @@ public final class Expiry {
         }
         if (keepPaused) {
             paused.put(uuid.toString(), new Paused(uuid, rules));
-        }
-        rules.forEach(rule -> apply(collection.name(), uuid, rule, keepPaused));
-        if (!keepPaused) {
+            // Its TTL indexes came through staging, and stay plain.
+            rules.stream()
+                    .filter(rule -> rule.index() == null)
+                    .forEach(rule -> apply(collection.name(), uuid, rule, true));
+        } else {
+            rules.forEach(rule -> apply(collection.name(), uuid, rule, false));
             paused.deleteIf(uuid.toString(), _ -> true);
         }
     }

@@ -27,13 +27,16 @@ public record Fit(Hosts hosts, Request request, ClusterAt past) {
 
     /** {@code dirty} is what an earlier restore has left unfinished. */
     public Blueprint check(@Nullable Dirty dirty) {
-        requireVersion();
+        String version = requireVersion();
         if (dirty != null) {
             dirty.requireRepairedBy(request);
         }
         Blueprint blueprint = Blueprint.of(past, request.scope(), placement(), hosts.isSharded());
         requireNamesExisted(blueprint);
         blueprint.collections().forEach(this::requireRestorable);
+        if (version.equals("7.0") && request.ids().isEmpty()) {
+            blueprint.collections().forEach(Fit::requireNoCappedTtlIndex);
+        }
         requireDatabaseNames(blueprint);
         if (request.scope().as() != null && dirty == null) {
             requireFree(request.scope());
@@ -57,7 +60,7 @@ public record Fit(Hosts hosts, Request request, ClusterAt past) {
                         .toList());
     }
 
-    private void requireVersion() {
+    private String requireVersion() {
         BsonDocument feature = hosts.leading()
                 .find(Server.ADMIN, "system.version", Fields.of("_id", "featureCompatibilityVersion"))
                 .getFirst();
@@ -65,6 +68,15 @@ public record Fit(Hosts hosts, Request request, ClusterAt past) {
         if (Version.parse(target).compareTo(Version.parse(past.version())) < 0) {
             throw new Refused("the backup comes from MongoDB " + past.version() + ", and the target's feature"
                     + " compatibility version is the older " + target + "; upgrade the target first");
+        }
+        return target;
+    }
+
+    /** Older servers made such indexes. Staging has a plain one, so 7.0 itself would refuse only in mid-switch. */
+    private static void requireNoCappedTtlIndex(Planned collection) {
+        if (collection.source().isCapped() && Expiry.hasTtlIndex(collection.source())) {
+            throw new Refused(collection.name()
+                    + " is capped and has a TTL index, which MongoDB 7.0 cannot create; upgrade the target first");
         }
     }
 

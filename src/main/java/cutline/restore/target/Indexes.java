@@ -37,7 +37,7 @@ public record Indexes(Endpoint group, Name name, UUID uuid) {
     }
 
     public static List<BsonDocument> stagingSpecsOf(CollectionAt source) {
-        return specsOf(source).stream().map(spec -> Expiry.staged(spec, source)).toList();
+        return specsOf(source).stream().map(Expiry::staged).toList();
     }
 
     /** Builds what is missing, and waits for any build that an earlier holder began. */
