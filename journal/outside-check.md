@@ -140,7 +140,31 @@ The false alarms and the runs cut short were the checker's mistakes above, since
 ## The third pass
 
 The check was repeated after the fix for C and the removal of restoring by files, again without reading the product.
-[The results](../docs/promises.md#results) list every run.
+
+10 runs, 1,377 faults and 520,675 operations checked, with no violation and no run cut short. Five of them, with 676 faults and 276,287
+operations, were on commit 8895ac6. The other five were on 9241305, which lacks one later fix to rewinds.
+
+They were on MongoDB 8.0.23 unless one is named. Each sandbox had an 8-core virtual machine to itself.
+
+| Commit | Where | Seed | Minutes | Kind | Faults | Operations checked | Violations |
+|---|---|---|---|---|---|---|---|
+| 8895ac6 | Sandbox | 52 | 15 | 7.0.34 | 168 | 46,398 | 0 |
+| | | 53 | 15 | 8.3.7 | 147 | 78,943 | 0 |
+| | | 35 | 15 | Restores | 160 | 49,328 | 0 |
+| | | 54 | 15 | Cancelled loads | 168 | 58,495 | 0 |
+| | Five machines | 42 | 13 | | 33 | 43,123 | 0 |
+| 9241305 | Sandbox | 51 | 15 | | 160 | 74,296 | 0 |
+| | | 22 | 15 | 7.0.34 | 163 | 40,944 | 0 |
+| | | 24 | 15 | 8.3.7 | 159 | 50,822 | 0 |
+| | | 31 | 15 | Restores, `--faults old_disk,empty_disk,kill_machine` | 178 | 34,883 | 0 |
+| | Five machines | 41 | 15 | | 41 | 43,443 | 0 |
+
+"Restores" is `--steps load,rewind,auto,part,documents,cancel_restore,black_out_restore,hourly`. "Cancelled loads" is `--methods load` with
+four `cancel_restore` steps to each `hourly`.
+
+The five machines were three with a member of each group, one for the store, and one for the router and the checker. One at a time, the
+members' machines and the store's lost power with their unsynced writes, were paused, were partitioned (also one way), or had 200 to
+500 ms of delay; the members' were also killed.
 
 **D demanded more than the manual promises.** The options were weighed by reasoning, and only the last was built.
 
@@ -162,3 +186,33 @@ the new wait had never been entered. A launcher that cancels each restore at onc
 both outcomes in one short run. The restore's own staging was still there 8 s after `wait` had answered, and then went, with no violation. The
 planted one, which the agents left alone, was reported as `RESTORE` after 2 minutes, and again by the closing restore into a new cluster.
 A second such launcher, which went on creating them, was stopped before its verdict.
+
+## The fourth pass
+
+It added what the product's later changes had put at risk: secondaries that trail under a log holder, chunk moves by hand in a rewind, a
+client's write to staging, and backups that end or are cut off at narrow moments. Unlike the earlier passes, this one read some of the product.
+
+**What a write to staging must do.** The manual says that it fails the restore, but a client cannot always tell whether its write took effect.
+So the restore may fail, and if it reports success it is compared as ever. The client names the collection's UUID, or a late write would
+create a collection, or change one that had been switched in.
+
+These runs followed the product as it changed, on a busy 32-core machine. [The results](../docs/promises.md#results) have the last ones.
+
+| Commit | Seed | Minutes | Kind | Faults | Operations checked | Violations |
+|---|---|---|---|---|---|---|
+| 27567e8 | 101 | 8 | Writes to staging and moves in rewinds | 82 | 36,360 | 1 |
+| | 102 | 12 | No writes to staging or moves in rewinds | 130 | 80,450 | 0 |
+| | 103 | 10 | The same, 7.0.34 | 118 | 50,030 | 0 |
+| | 104 | 10 | The same, 8.3.7 | 109 | 59,504 | 0 |
+| 7516510 | 105 | 10 | Mostly trailing members | 104 | 37,743 | 0 |
+| | 106 | 10 | The same, mostly backups, 8.3.7 | 117 | 55,756 | 0 |
+| e90c639 | 107 | 12 | Writes to staging | 138 | 41,841 | 0 |
+| | 108 | 12 | Mostly those and moves in rewinds, 7.0.34 | 140 | 45,290 | 0 |
+| | 109 | 12 | The same with cancels and blackouts, 8.3.7 | 139 | 50,394 | 0 |
+| abe9f1b | 110 | 15 | 20 MB | 162 | 99,241 | 0 |
+| 7505ceb | 111 | 9 | Writes to staging | 110 | 36,189 | 0 |
+| | 112 | 9 | Mostly those, 8.3.7 | 99 | 36,556 | 0 |
+
+The violation is the defect that the new step was written for, on code from before [its fix](staging-guard.md). A client deleted from staging,
+and a load of that collection reported success with 4,780 of 5,976 documents. After the fix, these runs sent 36 such commands and no restore
+reported success over one. The other 20 of the 56 steps sent none, as when the block or the switch came first.

@@ -56,6 +56,11 @@ alarm in them. Twelve further runs followed the first fixes: nine passed, and th
 | A 2dsphere index on 8.3 was restored where the judge expected none. 8.3.7 creates its version as a long, and a migration copies it as an int. The judge took the disagreement for a partial index. | The test's mistake | The judge compares that number by value, and expects an index to be left out only if a shard lacked it |
 | A client's retryable insert stopped an 8.0.23 shard on an invariant, in `LogRetryableApplyOpsForShardingHandler`. | MongoDB crashes | Not stepped round |
 
+Eight more soaks (seeds 4 and 41 to 47), on all three versions, had one failure. After `moveCollection`, a capped collection came back
+in `_id` order from restores that reported success: the move logs a batch of inserts at one time, and the order went by time alone. It is fixed, and
+`CappedOrderIT` pins it. The deck reaches that pair rarely, so six runs after the fix used a trial deck with 13 more cards, mostly moves,
+conversions and renames of capped, clustered and time series collections, and often played one card after another on one collection. They found nothing.
+
 ## Wrong guesses
 - For the first finding I suspected an exotic `_id` that `$in` does not match. The agents' log named the index.
 - For the second I suspected the balancer, creating indexes on a new owner once migrations are allowed again. That may still be possible
