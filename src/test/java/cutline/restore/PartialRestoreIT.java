@@ -199,6 +199,23 @@ class PartialRestoreIT {
         Await.until("the documents to expire again", () -> count("fleeting", "sessions") == 0);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"load", "rewind"})
+    void restoresATextIndexThatHasAnExpiryTime(String method) {
+        String db = "text_" + method;
+        insert(db, "notes", 10, _ -> "{s: 'some words'}");
+        run(db, """
+                {createIndexes: 'notes', indexes: [
+                  {key: {s: 'text'}, name: 's', weights: {a: 2, s: 3}, expireAfterSeconds: 60}]}""");
+        Snapshot good = cluster.remember().only(name -> name.startsWith(db));
+        collection(db, "notes").deleteOne(new BsonDocument());
+
+        restoreBy(method, good, "--only", db);
+
+        assertThat(good.differencesTo(cluster.judge().now().only(name -> name.startsWith(db))))
+                .isEmpty();
+    }
+
     private static Snapshot rememberTheYearOneAndLetItExpire(String db, String... names) {
         ttlMonitor(false);
         for (String name : names) {

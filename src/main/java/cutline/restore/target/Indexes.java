@@ -50,12 +50,20 @@ public record Indexes(Endpoint group, Name name, UUID uuid) {
                             "createIndexes",
                             name.collection(),
                             "indexes",
-                            specs,
+                            specs.stream().map(Indexes::creatable).toList(),
                             "commitQuorum",
                             "majority",
                             "collectionUUID",
                             uuid));
         }
+    }
+
+    /** With an expiry time, the server refuses a text index's stored key as compound. Naming any of its fields gives the same index. */
+    private static BsonDocument creatable(BsonDocument spec) {
+        if (!spec.containsKey(Expiry.SECONDS) || !spec.getDocument("key").containsKey("_fts")) {
+            return spec;
+        }
+        return spec.clone().append("key", Fields.of(spec.getDocument("weights").getFirstKey(), "text"));
     }
 
     /** How many builds the server runs side by side. A role made by version 0.1.0 may not ask. */
