@@ -37,7 +37,10 @@ machine was **busy**, at a load average of 45 to 95. Server time is in core-seco
 | Reference | Final | 18.5, 15.5, 16.9, 17.5 | 18.4, 22.5, 19.1, 18.4 | 141, 144, 141, 162 | 143, 148, 146, 156 |
 
 The servers' means differ by 1% in the last row. Its median wall time is 9% worse, but runs of one build differ by more, so these runs neither
-show nor rule out a cost of that size. The servers' logs of operations above 100 ms were more telling:
+show nor rule out a cost of that size. On a quiet machine, with 2 GB and 100,000 writes, a load to a second took 23.8, 21.8 and 20.7 s
+before this and the changes made beside it, and 20.1, 21.1 and 21.3 s after, in turn. So any cost is too small to see.
+
+The servers' logs of operations above 100 ms show where the watch spends:
 
 | Part of the watch, reference shape | Cost | Outcome |
 |---|---|---|
@@ -53,7 +56,7 @@ the monitor. Staging now has a plain index, and the switch's `collMod` makes it 
 
 `--keep-ttl-paused` had the same flaw, and lost those documents. With it the index stays plain until `resume-ttl`. `collMod` cannot take a time
 away, so a rewind loads such a collection. On 7.0.34, 8.0.23 and 8.3.7, `collMod` gave a time to each plain index that `createIndexes` took
-with one (ascending on a capped collection, hashed `_id`, `2dsphere`), except a text index. On a capped collection 7.0 refuses both.
+with one (ascending on a capped collection, hashed `_id`, `2dsphere`), except a text index, which expires nothing and so is built with a time. On a capped collection 7.0 refuses both.
 
 ## Not covered
 
