@@ -75,3 +75,6 @@ It errs towards the server's, because a wrong refusal would stop every backup an
 ## Not covered
 One `_id` on two shards stops migrations, so it stays in `OtherTargetsIT`. A transaction is prepared across the start of a backup only by
 chance. The data is about 15 MB.
+
+The deck steps round the crash in `movePrimary` only on 7.0. Seed 4 has since stopped an 8.0.23 server on assertion 4877100, while it cloned a database
+just after `collMod` had lowered a capped collection's limit to 4. A run that draws those two cards in that way hangs until its time limit.
