@@ -63,6 +63,14 @@ class TailIT {
         group = cluster.groups().getFirst();
         login = MongoCredential.createScramSha256Credential(
                 "sandbox", "admin", Folders.read(cluster.keyFile()).toCharArray());
+        // A secondary may not have applied the new user yet.
+        Document user = new Document("usersInfo", login.getUserName());
+        Await.until(
+                "every member to know the login",
+                () -> group.members().stream()
+                        .noneMatch(member -> member.admin(user)
+                                .getList("users", Document.class)
+                                .isEmpty()));
     }
 
     @BeforeEach
