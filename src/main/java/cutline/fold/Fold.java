@@ -32,7 +32,7 @@ public record Fold(ClusterTime from, ClusterTime time) {
             @Override
             protected @Nullable Folded computeNext() {
                 while (versions.hasNext()) {
-                    Replay replay = new Replay(versions.peek().key(), from);
+                    Replay replay = new Replay(versions.peek().key());
                     while (replay.continuesIn(versions)) {
                         replay.apply(versions.next());
                     }
@@ -58,11 +58,11 @@ public record Fold(ClusterTime from, ClusterTime time) {
                     if (replay != null && replay.continuesIn(versions)) {
                         Version cause = versions.next();
                         replay.apply(cause);
-                        if (replay.unfounded == null && !isInBase(cause, from)) {
+                        if (replay.unfounded == null && !isInBase(cause)) {
                             return new State(cause, replay.document);
                         }
                     } else if (versions.hasNext()) {
-                        replay = new Replay(versions.peek().key(), from);
+                        replay = new Replay(versions.peek().key());
                     } else {
                         return endOfData();
                     }
@@ -76,27 +76,24 @@ public record Fold(ClusterTime from, ClusterTime time) {
     private PeekingIterator<Version> counted(Iterator<Version> versions) {
         return Iterators.peekingIterator(Iterators.filter(
                 versions,
-                version ->
-                        !version.time().isAfter(time) && (version.kind() == Kind.INSERT || !isInBase(version, from))));
+                version -> !version.time().isAfter(time) && (version.kind() == Kind.INSERT || !isInBase(version))));
     }
 
-    private static boolean isInBase(Version version, ClusterTime from) {
+    private boolean isInBase(Version version) {
         return version.kind() != Kind.IMAGE && !version.time().isAfter(from);
     }
 
     /** One document, as its versions are applied. */
-    private static final class Replay {
+    private final class Replay {
         private final Key key;
-        private final ClusterTime from;
         private byte @Nullable [] document;
         private Position position = Position.NONE;
         private boolean sawInsert;
         /** A change that had nothing to apply to, and that no whole version or delete has followed. */
         private @Nullable Version unfounded;
 
-        Replay(Key key, ClusterTime from) {
+        Replay(Key key) {
             this.key = key;
-            this.from = from;
         }
 
         /** False after this document's last version, by when it must be known. */
@@ -123,7 +120,7 @@ public record Fold(ClusterTime from, ClusterTime time) {
                 }
                 case INSERT -> {
                     position = Position.ofInsert(version);
-                    if (!isInBase(version, from)) {
+                    if (!isInBase(version)) {
                         sawInsert = true;
                         become(version.body());
                     }
