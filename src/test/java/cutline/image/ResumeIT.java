@@ -3,6 +3,7 @@ package cutline.image;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.mongodb.WriteConcern;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.model.Collation;
@@ -40,7 +41,10 @@ class ResumeIT {
     private final WatchedStore store = new WatchedStore();
     private final String backup = UUID.randomUUID().toString();
     private final MongoDatabase db = cluster.client().getDatabase("resume");
-    private final MongoCollection<Document> parcels = db.getCollection("parcels");
+    /** An agent takes no turn while its member is behind, and the rig would. */
+    private final MongoCollection<Document> parcels =
+            db.getCollection("parcels").withWriteConcern(WriteConcern.W3);
+
     private final Node primary = cluster.config().primary();
     private final List<Node> secondaries = cluster.config().secondaries();
 
