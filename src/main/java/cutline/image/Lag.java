@@ -26,13 +26,14 @@ record Lag(Site site) {
 
     /** Ends the turn if the member is behind a majority. If the majority itself is slow, no peer could do better. */
     void requireKeepingUp() {
-        long own = majorityPoint(site.member().server()).seconds();
-        long behind;
+        ClusterTime group;
         try {
-            behind = majorityPoint(site.place().primary()).seconds() - own;
+            group = majorityPoint(site.place().primary());
         } catch (MongoException noPrimary) {
             return;
         }
+        // The member is asked last, so that a slow answer from the primary does not count against it.
+        long behind = group.seconds() - majorityPoint(site.member().server()).seconds();
         if (behind > BEHIND_MAJORITY_SECONDS) {
             throw new IllegalStateException("this member is " + behind + " s behind a majority of its group");
         }
