@@ -1,7 +1,6 @@
 package cutline.archive;
 
 import cutline.base.ClusterTime;
-import java.util.List;
 
 /**
  * Everything to fold for one group's state at {@code time}. The log's runs may also hold versions at or before
@@ -10,10 +9,6 @@ import java.util.List;
  * @param earlierLog what is left of the log that was compacted into the base; it is not folded
  */
 public record Sources(RunSet base, ClusterTime from, RunSet log, ClusterTime time, RunSet earlierLog) {
-    public Sources(RunSet base, ClusterTime from, RunSet log, ClusterTime time) {
-        this(base, from, log, time, RunSet.of(List.of()));
-    }
-
     public RunSet runs() {
         return base.plus(log);
     }

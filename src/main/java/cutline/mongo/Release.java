@@ -31,6 +31,11 @@ public record Release(int major, int minor, int patch) {
         return new Release(parts.get(0), parts.get(1), parts.get(2));
     }
 
+    /** The release that a server behaves as at a feature compatibility version, such as {@code 7.0}. */
+    public static Release ofFeatures(String version) {
+        return parse(version + ".0");
+    }
+
     public boolean isTested() {
         return TESTED_SERIES.contains(major + "." + minor) && resumesScans();
     }
@@ -43,6 +48,10 @@ public record Release(int major, int minor, int patch) {
     }
 
     public boolean readsCappedAtSnapshot() {
+        return major >= 8;
+    }
+
+    public boolean createsTtlIndexOnCapped() {
         return major >= 8;
     }
 

@@ -89,7 +89,8 @@ class CappedOrderTest {
         Sources first = alone("first", compact(view().sourcesAt(COMPACTED)), COMPACTED);
         assertThat(order(first)).isEqualTo(ORDER.subList(0, 8));
 
-        Sources withLog = new Sources(first.base(), COMPACTED, view().logRuns(COMPACTED, END), END);
+        Sources withLog =
+                new Sources(first.base(), COMPACTED, view().logRuns(COMPACTED, END), END, RunSet.of(List.of()));
         assertThat(order(withLog)).isEqualTo(ORDER);
         assertThat(order(alone("second", compact(withLog), END))).isEqualTo(ORDER);
     }
@@ -164,7 +165,12 @@ class CappedOrderTest {
     }
 
     private Sources alone(String name, List<Version> base, ClusterTime time) {
-        return new Sources(RunSet.of(List.of(Runs.put(store, name, base))), time, RunSet.of(List.of()), time);
+        return new Sources(
+                RunSet.of(List.of(Runs.put(store, name, base))),
+                time,
+                RunSet.of(List.of()),
+                time,
+                RunSet.of(List.of()));
     }
 
     private Base base(String name, ClusterTime time, List<Version> images) {

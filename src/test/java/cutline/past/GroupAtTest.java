@@ -61,6 +61,10 @@ class GroupAtTest {
         return new GroupAt(
                 store,
                 new Sources(
-                        RunSet.of(List.of(base)), new ClusterTime(1), RunSet.of(List.of(log)), new ClusterTime(time)));
+                        RunSet.of(List.of(base)),
+                        new ClusterTime(1),
+                        RunSet.of(List.of(log)),
+                        new ClusterTime(time),
+                        RunSet.of(List.of())));
     }
 }

@@ -122,10 +122,7 @@ class PartialRestoreIT {
 
     @Test
     void notEvenTheYearOneExpiresFromStaging() {
-        ttlMonitor(false);
-        insert("ancient", "sessions", 10, _ -> "{at: {$date: '0001-01-01T00:00:00Z'}}");
-        run("ancient", "{createIndexes: 'sessions', indexes: [{key: {at: 1}, name: 'at', expireAfterSeconds: 1}]}");
-        Snapshot good = cluster.remember();
+        Snapshot good = rememberTheYearOne("ancient", "sessions");
 
         Cli.Running restore;
         try (Trap rename = Trap.on(cluster.client(), "renameCollection")) {
@@ -216,7 +213,8 @@ class PartialRestoreIT {
                 .isEmpty();
     }
 
-    private static Snapshot rememberTheYearOneAndLetItExpire(String db, String... names) {
+    /** Leaves the TTL monitor off. */
+    private static Snapshot rememberTheYearOne(String db, String... names) {
         ttlMonitor(false);
         for (String name : names) {
             insert(db, name, 10, _ -> "{at: {$date: '0001-01-01T00:00:00Z'}}");
@@ -225,7 +223,11 @@ class PartialRestoreIT {
                     "{createIndexes: '%s', indexes: [{key: {at: 1}, name: 'at', expireAfterSeconds: 1}]}"
                             .formatted(name));
         }
-        Snapshot good = cluster.remember();
+        return cluster.remember();
+    }
+
+    private static Snapshot rememberTheYearOneAndLetItExpire(String db, String... names) {
+        Snapshot good = rememberTheYearOne(db, names);
         ttlMonitor(true);
         Await.until("the documents to expire", () -> count(db, names) == 0);
         return good;

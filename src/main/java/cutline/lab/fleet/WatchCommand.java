@@ -16,6 +16,8 @@ import cutline.cli.output.Json;
 import cutline.cli.output.Output;
 import cutline.control.Lease;
 import cutline.mongo.Cluster;
+import cutline.mongo.Connector;
+import cutline.mongo.MajorityPoint;
 import cutline.mongo.Server;
 import cutline.store.ObjectStore;
 import cutline.store.Stores;
@@ -113,10 +115,7 @@ final class WatchCommand implements Runnable {
     }
 
     private double majorityAge(Server member) {
-        return age(ClusterTime.of(member.run(Server.ADMIN, Server.command("hello"))
-                .getDocument("lastWrite")
-                .getDocument("majorityOpTime")
-                .getTimestamp("ts")));
+        return age(MajorityPoint.of(member, Connector.REPLY_TIMEOUT).time());
     }
 
     private double age(ClusterTime time) {

@@ -103,6 +103,15 @@ public final class Endpoint {
         return ClusterTime.of(configure(Server.ADMIN, NoOp.command()).getTimestamp("operationTime"));
     }
 
+    /** A value that changes with every election in the group. Throws if the member that answers is no longer primary. */
+    public String election() {
+        BsonValue id = run(Server.ADMIN, Server.command("hello")).get("electionId");
+        if (id == null) {
+            throw new MongoException("the primary has stepped down");
+        }
+        return id.asObjectId().getValue().toHexString();
+    }
+
     /** Starts a transaction that commits at majority. */
     public static void startTransaction(ClientSession session) {
         session.startTransaction(DURABLE);

@@ -3,6 +3,7 @@ package cutline.restore.target;
 import com.google.common.base.Utf8;
 import cutline.base.Refused;
 import cutline.bson.Fields;
+import cutline.mongo.Release;
 import cutline.mongo.Server;
 import cutline.mongo.Shard;
 import cutline.past.ClusterAt;
@@ -27,14 +28,14 @@ public record Fit(Hosts hosts, Request request, ClusterAt past) {
 
     /** {@code dirty} is what an earlier restore has left unfinished. */
     public Blueprint check(@Nullable Dirty dirty) {
-        String version = requireVersion();
+        Release features = requireVersion();
         if (dirty != null) {
             dirty.requireRepairedBy(request);
         }
         Blueprint blueprint = Blueprint.of(past, request.scope(), placement(), hosts.isSharded());
         requireNamesExisted(blueprint);
         blueprint.collections().forEach(this::requireRestorable);
-        if (version.equals("7.0") && request.ids().isEmpty()) {
+        if (!features.createsTtlIndexOnCapped() && request.ids().isEmpty()) {
             blueprint.collections().forEach(Fit::requireNoCappedTtlIndex);
         }
         requireDatabaseNames(blueprint);
@@ -60,7 +61,7 @@ public record Fit(Hosts hosts, Request request, ClusterAt past) {
                         .toList());
     }
 
-    private String requireVersion() {
+    private Release requireVersion() {
         BsonDocument feature = hosts.leading()
                 .find(Server.ADMIN, "system.version", Fields.of("_id", "featureCompatibilityVersion"))
                 .getFirst();
@@ -69,7 +70,7 @@ public record Fit(Hosts hosts, Request request, ClusterAt past) {
             throw new Refused("the backup comes from MongoDB " + past.version() + ", and the target's feature"
                     + " compatibility version is the older " + target + "; upgrade the target first");
         }
-        return target;
+        return Release.ofFeatures(target);
     }
 
     /** Older servers made such indexes. Staging has a plain one, so 7.0 itself would refuse only in mid-switch. */

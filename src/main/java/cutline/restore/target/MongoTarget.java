@@ -63,13 +63,7 @@ public record MongoTarget(Hosts hosts) implements Target {
 
     @Override
     public List<String> terms() {
-        return Parallel.map(
-                Hosts.SIDE_BY_SIDE,
-                hosts.allGroups(),
-                group -> group.run(Server.ADMIN, Server.command("hello"))
-                        .getObjectId("electionId")
-                        .getValue()
-                        .toHexString());
+        return Parallel.map(Hosts.SIDE_BY_SIDE, hosts.allGroups(), Endpoint::election);
     }
 
     @Override

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 
 /**
@@ -16,35 +17,33 @@ import org.bson.BsonDocument;
  * @param op the oplog's own letter
  */
 public record OplogActivity(UUID collection, String op, ClusterTime last) {
-    private static final List<String> OPS = List.of("i", "u", "d", "c");
+    private static final List<String> OPS = Stream.concat(
+                    ClientWrites.OF_DOCUMENTS.stream(), Stream.of(ClientWrites.COMMAND))
+            .toList();
 
     /** Transactions and batches of inserts hold their writes in one entry. */
     private static final BsonDocument EACH_WRITE = BsonDocument.parse("""
-            {$project: {ts: 1, write: {$cond: [
+            {$project: {write: {$cond: [
                 {$and: [{$eq: ['$op', 'c']}, {$isArray: '$o.applyOps'}]},
                 {$setUnion: {$map: {input: '$o.applyOps',
-                    in: {ui: '$$this.ui', op: '$$this.op', fromMigrate: '$$this.fromMigrate'}}}},
-                [{ui: '$ui', op: '$op'}]]}}}""");
+                    in: {ts: '$ts', ui: '$$this.ui', op: '$$this.op', fromMigrate: '$$this.fromMigrate'}}}},
+                [{ts: '$ts', ui: '$ui', op: '$op'}]]}}}""");
 
     private static final BsonDocument LATEST =
-            BsonDocument.parse("{$group: {_id: {ui: '$write.ui', op: '$write.op'}, ts: {$max: '$ts'}}}");
+            BsonDocument.parse("{$group: {_id: {ui: '$ui', op: '$op'}, ts: {$max: '$ts'}}}");
 
     /** What happened to {@code collections}, migrations aside. Empty if the oplog no longer reaches back to {@code after}. */
     public static Optional<List<OplogActivity>> between(
             Endpoint primary, ClusterTime after, ClusterTime through, Set<UUID> collections) {
-        BsonDocument ours = Fields.of("$in", collections);
-        BsonDocument notTrue = Fields.of("$ne", true);
-        BsonDocument entries = Fields.of(
-                "ts", Fields.of("$gt", after.bson(), "$lte", through.bson()),
-                "fromMigrate", notTrue,
-                "$or", List.of(Fields.of("ui", ours), Fields.of("o.applyOps.ui", ours)));
-        BsonDocument writes =
-                Fields.of("write.ui", ours, "write.op", Fields.of("$in", OPS), "write.fromMigrate", notTrue);
+        BsonDocument write = ClientWrites.to(collections, OPS);
+        BsonDocument entries = Fields.of("ts", Fields.of("$gt", after.bson(), "$lte", through.bson()));
+        entries.putAll(ClientWrites.entriesWith(write));
         List<BsonDocument> pipeline = List.of(
                 Fields.of("$match", entries),
                 EACH_WRITE,
                 Fields.of("$unwind", "$write"),
-                Fields.of("$match", writes),
+                Fields.of("$replaceWith", "$write"),
+                Fields.of("$match", write),
                 LATEST);
         BsonDocument search = Fields.of("aggregate", OplogSince.OPLOG, "pipeline", pipeline, "cursor", Fields.of());
         List<BsonDocument> found = new ArrayList<>();
@@ -55,7 +54,7 @@ public record OplogActivity(UUID collection, String op, ClusterTime last) {
     }
 
     public boolean isCommand() {
-        return op.equals("c");
+        return op.equals(ClientWrites.COMMAND);
     }
 
     public String describe() {

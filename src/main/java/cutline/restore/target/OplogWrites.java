@@ -29,13 +29,11 @@ final class OplogWrites {
 
     /** Describes the first write to the documents or indexes of {@code collections}, migrations aside. */
     static Optional<String> first(OplogSince oplog, Set<UUID> collections) {
-        BsonDocument write = writeTo(collections);
         List<BsonDocument> ofIndexes = INDEX_COMMANDS.stream()
                 .map(command -> Fields.of("o." + command, Fields.of("$exists", true)))
                 .toList();
-        BsonDocument indexChange =
-                Fields.of("ui", Fields.of("$in", collections), "op", "c", "$or", ofIndexes, "$nor", builtLast());
-        return firstOf(oplog, write, indexChange);
+        BsonDocument indexChange = commandOn(collections, ofIndexes, builtLast());
+        return firstOf(oplog, writeTo(collections), indexChange);
     }
 
     /** Describes the first change of any kind that {@code collections} had before they were renamed into place. */
@@ -46,11 +44,8 @@ final class OplogWrites {
                         Stream.of("o.collMod", "o.to", "o2.shardCollection", "o2.refineCollectionShardKey"))
                 .map(field -> Fields.of(field, staging))
                 .toList();
-        BsonDocument command = Fields.of(
-                "ui", Fields.of("$in", collections),
-                "op", Fields.of("$in", List.of("c", "n")),
-                "$or", naming,
-                "$nor", List.of(SAME_CAP));
+        BsonDocument command = ClientWrites.to(collections, List.of(ClientWrites.COMMAND, "n"));
+        command.putAll(Fields.of("$or", naming, "$nor", List.of(SAME_CAP)));
         return firstOf(oplog, writeTo(collections).append("ns", staging), command);
     }
 
@@ -58,26 +53,22 @@ final class OplogWrites {
     static List<BsonDocument> optionChanges(OplogSince oplog, Set<UUID> collections) {
         List<BsonDocument> kinds = new ArrayList<>(builtLast());
         kinds.add(Fields.of("o.collMod", Fields.of("$exists", true)));
-        BsonDocument filter = Fields.of(
-                "op", "c",
-                "ui", Fields.of("$in", collections),
-                "fromMigrate", Fields.of("$ne", true),
-                "$or", kinds,
-                "$nor", List.of(SAME_CAP));
+        BsonDocument filter = commandOn(collections, kinds, List.of(SAME_CAP));
         return oplog.find(filter, Fields.of("ts", 1, "ui", 1, "o", 1), 0);
     }
 
     private static BsonDocument writeTo(Set<UUID> collections) {
-        return Fields.of(
-                "op", new BsonRegularExpression("^[iud]$"),
-                "ui", Fields.of("$in", collections),
-                "fromMigrate", Fields.of("$ne", true));
+        return ClientWrites.to(collections, ClientWrites.OF_DOCUMENTS);
+    }
+
+    private static BsonDocument commandOn(Set<UUID> collections, List<BsonDocument> anyOf, List<BsonDocument> noneOf) {
+        BsonDocument command = ClientWrites.to(collections, List.of(ClientWrites.COMMAND));
+        command.putAll(Fields.of("$or", anyOf, "$nor", noneOf));
+        return command;
     }
 
     private static Optional<String> firstOf(OplogSince oplog, BsonDocument write, BsonDocument command) {
-        BsonDocument filter = Fields.of(
-                "fromMigrate", Fields.of("$ne", true),
-                "$or", List.of(write, command, Fields.of("o.applyOps", Fields.of("$elemMatch", write))));
+        BsonDocument filter = Fields.of("$or", List.of(ClientWrites.entriesWith(write), command));
         BsonDocument names = Fields.of("ts", 1, "ns", 1, "o.applyOps.ns", 1);
         return oplog.find(filter, names, 1).stream()
                 .findFirst()
