@@ -91,6 +91,15 @@ final class MixedCluster {
             }
         }
         found.sort((one, other) -> one.namespace().compareTo(other.namespace()));
+        list(found);
+    }
+
+    /** Until the next {@link #relist}, no write reaches these. */
+    void withhold(List<Place> quiet) {
+        list(places.stream().filter(place -> !quiet.contains(place)).toList());
+    }
+
+    private void list(List<Place> found) {
         listing.writeLock().lock();
         try {
             places = List.copyOf(found);

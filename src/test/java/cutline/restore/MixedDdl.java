@@ -15,6 +15,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.bson.BsonBinary;
@@ -121,7 +122,7 @@ final class MixedDdl {
 
     private static final Pattern FOR_ADMIN = Pattern.compile(
             "\\{(\\w+Collection(ShardKey)?|enableSharding|movePrimary|configureCollectionBalancing|updateZoneKeyRange|setAllowMigrations):.*");
-    /** A 7.0 server aborts in {@code movePrimary} if a capped collection holds more than its cap. */
+    /** The last is the card that leaves a collection over its cap, which a deck for 7.0 does without. */
     private static final Pattern NEEDS_VERSION_8 = Pattern.compile("unshardCollection|moveCollection|cappedMax: 4}");
 
     private static final int TRIES = 6;
@@ -170,7 +171,7 @@ final class MixedDdl {
     private Played playOn(Place place, List<String> templates) {
         String fresh = "n" + names++;
         List<String> commands = filledIn(templates, place, fresh);
-        if (wouldHangTheServer(place, commands)) {
+        if (wouldHangTheServer(place, commands) || commands.stream().anyMatch(this::wouldAbortTheServer)) {
             return new Played(false, place.namespace() + " " + commands + " was left out");
         }
         try {
@@ -198,6 +199,28 @@ final class MixedDdl {
                 && Streams.stream(Menagerie.collection(cluster.client(), place.db(), place.name())
                                 .listIndexes(BsonDocument.class))
                         .anyMatch(index -> index.containsKey("prepareUnique"));
+    }
+
+    /**
+     * A server aborts in {@code movePrimary} if a capped collection holds more than its cap. An update that lengthens a
+     * document can bring that about, so the writers are kept from that database's capped collections for this card.
+     */
+    private boolean wouldAbortTheServer(String command) {
+        List<Place> cloned = cluster.places(EnumSet.of(Kind.CAPPED)).stream()
+                .filter(capped -> command.startsWith("{movePrimary: '" + capped.db() + "'"))
+                .toList();
+        if (cloned.isEmpty()) {
+            return false;
+        }
+        cluster.withhold(cloned);
+        return cloned.stream().anyMatch(this::isOverItsCap);
+    }
+
+    private boolean isOverItsCap(Place capped) {
+        BsonDocument stats = Menagerie.run(cluster.client(), capped.db(), "{collStats: '%s'}".formatted(capped.name()));
+        ToLongFunction<String> figure = name -> stats.getNumber(name).longValue();
+        return figure.applyAsLong("size") > figure.applyAsLong("maxSize")
+                || (figure.applyAsLong("max") > 0 && figure.applyAsLong("count") > figure.applyAsLong("max"));
     }
 
     private List<String> filledIn(List<String> templates, Place place, String fresh) {
