@@ -2,12 +2,11 @@ package cutline.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import cutline.lab.sandbox.Ports;
 import cutline.lab.server.LocalStore;
 import dev.failsafe.Failsafe;
 import dev.failsafe.RetryPolicy;
-import java.io.IOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,7 +30,7 @@ class S3ProxyContractIT extends StoreContract {
 
     @BeforeAll
     static void start(@TempDir Path folder) throws Exception {
-        int port = freePort();
+        int port = Ports.take();
         endpoint = "http://127.0.0.1:" + port;
         Files.createDirectories(folder.resolve("data").resolve(LocalStore.BUCKET));
         Path settings = Files.writeString(folder.resolve("s3proxy.properties"), """
@@ -88,11 +87,5 @@ class S3ProxyContractIT extends StoreContract {
         String output = maven.inputReader().readAllAsString();
         assertThat(maven.waitFor()).as(output).isZero();
         return Files.readString(classpath);
-    }
-
-    private static int freePort() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return socket.getLocalPort();
-        }
     }
 }
