@@ -7,6 +7,7 @@ import com.mongodb.ConnectionString;
 import com.mongodb.client.MongoClient;
 import cutline.base.ClusterTime;
 import cutline.base.SystemClock;
+import cutline.control.Control;
 import cutline.control.Holder;
 import cutline.control.Lease;
 import cutline.control.Row;
@@ -30,6 +31,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.function.Function;
 import org.bson.Document;
 
 /** A seeded cluster under writes, at Cutline's default settings, whose store can be made to misbehave. */
@@ -108,14 +110,19 @@ final class Drill implements AutoCloseable {
     }
 
     boolean hasEnded(String operation) {
-        return tables.control().operations().result(operation).isPresent();
+        return read(control -> control.operations().result(operation)).isPresent();
     }
 
     Optional<Lease> lease(String job, String group) {
-        return tables.control().leases().of(job).stream()
+        return read(control -> control.leases().of(job)).stream()
                 .map(Row::value)
                 .filter(lease -> lease.group().name().equals(group))
                 .findAny();
+    }
+
+    /** It waits out an election: on a busy machine, a holder that a test strikes may be beside the config primary. */
+    private <T> T read(Function<Control, T> query) {
+        return Await.value("the control tables", () -> Optional.of(query.apply(tables.control())));
     }
 
     Holder holder(String job, String group) {
