@@ -76,5 +76,7 @@ It errs towards the server's, because a wrong refusal would stop every backup an
 One `_id` on two shards stops migrations, so it stays in `OtherTargetsIT`. A transaction is prepared across the start of a backup only by
 chance. The data is about 15 MB.
 
-The deck steps round the crash in `movePrimary` only on 7.0. Seed 4 has since stopped an 8.0.23 server on assertion 4877100, while it cloned a database
-just after `collMod` had lowered a capped collection's limit to 4. A run that draws those two cards in that way hangs until its time limit.
+`movePrimary` is not played on a database that has a capped collection over its cap, because the recipient aborts on assertion 4877100. That was first
+taken for a fault of 7.0 that needs `collMod`. On 8.0.23 and 8.3.7 it follows a lowered limit too, and even an update that takes a full collection from
+49,796 to 50,976 bytes. Seed 1 converts a collection to capped three cards before `movePrimary`, so the short run could reach it. The writers now leave
+the database's capped collections alone during that card, and the card goes to another database if one of them is over. `moveCollection` copes.
