@@ -66,6 +66,7 @@ nudge goes to its own group's primary, so more groups add nothing to the config 
 ## What is left
 
 - Every group now uploads at the same moment. A store with little bandwidth to spare will take longer over each slice.
-- A read from a frozen member, which may now be the primary, still blocks until the member wakes or the lease moves.
+- A read from a frozen member, which may now be the primary, still blocks until the member wakes or the lease moves. The holder gives the
+  lease up after 9 s without progress, and `FrozenPrimaryIT` shows the log going on with no gap.
 - The nudge and the sense of being late use the agent's clock. A wrong one can add to the lag, and cannot change what is stored.
 - If the majority itself lags, no member can do better.

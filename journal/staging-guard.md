@@ -23,7 +23,7 @@ A full copy refuses every insert of a stale holder as a duplicate, so any later 
 though they change nothing, so a command only makes the holder compare options and indexes again.
 
 A transaction prepared before the read-back is logged before the search begins, so the read-back waits for its decision. An election could undo that
-commit and hide the write again, so a read-back that spans one is repeated. We found this by reading, and no test stages the whole race.
+commit and hide the write again, so a read-back that spans one is repeated. We found this by reading. `ReadBackIT` stages it on a real group.
 
 ## Cost
 

@@ -7,7 +7,6 @@ import cutline.base.Refused;
 import cutline.bson.Fields;
 import cutline.bson.Fingerprint;
 import cutline.mongo.ErrorCodes;
-import cutline.mongo.OpenTransactions;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Part;
@@ -34,7 +33,6 @@ import java.util.Set;
 import java.util.UUID;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
-import org.bson.BsonInt64;
 import org.bson.BsonValue;
 import org.bson.RawBsonDocument;
 
@@ -43,8 +41,6 @@ import org.bson.RawBsonDocument;
  * renamed or dropped. Until then a stale holder can only insert what its successor would.
  */
 record StagingCopy(Assignment job, String shard, Endpoint group, Planned planned, UUID uuid) {
-    private static final long READ_BYTES = 4 << 20;
-
     /** Those of {@code collections} that {@code group} holds, by their number. */
     static Map<Integer, StagingCopy> on(Assignment job, String shard, Endpoint group, List<Planned> collections) {
         // Only ever by staging name: the UUID outlives the rename, and would lead a stale holder to the live
@@ -104,23 +100,9 @@ record StagingCopy(Assignment job, String shard, Endpoint group, Planned planned
         }
     }
 
-    /**
-     * Reads everything back in storage order, with all that was written up to {@code since}. {@code dbHash} would block writes
-     * to the live database meanwhile.
-     */
+    /** Fails unless it holds just what is expected, with all that was written up to {@code since}. */
     void verify(Fingerprint expected, ClusterTime since) {
-        Barrier barrier = new Barrier(group);
-        // The table of transactions has a row for each session, and so can be longer than a small collection.
-        if (expected.bytes() < Turns.SMALL_BYTES
-                || OpenTransactions.oldestPrepare(group.server()).isPresent()) {
-            awaitPreparedWrites(expected, since);
-        }
-        long batchSize = Math.max(1, READ_BYTES / Math.max(1, expected.bytes() / Math.max(1, expected.documents())));
-        BsonDocument find = findAll().append("batchSize", new BsonInt64(batchSize));
-        Fingerprint found =
-                Fingerprint.of(visitor -> group.scan(name().db(), find, visitor), source().keepsInsertionOrder());
-        // An election can undo the commit that was waited for, and so hide that transaction from the read-back.
-        barrier.requireNoElection();
+        Fingerprint found = new ReadBack(group, name(), uuid, source().keepsInsertionOrder()).find(expected, since);
         if (!found.equals(expected)) {
             throw new Failure("the staging copy of " + planned.name() + " differs from the backup: it holds "
                     + found.documents() + " documents of " + found.bytes() + " bytes, and should hold "
@@ -160,19 +142,6 @@ record StagingCopy(Assignment job, String shard, Endpoint group, Planned planned
         return Switch.changedInStaging(name(), planned.name(), how);
     }
 
-    /**
-     * A transaction's writes are logged when it is prepared, and seen only when it commits. Only a cursor's first batch waits
-     * for that, so this one skips over the whole collection.
-     */
-    private void awaitPreparedWrites(Fingerprint expected, ClusterTime since) {
-        BsonDocument find = findAll();
-        find.putAll(Fields.of(
-                "skip", expected.documents(),
-                "limit", 1,
-                "readConcern", Fields.of("level", "local", "afterClusterTime", since.bson())));
-        group.all(name().db(), find);
-    }
-
     private Fingerprint fold() {
         Open position = Open.start(0);
         for (Part part : parts()) {
@@ -182,10 +151,6 @@ record StagingCopy(Assignment job, String shard, Endpoint group, Planned planned
             }
         }
         return position.fingerprint();
-    }
-
-    private BsonDocument findAll() {
-        return command("find").append("hint", Fields.of("$natural", 1));
     }
 
     private BsonDocument send(BsonDocument insert) {
