@@ -11,6 +11,27 @@ The random mix found it. The log always had the ordinals; a compacted image has 
 | Give the image its insert's time and ordinal | 0.1.0 would then misorder every compacted capped collection |
 | **Write the insert, without its body, before the image** | Chosen. It is local to one key, and format 1 already tells a reader to drop it |
 
-A base that 0.1.0 compacted has no such inserts, but the log before it is kept for as long as the history. So a capped collection without them
-is read beside that log, and the next compaction writes down what was found. That read stops with the next base, and once the log has expired the
-order within one entry is lost.
+## Bases that 0.1.0 compacted
+
+They have no such inserts, so a capped collection without them is read beside the log before the base. We first left it at that, and at the next
+compaction writing down what was found. But that can be 336 large layers away, and the log expires as soon as the floor passes the base. What
+was not found also got the ordinal 0, which compaction then stored as if it were known.
+
+Now an unknown ordinal stays unknown. The order is *lost* only if such a document shares its time with another, so a collection whose inserts
+each had their own entry is never affected.
+
+| What still knows the order | What is done |
+|---|---|
+| The log before the base | Compaction writes that base again at once, for the same time and with the inserts |
+| The database | If a group's newest base lacks an order, the agents start a full backup. Every time after it is exact |
+| Neither: times from such a base, whose log had expired, to the next full backup | Every document is given back, and the command fails. These times leave the window within one `--retain` |
+
+The backup is of every group, because that needs no new kind of request, and it puts off the weekly one. Looking costs a fold of the capped
+collections in each compacted base when an agent takes compaction over, and in the newest when it first holds the log.
+
+| Option for the lost times | Verdict |
+|---|---|
+| Succeed, with a warning | Promise 5 allows success only at exactly T, and the order is part of that |
+| Refuse | One batch's order would keep a whole cluster from being restored after a disaster |
+| Take the order from a later image and the evictions between | Not built. A client's delete looks like an eviction in the log, so it proves nothing once a document of the batch has gone. The failure is needed in any case |
+| **Do all the work, then report failure and name the collection** | Chosen |

@@ -79,6 +79,11 @@ public final class GroupView {
         return bases;
     }
 
+    /** Otherwise a backup copied it from the database. */
+    public boolean isCompacted(Base base) {
+        return layers.bases().contains(base);
+    }
+
     public List<RunRef> unmergedSlices() {
         return unmergedSlices.get();
     }
@@ -104,7 +109,7 @@ public final class GroupView {
     /** The start of the backup's image that {@code base} is or was compacted from, if that is still listed. */
     private ClusterTime lastCopyThrough(Base base) {
         return bases.stream()
-                .filter(copy -> !layers.bases().contains(copy) && !copy.time().isAfter(base.time()))
+                .filter(copy -> !isCompacted(copy) && !copy.time().isAfter(base.time()))
                 .map(Base::from)
                 .reduce(ClusterTime.MIN, ClusterTime::max);
     }

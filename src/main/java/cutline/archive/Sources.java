@@ -1,6 +1,7 @@
 package cutline.archive;
 
 import cutline.base.ClusterTime;
+import java.util.List;
 
 /**
  * Everything to fold for one group's state at {@code time}. The log's runs may also hold versions at or before
@@ -11,5 +12,10 @@ import cutline.base.ClusterTime;
 public record Sources(RunSet base, ClusterTime from, RunSet log, ClusterTime time, RunSet earlierLog) {
     public RunSet runs() {
         return base.plus(log);
+    }
+
+    /** What is left once the log before the base has expired. */
+    public Sources withoutEarlierLog() {
+        return new Sources(base, from, log, time, RunSet.of(List.of()));
     }
 }

@@ -42,6 +42,11 @@ final class BaseRule {
         due = RunRef.overlap(runs) > MAX_OVERLAP ? base.time() : null;
     }
 
+    /** For a base that is to be written again, for the same time. */
+    void makeDue() {
+        due = base.time();
+    }
+
     /** {@code layers} must hold those of every earlier call, in the same order. */
     Optional<ClusterTime> nextTime(List<Layer> layers, ToLongFunction<ClusterTime> liveBytesAt) {
         List<Layer> large = layers.stream()

@@ -7,9 +7,11 @@ import cutline.archive.Group;
 import cutline.archive.GroupView;
 import cutline.archive.Layer;
 import cutline.archive.LedgerState;
+import cutline.archive.Sources;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.compaction.LayersWriter.Written;
+import cutline.past.LostOrder;
 import cutline.retention.Needs;
 import cutline.run.RunReader;
 import cutline.run.RunRef;
@@ -17,6 +19,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -75,9 +79,23 @@ public final class BaseWriter {
         Draft draft = writer.state().baseDraft();
         Optional<ClusterTime> time = draft != null && draft.inputs().contains(base.manifest())
                 ? Optional.of(draft.time())
-                : rules.computeIfAbsent(base, _ -> new BaseRule(base, view.runsOf(base.manifest())))
+                : rules.computeIfAbsent(base, _ -> ruleFor(base, view))
                         .nextTime(served, at -> new Images(reader, view.sourcesAt(at)).estimateStoredBytes());
         return time.filter(serves).map(at -> new Plan(base, at));
+    }
+
+    private BaseRule ruleFor(Base base, GroupView view) {
+        BaseRule rule = new BaseRule(base, view.runsOf(base.manifest()));
+        if (view.isCompacted(base) && owesOrderToEarlierLog(view.sourcesAt(base.time()))) {
+            rule.makeDue();
+        }
+        return rule;
+    }
+
+    /** That log expires while the base is still in use, so what it says has to be written down first. */
+    private boolean owesOrderToEarlierLog(Sources sources) {
+        Set<UUID> lostWithout = LostOrder.in(reader, sources.withoutEarlierLog());
+        return !lostWithout.isEmpty() && !LostOrder.in(reader, sources).equals(lostWithout);
     }
 
     private void writePiece(Plan plan, GroupView view) {

@@ -52,7 +52,7 @@ final class Images {
         Key key = document.key();
         Position position = document.position();
         Version image = new Version(key, sources.time(), position.place(), Version.Kind.IMAGE, document.bytes());
-        return position.isLogged() && state.isCapped(key)
+        return position.isLogged() && !position.lacksOrdinal() && state.isCapped(key)
                 ? List.of(new Version(key, position.time(), position.ordinal(), Version.Kind.INSERT, NO_BODY), image)
                 : List.of(image);
     }

@@ -39,6 +39,11 @@ public record Position(long place, long ordinal) implements Comparable<Position>
         return isLogged() && ordinal == NO_ORDINAL;
     }
 
+    /** Whether nothing says which of the two is first. */
+    public boolean tiesWith(Position other) {
+        return place == other.place && (lacksOrdinal() || other.lacksOrdinal());
+    }
+
     public ClusterTime time() {
         return new ClusterTime(place);
     }

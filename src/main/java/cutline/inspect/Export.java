@@ -8,6 +8,8 @@ import cutline.base.Refused;
 import cutline.fold.Folded;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
+import cutline.past.InsertionOrder;
+import cutline.past.LostOrder;
 import cutline.past.ViewAt;
 import cutline.run.Cursor;
 import java.io.ByteArrayOutputStream;
@@ -19,6 +21,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.function.LongConsumer;
 import org.bson.BsonArray;
@@ -38,7 +42,8 @@ public record Export(ClusterAt cluster, Path folder, LongConsumer onBytes) {
 
     /**
      * Returns the number of documents written. A dump that was cut short would load without complaint, so its databases
-     * stay a level down, where {@code mongorestore} does not look, until all are whole.
+     * stay a level down, where {@code mongorestore} does not look, until all are whole. Where a collection's order
+     * is lost it fails only after that, so that every document can still be had.
      */
     public long write(List<CollectionAt> collections, List<ViewAt> views) {
         try {
@@ -49,9 +54,13 @@ public record Export(ClusterAt cluster, Path folder, LongConsumer onBytes) {
             try {
                 views.forEach(view -> writeMetadata(view.db(), view.name(), "view", view.options(), List.of()));
                 collections.forEach(this::begin);
-                long documents = Piece.sum(cluster, collections, this::write);
+                Set<String> unordered = ConcurrentHashMap.newKeySet();
+                long documents = Piece.sum(cluster, collections, piece -> write(piece, unordered));
                 for (Path database : MoreFiles.listFiles(partial)) {
                     Files.move(database, folder.resolve(database.getFileName()));
+                }
+                if (!unordered.isEmpty()) {
+                    throw new Failure("every document is in " + folder + ", but " + LostOrder.describe(unordered));
                 }
                 return documents;
             } finally {
@@ -72,7 +81,7 @@ public record Export(ClusterAt cluster, Path folder, LongConsumer onBytes) {
         create(collection.db(), collection.name(), DOCUMENTS, new byte[0]);
     }
 
-    private long write(Piece piece) {
+    private long write(Piece piece, Set<String> unordered) {
         long documents = 0;
         ByteArrayOutputStream buffer = new ByteArrayOutputStream();
         try (Cursor<Folded> cursor = piece.inLoadOrder()) {
@@ -81,6 +90,9 @@ public record Export(ClusterAt cluster, Path folder, LongConsumer onBytes) {
                 if (buffer.size() >= BUFFER_BYTES || !cursor.hasNext()) {
                     append(piece.collection(), buffer);
                 }
+            }
+            if (cursor instanceof InsertionOrder order && !order.isExact()) {
+                unordered.add(piece.collection().namespace());
             }
         }
         return documents;

@@ -76,9 +76,8 @@ public record CollectionAt(
         return isTimeSeries() ? name.substring(Namespaces.BUCKETS_PREFIX.length()) : name;
     }
 
-    /** A clustered collection can be made capped, and stays in {@code _id} order. */
     public boolean keepsInsertionOrder() {
-        return isCapped() && !options.containsKey("clusteredIndex");
+        return InsertionOrder.isKeptBy(options);
     }
 
     public boolean isCapped() {

@@ -33,9 +33,9 @@ final class EarlierInserts implements AutoCloseable {
         this.range = range;
     }
 
-    /** Takes the documents of the range in key order. One whose insert is no longer stored gets the ordinal 0. */
+    /** Takes the documents of the range in key order. One whose insert is no longer stored stays without an ordinal. */
     Folded complete(Folded document) {
-        long ordinal = 0;
+        long ordinal = Position.NO_ORDINAL;
         try {
             ordinal = findOrdinal(document);
         } catch (Damaged _) {
@@ -53,7 +53,7 @@ final class EarlierInserts implements AutoCloseable {
         if (opened == null || !opened.sameCollection(key)) {
             openAt(key);
         }
-        long ordinal = 0;
+        long ordinal = Position.NO_ORDINAL;
         while (versions.hasNext() && versions.peek().key().compareTo(key) <= 0) {
             Version version = versions.next();
             if (version.kind() == Version.Kind.INSERT

@@ -9,21 +9,57 @@ import cutline.run.Key;
 import cutline.run.Sorter;
 import cutline.run.Version;
 import java.util.Arrays;
+import org.bson.BsonBoolean;
+import org.bson.BsonDocument;
 
 /** Sorts a capped collection's documents, on disk if need be, into the order in which they were inserted. */
-public final class InsertionOrder {
+public final class InsertionOrder implements Cursor<Folded> {
     private static final long MEMORY_BYTES = 8 << 20;
     private static final int POSITION_BYTES = 2 * Long.BYTES;
 
-    private InsertionOrder() {}
+    private final Cursor<Version> sorted;
+    private Position last = Position.NONE;
+    private boolean exact = true;
+
+    private InsertionOrder(Cursor<Version> sorted) {
+        this.sorted = sorted;
+    }
+
+    /** A clustered collection can be made capped, and stays in {@code _id} order. */
+    static boolean isKeptBy(BsonDocument options) {
+        return options.getBoolean("capped", BsonBoolean.FALSE).getValue() && !options.containsKey("clusteredIndex");
+    }
 
     /** Reads and closes {@code documents}. */
-    public static Cursor<Folded> of(Cursor<Folded> documents) {
+    public static InsertionOrder of(Cursor<Folded> documents) {
         try (documents;
                 Sorter sorter = new Sorter(MEMORY_BYTES)) {
             documents.forEachRemaining(document -> sorter.add(pack(document)));
-            return sorter.sorted().map(InsertionOrder::unpack);
+            return new InsertionOrder(sorter.sorted());
         }
+    }
+
+    /** False once two documents have been returned of which the store cannot say which came first. */
+    public boolean isExact() {
+        return exact;
+    }
+
+    @Override
+    public boolean hasNext() {
+        return sorted.hasNext();
+    }
+
+    @Override
+    public Folded next() {
+        Folded document = unpack(sorted.next());
+        exact &= !document.position().tiesWith(last);
+        last = document.position();
+        return document;
+    }
+
+    @Override
+    public void close() {
+        sorted.close();
     }
 
     /** The sorter goes by key, so the position is put in front of that. */

@@ -19,6 +19,7 @@ import cutline.fold.CatalogEntry;
 import cutline.fold.Folded;
 import cutline.past.GroupAt;
 import cutline.past.InsertionOrder;
+import cutline.past.LostOrder;
 import cutline.run.Key;
 import cutline.run.KeyRange;
 import cutline.run.RunReader;
@@ -127,6 +128,37 @@ class CappedOrderTest {
         store.delete(earlySlice.object());
         store.putIfAbsent(earlySlice.object(), new byte[length]);
         assertThat(order(view().sourcesAt(END))).isEqualTo(keys(9, 8, 3, 4, 5, 7, 1, 2, 6, 0));
+    }
+
+    @Test
+    void anEarlierReleasesBaseIsWrittenAgainBeforeThatLogCanExpire() {
+        commitBaseOfAnEarlierRelease();
+        assertThat(LostOrder.in(reader, view().sourcesAt(END))).isEmpty();
+        assertThat(LostOrder.in(reader, view().sourcesAt(END).withoutEarlierLog()))
+                .containsExactly(CAPPED.uuid());
+        BaseWriter writer = new BaseWriter(archive, ModelGroup.PLAIN, layers, CompactionJob.PIECE_BYTES);
+
+        assertThat(writer.step()).isTrue();
+
+        assertThat(order(view().sourcesAt(COMPACTED).withoutEarlierLog())).isEqualTo(ORDER.subList(0, 8));
+        assertThat(writer.step()).isFalse();
+    }
+
+    @Test
+    void anOrderThatIsLostIsStillKnownToBeAfterCompaction() {
+        Sources old = alone("old", imagesOfAnEarlierRelease(), COMPACTED);
+
+        assertThat(LostOrder.in(reader, old)).containsExactly(CAPPED.uuid());
+        assertThat(LostOrder.in(reader, alone("next", compact(old), COMPACTED))).containsExactly(CAPPED.uuid());
+    }
+
+    @Test
+    void documentsThatEachHadAnEntryOfTheirOwnNeedNoOrdinal() {
+        List<Version> images = imagesOfAnEarlierRelease().stream()
+                .filter(image -> !keys(7, 3, 4, 2).contains(image.key()))
+                .toList();
+
+        assertThat(LostOrder.in(reader, alone("old", images, COMPACTED))).isEmpty();
     }
 
     private void commitBaseOfAnEarlierRelease() {
