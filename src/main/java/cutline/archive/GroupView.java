@@ -128,6 +128,8 @@ public final class GroupView {
                 .filter(layer ->
                         layer.newest().isAfter(after) && !layer.oldest().isAfter(through))
                 .toList();
+        // Later slices hold only later changes, and finding them takes a request for each link.
+        List<RunRef> unmerged = through.isAfter(layers.reached()) ? unmergedSlices.get() : List.of();
         return RunSet.listedIn(
                         manifests,
                         merged.stream().map(Layer::manifest).toList(),
@@ -135,7 +137,7 @@ public final class GroupView {
                                 .filter(Layer::changesCatalog)
                                 .map(Layer::manifest)
                                 .toList())
-                .plus(RunSet.of(unmergedSlices.get()))
+                .plus(RunSet.of(unmerged))
                 .filter(run -> run.newest().isAfter(after) && !run.oldest().isAfter(through));
     }
 
