@@ -98,12 +98,12 @@ public final class RestoreJob implements Job {
     }
 
     private Placement check(Hosts hosts, @Nullable Dirty dirty) {
-        Parallel.forEach(Hosts.SIDE_BY_SIDE, hosts.dataGroups(), group -> Access.RESTORE.require(group.server()));
         (request.users() ? Access.ACCOUNTS : Access.RESTORE)
                 .require(hosts.leading().server());
         Archive source = restores.source(request.from());
         // It reads beside the pin, as it keeps no view. Each route takes its own afterwards.
         Future<Blueprint> checking = source.store().ahead(() -> restores.check(request, hosts, dirty));
+        Parallel.forEach(Hosts.SIDE_BY_SIDE, hosts.dataGroups(), group -> Access.RESTORE.require(group.server()));
         if (request.from() == null) {
             source.ledger().pin(operation.id(), request.time());
         }
