@@ -14,7 +14,6 @@ public final class ErrorCodes {
     public static final int LOCK_FAILED = 107;
     public static final int CONFLICTING_OPERATION_IN_PROGRESS = 117;
     public static final int CAPPED_POSITION_LOST = 136;
-    public static final int ZONE_STILL_IN_USE = 163;
     public static final int NOW_A_VIEW = 166;
     public static final int QUERY_PLAN_KILLED = 175;
     public static final int SNAPSHOT_TOO_OLD = 239;

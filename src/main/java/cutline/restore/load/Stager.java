@@ -1,5 +1,6 @@
 package cutline.restore.load;
 
+import com.google.common.collect.ImmutableSetMultimap;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
 import cutline.bson.ShardKey;
@@ -53,12 +54,10 @@ final class Stager {
                 .requireRoomFor(collections.stream()
                         .filter(collection -> !present.contains(collection.staging(job.operation())))
                         .toList());
-        List<String> shards = collections.stream()
+        zones.addShards(collections.stream()
                 .flatMap(collection -> collection.ranges().stream())
                 .map(Chunk::shard)
-                .distinct()
-                .toList();
-        Parallel.forEach(Hosts.SIDE_BY_SIDE, shards, shard -> zones.addShard(shard, prefix + shard));
+                .collect(ImmutableSetMultimap.toImmutableSetMultimap(shard -> shard, shard -> prefix + shard)));
         Parallel.forEach(Hosts.SIDE_BY_SIDE, collections, this::stage);
     }
 

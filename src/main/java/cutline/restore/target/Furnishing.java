@@ -1,5 +1,7 @@
 package cutline.restore.target;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Multimap;
 import cutline.base.Parallel;
 import cutline.base.Units;
 import cutline.bson.Fields;
@@ -134,13 +136,13 @@ public final class Furnishing {
                 .flatMap(collection -> sharding(collection.source()).zones().stream())
                 .map(Zone::name)
                 .collect(Collectors.toSet());
+        Multimap<String, String> joining = ArrayListMultimap.create();
         for (ShardAt shard : blueprint.past().shards()) {
-            for (String zone : shard.zones()) {
-                if (used.contains(zone)) {
-                    new Zones(hosts).addShard(blueprint.placement().targetOf(shard.name()), zone);
-                }
-            }
+            shard.zones().stream()
+                    .filter(used::contains)
+                    .forEach(zone -> joining.put(blueprint.placement().targetOf(shard.name()), zone));
         }
+        new Zones(hosts).addShards(joining);
     }
 
     private void restoreBalancing(Planned collection, UUID uuid) {

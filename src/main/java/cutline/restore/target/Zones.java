@@ -1,6 +1,8 @@
 package cutline.restore.target;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimap;
 import cutline.bson.Fields;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Server;
@@ -15,15 +17,18 @@ import java.util.function.Predicate;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonRegularExpression;
-import org.bson.BsonValue;
 
-/** Zones and their ranges. Ranges go straight into {@code config.tags}, 30 times faster than by a command for each. */
+/**
+ * Zones and their ranges. It edits {@code config.tags} and {@code config.shards}, as the router's commands each make one
+ * change and wait for a majority under one lock.
+ */
 public record Zones(Hosts hosts) {
     private static final String TAGS = "tags";
+    private static final String SHARDS = "shards";
     private static final int RANGES_IN_COMMAND = 1000;
 
-    public void addShard(String shard, String zone) {
-        hosts.router().run(Server.ADMIN, Fields.of("addShardToZone", shard, "zone", zone));
+    public void addShards(Multimap<String, String> zonesByShard) {
+        changeShards("$addToSet", zonesByShard);
     }
 
     /** Makes {@code wanted} the collection's only zone ranges. */
@@ -58,13 +63,26 @@ public record Zones(Hosts hosts) {
         delete(hosts.config(TAGS, staging).stream()
                 .filter(tag -> isUnwanted(Fields.text(tag, "tag"), unwanted))
                 .toList());
-        for (BsonDocument shard : hosts.config("shards", new BsonDocument())) {
-            for (BsonValue zone : shard.getArray(TAGS, new BsonArray())) {
-                if (isUnwanted(zone.asString().getValue(), unwanted)) {
-                    BsonDocument remove = Fields.of("removeShardFromZone", shard.getString("_id"), "zone", zone);
-                    Rejected.unless(() -> hosts.router().run(Server.ADMIN, remove), ErrorCodes.ZONE_STILL_IN_USE);
-                }
-            }
+        Multimap<String, String> leaving = ArrayListMultimap.create();
+        for (BsonDocument shard : hosts.config(SHARDS, new BsonDocument())) {
+            shard.getArray(TAGS, new BsonArray()).stream()
+                    .map(zone -> zone.asString().getValue())
+                    .filter(zone -> isUnwanted(zone, unwanted))
+                    .forEach(zone -> leaving.put(Fields.text(shard, "_id"), zone));
+        }
+        changeShards("$pull", leaving);
+    }
+
+    private void changeShards(String operator, Multimap<String, String> zonesByShard) {
+        List<BsonDocument> updates = zonesByShard.entries().stream()
+                .map(pair -> Fields.of(
+                        "q",
+                        Fields.of("_id", pair.getKey()),
+                        "u",
+                        Fields.of(operator, Fields.of(TAGS, pair.getValue()))))
+                .toList();
+        if (!updates.isEmpty()) {
+            hosts.leading().configure(Server.CONFIG, Fields.of("update", SHARDS, "updates", updates));
         }
     }
 
