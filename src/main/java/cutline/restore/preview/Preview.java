@@ -44,7 +44,7 @@ public final class Preview {
             ArchiveView source, Blueprint blueprint, boolean keepTtlPaused, Hosts hosts, Supplier<Present> present) {
         this.blueprint = blueprint;
         this.keepTtlPaused = keepTtlPaused;
-        this.live = source.store().ahead(() -> Catalog.read(hosts.router(), blueprint.scope()::touches));
+        this.live = source.store().ahead(() -> Catalog.read(hosts, blueprint.scope()::touches));
         this.sizes = source.store().ahead(() -> new Sizes(source, blueprint));
         this.present = present;
     }

@@ -32,8 +32,26 @@ public record Catalog(Map<Name, UUID> collections, Map<Name, BsonDocument> views
                 .toList();
     }
 
-    public static Catalog read(Endpoint endpoint, Predicate<String> databases) {
-        List<String> chosen = databases(endpoint).stream().filter(databases).toList();
+    /** What clients see. */
+    public static Catalog read(Hosts hosts, Predicate<String> databases) {
+        return readAll(
+                hosts.router(), databases(hosts).stream().filter(databases).toList());
+    }
+
+    public static Catalog read(Endpoint group, Predicate<String> databases) {
+        return readAll(group, databases(group).stream().filter(databases).toList());
+    }
+
+    /** Empty ones too. A router's own list takes a round trip to one shard after another. */
+    static List<String> databases(Hosts hosts) {
+        return hosts.isSharded()
+                ? hosts.config("databases", new BsonDocument()).stream()
+                        .map(database -> Fields.text(database, "_id"))
+                        .toList()
+                : databases(hosts.leading());
+    }
+
+    private static Catalog readAll(Endpoint endpoint, List<String> chosen) {
         Catalog catalog = new Catalog(new TreeMap<>(), new TreeMap<>());
         Parallel.map(Hosts.SIDE_BY_SIDE, chosen, db -> list(endpoint, db, new BsonDocument()))
                 .forEach(catalog::add);

@@ -141,7 +141,7 @@ public final class Expiry {
     /** Returns the collections whose documents now expire again. */
     public List<Name> resume() {
         Map<UUID, Name> names = new HashMap<>();
-        Catalog.read(hosts.router(), db -> true).collections().forEach((name, uuid) -> names.put(uuid, name));
+        Catalog.read(hosts, db -> true).collections().forEach((name, uuid) -> names.put(uuid, name));
         List<Row<Paused>> rows = paused.list();
         Parallel.forEach(Hosts.SIDE_BY_SIDE, rows, row -> {
             Name name = names.get(row.value().collection());

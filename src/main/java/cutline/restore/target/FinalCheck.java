@@ -29,7 +29,7 @@ public final class FinalCheck {
 
     /** At {@code exactAt}, the options of every collection were known to be right, but for its expiry. */
     public void run(ClusterTime exactAt) {
-        Catalog live = Catalog.read(hosts.router(), blueprint.scope()::touches);
+        Catalog live = Catalog.read(hosts, blueprint.scope()::touches);
         changedOptions(live, exactAt)
                 .or(() -> new Views(hosts, blueprint, job.operation(), () -> {})
                         .firstWrong(live)

@@ -114,11 +114,7 @@ public record Fit(Hosts hosts, Request request, ClusterAt past) {
     }
 
     private void requireDatabaseNames(Blueprint blueprint) {
-        List<String> present = hosts.isSharded()
-                ? hosts.config("databases", new BsonDocument()).stream()
-                        .map(database -> Fields.text(database, "_id"))
-                        .toList()
-                : Catalog.databases(hosts.leading());
+        List<String> present = Catalog.databases(hosts);
         for (String wanted : blueprint.primaryShards().keySet()) {
             for (String other : present) {
                 if (other.equalsIgnoreCase(wanted) && !other.equals(wanted)) {
@@ -130,7 +126,7 @@ public record Fit(Hosts hosts, Request request, ClusterAt past) {
     }
 
     private void requireFree(Scope scope) {
-        Catalog live = Catalog.read(hosts.router(), scope::touches);
+        Catalog live = Catalog.read(hosts, scope::touches);
         Stream.concat(live.collections().keySet().stream(), live.views().keySet().stream())
                 .filter(scope::covers)
                 .findFirst()

@@ -73,7 +73,7 @@ public record MongoTarget(Hosts hosts) implements Target {
 
     @Override
     public Map<Name, UUID> collections(Predicate<String> databases) {
-        return Catalog.read(hosts.router(), databases).collections();
+        return Catalog.read(hosts, databases).collections();
     }
 
     @Override
@@ -126,7 +126,7 @@ public record MongoTarget(Hosts hosts) implements Target {
 
     @Override
     public void clearStagingTraces(Predicate<Name> staging) {
-        for (Name view : Catalog.read(hosts.router(), db -> true).views().keySet()) {
+        for (Name view : Catalog.read(hosts, db -> true).views().keySet()) {
             if (view.inStaging() && staging.test(view)) {
                 Rejected.unless(
                         () -> hosts.router().change(view.db(), Fields.of("drop", view.collection())),

@@ -140,7 +140,7 @@ record Views(Hosts hosts, Blueprint blueprint, String operation, Runnable stillL
 
     private Map<Name, BsonDocument> present() {
         Map<Name, BsonDocument> definitions = new HashMap<>();
-        Catalog.read(hosts.router(), blueprint.scope()::touches).views().keySet().stream()
+        Catalog.read(hosts, blueprint.scope()::touches).views().keySet().stream()
                 .map(Name::db)
                 .distinct()
                 .flatMap(db -> hosts.homeOf(db).find(db, TABLE, new BsonDocument()).stream())
