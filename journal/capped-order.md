@@ -34,4 +34,7 @@ collections in each compacted base when an agent takes compaction over, and in t
 | Succeed, with a warning | Promise 5 allows success only at exactly T, and the order is part of that |
 | Refuse | One batch's order would keep a whole cluster from being restored after a disaster |
 | Take the order from a later image and the evictions between | Not built. A client's delete looks like an eviction in the log, so it proves nothing once a document of the batch has gone. The failure is needed in any case |
-| **Do all the work, then report failure and name the collection** | Chosen |
+| **Do all the work, then report failure and name the collection** | Chosen. The cluster is not dirty, as no other restore could do better |
+
+The holder that fills the collection notices the tie as it sorts, and saves that with its progress. A check by the leader would fold the
+collection twice, and its view of the store might still have a log that the holder's lacks.

@@ -1,6 +1,7 @@
 package cutline.restore;
 
 import cutline.base.ClusterTime;
+import cutline.restore.plan.Name;
 import cutline.restore.steps.Crew;
 import cutline.restore.steps.Route;
 import cutline.restore.steps.Shift;
@@ -77,6 +78,11 @@ final class FreshViews implements Route {
     @Override
     public void prove(Crew crew, ClusterTime blockedAt) {
         run(current -> current.prove(crew, blockedAt));
+    }
+
+    @Override
+    public List<Name> unordered(Crew crew) {
+        return call(current -> current.unordered(crew));
     }
 
     @Override

@@ -31,6 +31,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A store in which release 0.1.0 compacted a batch of inserts into a capped collection, and their log has expired. */
 class LostOrderIT {
@@ -78,6 +80,31 @@ class LostOrderIT {
 
         assertThat(ids()).isEqualTo(ORDER);
         logs.restoring().assertHolds(copiedAgain);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"load", "rewind"})
+    void aRestoreToAnEarlierTimePutsEveryDocumentBackAndFails(String method) {
+        logs.insert("c", 1, _ -> "{}");
+        logs.insert("plain", 1, _ -> "{}");
+
+        Cli.Result restore = logs.sandbox().cli().run(Rewinding.restore(lost, "--method", method, "--yes", "--json"));
+
+        assertThat(restore.status()).isEqualTo(1);
+        assertThat(restore.json().getString("reason")).contains("every document is restored", LOST, "To undo it");
+        assertThat(ids()).containsExactlyInAnyOrderElementsOf(ORDER);
+        assertThat(logs.collection("plain").countDocuments()).isOne();
+        logs.insert("plain", 1, _ -> "{note: 'writes are not blocked'}");
+        logs.sandbox().cli().json("backup");
+    }
+
+    @Test
+    void aRestoreOfAnythingElseSucceeds() {
+        logs.insert("plain", 1, _ -> "{}");
+
+        logs.restoring().restore(lost, "--only", "logs.plain");
+
+        assertThat(logs.collection("plain").countDocuments()).isOne();
     }
 
     @Test

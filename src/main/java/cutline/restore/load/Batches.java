@@ -65,6 +65,11 @@ final class Batches implements Cursor<List<byte[]>> {
         return batch;
     }
 
+    /** Whether the order counts, and the store does not give it for some of the documents so far. */
+    boolean hasLostOrder() {
+        return cursor instanceof InsertionOrder order && !order.isExact();
+    }
+
     /** Just after the last batch. */
     Open position() {
         return position;

@@ -72,6 +72,11 @@ public final class LoadRoute implements Route {
     }
 
     @Override
+    public List<Name> unordered(Crew crew) {
+        return staging.unordered(crew);
+    }
+
+    @Override
     public List<String> remarks() {
         return furnishing.remarks();
     }

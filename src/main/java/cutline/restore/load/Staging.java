@@ -59,6 +59,14 @@ public record Staging(Assignment job, String task, List<Planned> collections) {
         return staged;
     }
 
+    /** For the leader, after {@link #build}; see {@link FillProgress#unordered}. */
+    public List<Name> unordered(Crew crew) {
+        return progress(crew).stream()
+                .flatMap(progress -> Stream.ofNullable(progress.unordered()).flatMap(List::stream))
+                .map(number -> collections.get(number).name())
+                .toList();
+    }
+
     /** For every group's holder, when it is given {@link #task}. */
     public void fill(Shift shift) {
         new Filler(job, collections, shift).run();

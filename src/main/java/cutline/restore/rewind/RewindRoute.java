@@ -127,6 +127,13 @@ public final class RewindRoute implements Route {
     }
 
     @Override
+    public List<Name> unordered(Crew crew) {
+        return stagings.through(rounds(crew).current()).stream()
+                .flatMap(staging -> staging.unordered(crew).stream())
+                .toList();
+    }
+
+    @Override
     public List<String> remarks() {
         return remarks;
     }

@@ -198,9 +198,9 @@ public final class Ending {
         return new Result(
                 state.operation(),
                 Operation.Kind.RESTORE,
-                verdict.cleanAt() != null,
+                verdict.isSuccess(),
                 state.request().time(),
-                verdict.reason(),
+                verdict.describe(),
                 bytesRead,
                 0,
                 verdict.refused());

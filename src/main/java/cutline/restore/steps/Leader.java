@@ -5,6 +5,8 @@ import cutline.base.Failure;
 import cutline.base.Refused;
 import cutline.control.Control;
 import cutline.job.Hold;
+import cutline.past.LostOrder;
+import cutline.restore.plan.Name;
 import cutline.restore.plan.Placement;
 import cutline.restore.plan.Request;
 import java.util.List;
@@ -156,7 +158,11 @@ public final class Leader {
         State.Frozen frozen = Objects.requireNonNull(state().frozen());
         Switch swaps = new Switch(target, state().request().scope(), new FrozenPlans(control).load(state(), frozen));
         ClusterTime cleanAt = durably(() -> switchAndProve(swaps, frozen));
-        leadership.advance(state -> state.succeeded(cleanAt, Remarks.onSuccess(state, cleanAt, route.remarks())));
+        List<Name> unordered = route.unordered(crew);
+        String inexact =
+                unordered.isEmpty() ? null : "every document is restored, but " + LostOrder.describe(unordered);
+        leadership.advance(
+                state -> state.switched(cleanAt, Remarks.onSuccess(state, cleanAt, route.remarks()), inexact));
     }
 
     private ClusterTime switchAndProve(Switch swaps, State.Frozen frozen) {

@@ -1,6 +1,7 @@
 package cutline.restore.steps;
 
 import cutline.base.ClusterTime;
+import cutline.restore.plan.Name;
 import java.util.List;
 import java.util.Optional;
 
@@ -43,6 +44,11 @@ public interface Route {
 
     /** The route's own proof. It runs after the moment for which success is claimed, so that it covers that moment. */
     default void prove(Crew crew, ClusterTime blockedAt) {}
+
+    /** The collections that were loaded whole, but in an order that the store could not give. They deny it success. */
+    default List<Name> unordered(Crew crew) {
+        return List.of();
+    }
 
     /** Sentences for the operator, once the restore has succeeded. */
     List<String> remarks();

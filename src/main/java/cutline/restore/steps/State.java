@@ -51,8 +51,23 @@ public record State(
      */
     public record Frozen(long token, int pages, ClusterTime at, boolean undoable) {}
 
-    /** @param cleanAt from when the cluster was as asked; null if the restore failed */
-    public record Verdict(@Nullable ClusterTime cleanAt, boolean refused, String reason) {}
+    /**
+     * @param cleanAt from when the cluster was as asked; null if the restore did not get that far
+     * @param inexact how the cluster falls short of the time asked for, though the restore did all that it could
+     */
+    public record Verdict(
+            @Nullable ClusterTime cleanAt,
+            boolean refused,
+            String reason,
+            @Nullable String inexact) {
+        boolean isSuccess() {
+            return cleanAt != null && inexact == null;
+        }
+
+        String describe() {
+            return inexact == null ? reason : inexact + ". " + reason;
+        }
+    }
 
     public static Rows<State> rows(Control control) {
         return new Rows<>(control.table(), "restore/state", State.class);
@@ -101,8 +116,8 @@ public record State(
         return new State(operation, request, token, Phase.SWITCHING, placement, tasks, block, timed, dirty, verdict);
     }
 
-    State succeeded(ClusterTime cleanAt, String remarks) {
-        Verdict done = new Verdict(cleanAt, false, remarks);
+    State switched(ClusterTime cleanAt, String remarks, @Nullable String inexact) {
+        Verdict done = new Verdict(cleanAt, false, remarks, inexact);
         return new State(operation, request, token, Phase.DECIDED, placement, tasks, block, frozen, null, done);
     }
 
@@ -111,7 +126,7 @@ public record State(
         String cluster = dirty == null
                 ? "No live data was changed"
                 : "The cluster is in a mixed state: " + dirty.describe() + ". Run the restore again";
-        Verdict failure = new Verdict(null, refused && !phase.changesLiveData(), cause + ". " + cluster);
+        Verdict failure = new Verdict(null, refused && !phase.changesLiveData(), cause + ". " + cluster, null);
         Dirty left = dirty != null && phase == Phase.SWITCHING ? dirty.switchingTo(request.time()) : dirty;
         return new State(operation, request, token, Phase.DECIDED, placement, tasks, block, frozen, left, failure);
     }
