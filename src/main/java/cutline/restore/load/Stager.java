@@ -38,13 +38,15 @@ final class Stager {
     private final Zones zones;
     private final Balancing balancing;
     private final String prefix;
+    private final String zonePrefix;
 
-    Stager(Assignment job) {
+    Stager(Assignment job, String task) {
         this.job = job;
         this.hosts = job.hosts();
         this.zones = new Zones(hosts);
         this.balancing = new Balancing(hosts);
         this.prefix = Name.stagingPrefix(job.operation());
+        this.zonePrefix = prefix + task + ".";
     }
 
     /** {@code present} is what an earlier leader has already created. */
@@ -57,13 +59,13 @@ final class Stager {
         zones.addShards(collections.stream()
                 .flatMap(collection -> collection.ranges().stream())
                 .map(Chunk::shard)
-                .collect(ImmutableSetMultimap.toImmutableSetMultimap(shard -> shard, shard -> prefix + shard)));
+                .collect(ImmutableSetMultimap.toImmutableSetMultimap(shard -> shard, shard -> zonePrefix + shard)));
         Parallel.forEach(Hosts.SIDE_BY_SIDE, collections, this::stage);
     }
 
-    /** The zones are needed only while collections are sharded. */
+    /** Once the task is given out, no leader needs its zones again. So a stale leader's late call does no harm. */
     void removeZones() {
-        zones.removeStaging(zone -> zone.collection().startsWith(prefix));
+        zones.removeStaging(zone -> zone.collection().startsWith(zonePrefix));
     }
 
     private void stage(Planned collection) {
@@ -128,7 +130,7 @@ final class Stager {
             zones.set(
                     staging,
                     collection.ranges().stream()
-                            .map(range -> new Zone(range.min(), range.max(), prefix + range.shard()))
+                            .map(range -> new Zone(range.min(), range.max(), zonePrefix + range.shard()))
                             .toList());
         }
         hosts.router().change(Server.ADMIN, key.shardCollection(staging));

@@ -30,7 +30,7 @@ import org.bson.BsonDocument;
 public record Staging(Assignment job, String task, List<Planned> collections) {
     /** For the leader. When it returns, a majority of every group holds the verified documents and their indexes. */
     public void build(Crew crew) {
-        Stager stager = new Stager(job);
+        Stager stager = new Stager(job, task);
         if (!crew.hasStarted(task)) {
             job.hold().note("creating staging collections");
             stager.stage(collections, Ending.discardLeftovers(job.target(), job.operation(), crew));
