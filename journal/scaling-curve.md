@@ -42,7 +42,8 @@ the leader has read the catalogs, and no longer alongside it.
 ## A wrong guess
 
 We expected staging and renaming through `mongos` to bend the load. In the router's log at 24 shards, sharding the three staging collections
-took 0.2 s and renaming them 0.25 s, and the 24 zones were removed while the shards filled. We changed none of it.
+took 0.2 s and renaming them 0.25 s, and the 24 zones were removed while the shards filled. So we left it alone. That was on loopback, which
+hid [the round trips](#the-leaders-round-trips).
 
 ## The second measurement
 
@@ -82,7 +83,7 @@ in both rounds of 3. One second of hashing on the holder's machine does not pred
 | Load: command to the median shard's first batch | 3.1, 3.5 | 5.4, 8.8 |
 | Load: last fill to the end | 2.7 | 3.9 |
 
-Creating the staging collections took 0.8 s in one load of 48 and 4.1 s in the other, and we do not know why. We suspected the fill's wait for the log,
+The leader went from its check to the fill in 1.8 s in one load of 48 and 5.2 s in the other, and we do not know why. We suspected the fill's wait for the log,
 but it touched 5 of 96 shard fills there, and none of the slowest seven in either load.
 
 | Option against the slowest shard | Verdict |
@@ -90,3 +91,43 @@ but it touched 5 of 96 shard fills there, and none of the slowest seven in eithe
 | Both secondaries copy a shard | Not built. It ends the rule of one fenced worker for a group, and speeds up 3 shards as much as 48 |
 | Move ranges off a slow shard in a load | Not built. The cluster would not come back as it was, and the balancer would move them again |
 | Measure with more data, so that fixed costs vanish | It would flatter the share and leave the wait for the slowest as it is |
+
+## The leader's round trips
+
+We logged every command of the leader in 20 loads of 48 one-member shards, each on a machine of one core, with 20 MB a shard. Four things grew
+with the number of shards and had no need to.
+
+| In one load | Before | After | Change |
+|---|---|---|---|
+| `listDatabases` through a router, which asks one shard after another. Nine calls, seven with writes blocked | 1.3 to 3.8 s | None | The names come from `config.databases` |
+| 48 `addShardToZone`, then 48 `removeShardFromZone` beside the fill | 0.07 to 0.22 s, and 0.7 to 1.1 s | 0.02 s each | One update of `config.shards` for each |
+| The check's store requests, for a time that the layers cover | 429 to 521 | 303 | Unmerged links are read only for a later time |
+| Checking the login on each shard | Before the store was read | Beside it | |
+
+The router refuses to empty a zone that has ranges, and the direct update has no such guard. A stale leader's late removal could then have failed
+the next staging of a rewind. So zones are now named for their staging task, and only a task that has been given out loses them.
+
+The whole gained less clearly than its parts. We alternated the leader's build three times, restarting its agent before each load, and timed it from its
+first command to the lifting of the block: 16.5, 16.4 and 14.8 s before, and 16.2, 12.2 and 14.0 s after. The 12.2 s had another leader, and the renames,
+which we did not touch, took from 1.1 to 2.4 s. Two more loads, with no restart, took 10.2 and 10.3 s. Each of the 20 was compared with a snapshot, but we
+lost all the results except six, which were equal. The last four loads are among those.
+
+On one 32-core machine with 24 one-member shards and 240 MB, alternated three times, every answer was right and no gain stands out from the noise:
+
+| Seconds | Before | After |
+|---|---|---|
+| Load | 5.6 (5.3 to 5.8) | 5.6 (5.5 to 5.8) |
+| Load to a second | 8.4 (6.7 to 8.4) | 6.6 (6.5 to 6.9) |
+| Rewind | 7.3 (6.8 to 7.5) | 6.4 (6.3 to 6.5) |
+| Backup, whose code is the same | 4.2 (3.7 to 4.4) | 3.8 (3.7 to 4.0) |
+
+We had guessed that the zones explained the slow staging above. Adding them never took more than 0.22 s, so they do not.
+
+What is left of the fixed cost is MongoDB's own `shardCollection` (0.7 to 2.1 s) and renames, and the check. In the two checks whose requests we read, the slowest
+took 54 ms. Yet the check took 1.3 s in an agent that had run it before and 1.7 to 2.8 s in a fresh one. So we take its cost to be Java's warming up.
+
+| Option for the check | Verdict |
+|---|---|
+| The command skips its own with `--yes --method load` | Not built. A mistyped name would take the lock and be recorded as a restore, and the default route needs the check for its forecast |
+| The command hands its outline to the leader | Not built. The leader must still read every group's chains after pinning, which is two thirds of the requests |
+| Show the leader in `status` before its check | It would meet the goal of 2 s and end no restore sooner |
