@@ -33,6 +33,7 @@ import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Sandbox;
 import cutline.mongo.Cluster;
 import cutline.past.GroupAt;
+import cutline.retention.Needs;
 import cutline.run.KeyRange;
 import cutline.run.RunRef;
 import cutline.run.RunWriter;
@@ -70,6 +71,7 @@ class CompressedWeekIT {
     private static final Duration RETAIN = Duration.ofSeconds(100);
     private static final Duration HOUR = Duration.ofMillis(900);
     private static final Duration LONGER_THAN_A_LEASE = Duration.ofSeconds(12);
+    private static final Duration TIME_TO_STOP = Duration.ofSeconds(10);
     private static final int RANDOM_SECONDS = 3;
 
     private static final Random random = new Random(168);
@@ -117,24 +119,41 @@ class CompressedWeekIT {
     private static void backUpHourly(Control control, Archive archive) {
         List<CompletableFuture<Void>> faults = new ArrayList<>();
         for (int hour = 0; hour < BACKUPS; hour++) {
-            CompletableFuture<Void> nextHour = after(HOUR, () -> {});
-            String id = "hour-" + hour;
-            Backups.start(
-                    control,
-                    Backups.operation(id, "the test", Instant.now(), new BackupRequest(hour == FULL_BACKUP, 0)));
-            if (hour % BACKUPS_PER_FAULT == BACKUPS_PER_FAULT / 2) {
-                faults.add(hurtAHolder(control, faults.size()));
-            }
-            Result result =
-                    Await.value("backup " + id, () -> control.operations().result(id));
-            assertThat(result.reason()).as(id).isNull();
-            logBytes.put(result.time(), archive.outcome(id).orElseThrow().logBytes());
-            if (hour == TIDY_UP) {
-                deleteAndPrune(id);
-            }
-            nextHour.join();
+            liveThroughHour(hour, control, archive, faults);
         }
         faults.forEach(CompletableFuture::join);
+        // A base is due by bytes, and on a slow machine the clients have written too few since the full backup.
+        for (int hour = BACKUPS; hour < 2 * BACKUPS && !hasLastingCompactedBase(archive.view()); hour++) {
+            liveThroughHour(hour, control, archive, faults);
+        }
+    }
+
+    private static void liveThroughHour(
+            int hour, Control control, Archive archive, List<CompletableFuture<Void>> faults) {
+        CompletableFuture<Void> nextHour = after(HOUR, () -> {});
+        String id = "hour-" + hour;
+        Backups.start(
+                control, Backups.operation(id, "the test", Instant.now(), new BackupRequest(hour == FULL_BACKUP, 0)));
+        if (hour < BACKUPS && hour % BACKUPS_PER_FAULT == BACKUPS_PER_FAULT / 2) {
+            faults.add(hurtAHolder(control, faults.size()));
+        }
+        Result result = Await.value("backup " + id, () -> control.operations().result(id));
+        assertThat(result.reason()).as(id).isNull();
+        logBytes.put(result.time(), archive.outcome(id).orElseThrow().logBytes());
+        if (hour == TIDY_UP) {
+            deleteAndPrune(id);
+        }
+        nextHour.join();
+    }
+
+    /** One that will not expire while the clients and agents are being stopped. */
+    private static boolean hasLastingCompactedBase(ArchiveView now) {
+        ClusterTime soonOldest = endOf(now.window().spans().getLast().to().seconds()
+                - RETAIN.minus(TIME_TO_STOP).toSeconds());
+        return now.groups().stream()
+                .filter(group -> !group.group().leads())
+                .anyMatch(shard -> Needs.of(shard, soonOldest).bases().stream()
+                        .anyMatch(shard.layers().bases()::contains));
     }
 
     private static void deleteAndPrune(String id) {
