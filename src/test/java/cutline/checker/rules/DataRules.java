@@ -45,6 +45,9 @@ final class DataRules {
                 .filter(command ->
                         command.verb().equals("verify") && command.json().containsKey("damaged"))
                 .forEach(this::checkVerify);
+        history.all(Command.class).stream()
+                .filter(command -> command.status() == Command.FAILED)
+                .forEach(this::checkOrderIsKnown);
     }
 
     private void checkLive(Mark mark) {
@@ -118,6 +121,11 @@ final class DataRules {
                 .map(live -> live.getArray("differences", new BsonArray()))
                 .orElseGet(BsonArray::new);
         verdict.require(Promise.VERIFY, verify.rows("damaged").isEmpty() && differences.isEmpty(), verify::toString);
+    }
+
+    /** Faults excuse a read that fails, but only a store of release 0.1.0 excuses this failure. */
+    private void checkOrderIsKnown(Command failed) {
+        verdict.require(Promise.EXACT_TIME, !failed.text("reason").contains("is not exact"), failed::toString);
     }
 
     private static Seen versionAt(List<BsonDocument> versions, BsonTimestamp time) {

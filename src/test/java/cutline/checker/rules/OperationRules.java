@@ -30,6 +30,7 @@ record OperationRules(History history, Verdict verdict, boolean majorityMayFail)
         history.all(MajorityLoss.class).forEach(this::checkLoss);
         history.all(Command.class).forEach(this::checkInterface);
         checkHourlyBackupsReadNothing();
+        checkAgentsCopyNothingUnasked();
         checkOutcomesStand();
         checkTokensRise();
     }
@@ -81,6 +82,17 @@ record OperationRules(History history, Verdict verdict, boolean majorityMayFail)
                         Promise.HOURLY,
                         backup.outcome().json().getNumber("bytesRead").longValue() == 0,
                         backup::toString));
+    }
+
+    /** A run has no gap, no new shard and no store of an earlier release. */
+    private void checkAgentsCopyNothingUnasked() {
+        for (Command status : history.answers("status")) {
+            status.part("operation")
+                    .ifPresent(running -> verdict.require(
+                            Promise.HOURLY,
+                            !Command.text(running, "startedBy").contains("needs a new image"),
+                            status::toString));
+        }
     }
 
     private void checkLoss(MajorityLoss loss) {

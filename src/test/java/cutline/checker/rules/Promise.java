@@ -7,7 +7,7 @@ public enum Promise {
     ONE_OPERATION("At most one backup or restore runs, and a conflicting command is refused with the reason"),
     COMPLETES("With a majority of every group up, work is delayed but completes"),
     MAJORITY_LOSS("With a majority of a group lost, a backup is marked failed within 75 s"),
-    HOURLY("An hourly backup reads no collection"),
+    HOURLY("An hourly backup reads no collection, and the agents copy none without cause"),
     ONE_OUTCOME("The first outcome stands for ever"),
     RESTORE("A restore reports success at exactly T or reports failure"),
     UNDO("The time that a restore names for undoing it holds every write that it undid"),
