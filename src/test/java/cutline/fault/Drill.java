@@ -135,18 +135,6 @@ final class Drill implements AutoCloseable {
                 () -> lease(job, group).map(Lease::active).filter(holder -> holder.token() > token));
     }
 
-    /** A secondary's agent claims first, unless the machine is busy. The primary's is then made to hand over. */
-    Holder holderBesideASecondary(String job, String group) {
-        Holder holder = holder(job, group);
-        if (!member(holder).isPrimary()) {
-            return holder;
-        }
-        agent(holder).stop();
-        Holder next = holderAfter(job, group, holder.token());
-        agent(holder).start();
-        return next;
-    }
-
     /** Waits for the takeover that a fault at {@code since} should cause, and reports how long it took. */
     Holder successor(String job, String group, Holder lost, Instant since) {
         Holder next = holderAfter(job, group, lost.token());

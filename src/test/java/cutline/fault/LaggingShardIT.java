@@ -95,7 +95,7 @@ class LaggingShardIT {
 
     @Test
     void theLogKeepsUpWhileEverySecondaryAcknowledgesWritesThatItHasNotApplied() {
-        Holder holder = drill.holderBesideASecondary(Lease.LOG, SHARD);
+        Holder holder = logHolderBesideASecondary();
         List<Node> secondaries = drill.cluster.group(SHARD).secondaries();
         secondaries.forEach(member -> pauseApplying(member, "alwaysOn"));
         Drill.sleepUntil(Instant.now().plusSeconds(2));
@@ -105,6 +105,17 @@ class LaggingShardIT {
         assertThat(drill.holder(Lease.LOG, SHARD)).isEqualTo(holder);
         secondaries.forEach(member -> pauseApplying(member, "off"));
         drill.requireExact(unapplied);
+    }
+
+    private static Holder logHolderBesideASecondary() {
+        Holder holder = drill.holder(Lease.LOG, SHARD);
+        if (!drill.member(holder).isPrimary()) {
+            return holder;
+        }
+        drill.agent(holder).stop();
+        Holder next = drill.holderAfter(Lease.LOG, SHARD, holder.token());
+        drill.agent(holder).start();
+        return next;
     }
 
     private static void pauseApplying(Node member, String mode) {

@@ -79,11 +79,10 @@ class TroubledMemberIT {
         config.awaitHealthy();
     }
 
-    /** Not the primary: MongoDB may leave a client's transaction prepared for as long as that is frozen. */
     @Test
     void theHoldersMemberIsPaused() {
         String backup = drill.startSlowBackup();
-        Holder holder = drill.holderBesideASecondary(backup, SHARD);
+        Holder holder = drill.holder(backup, SHARD);
 
         drill.member(holder).pause();
         assertThat(drill.successor(backup, SHARD, holder, Instant.now()).host()).isNotEqualTo(holder.host());
