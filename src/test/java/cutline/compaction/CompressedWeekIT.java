@@ -122,10 +122,24 @@ class CompressedWeekIT {
             liveThroughHour(hour, control, archive, faults);
         }
         faults.forEach(CompletableFuture::join);
-        // A base is due by bytes, and on a slow machine the clients have written too few since the full backup.
-        for (int hour = BACKUPS; hour < 2 * BACKUPS && !hasLastingCompactedBase(archive.view()); hour++) {
-            liveThroughHour(hour, control, archive, faults);
+        if (!hasLastingCompactedBase(archive.view())) {
+            goOnUntilABaseIsWritten(control, archive);
         }
+    }
+
+    /** A base is due by bytes, and on a slow machine the clients have written too few since the full backup. */
+    private static void goOnUntilABaseIsWritten(Control control, Archive archive) {
+        ArchiveView now = archive.view();
+        long newest = now.window().spans().getLast().to().seconds() - 1;
+        now.groups().forEach(group -> assertNoBaseIsOverdue(now, group, newest));
+
+        List<CompletableFuture<Void>> faults = new ArrayList<>();
+        int hour = BACKUPS;
+        do {
+            liveThroughHour(hour++, control, archive, faults);
+        } while (hour < 2 * BACKUPS
+                && !(faults.stream().allMatch(CompletableFuture::isDone) && hasLastingCompactedBase(archive.view())));
+        faults.forEach(CompletableFuture::join);
     }
 
     private static void liveThroughHour(
@@ -134,7 +148,7 @@ class CompressedWeekIT {
         String id = "hour-" + hour;
         Backups.start(
                 control, Backups.operation(id, "the test", Instant.now(), new BackupRequest(hour == FULL_BACKUP, 0)));
-        if (hour < BACKUPS && hour % BACKUPS_PER_FAULT == BACKUPS_PER_FAULT / 2) {
+        if (hour % BACKUPS_PER_FAULT == BACKUPS_PER_FAULT / 2) {
             faults.add(hurtAHolder(control, faults.size()));
         }
         Result result = Await.value("backup " + id, () -> control.operations().result(id));
@@ -242,18 +256,21 @@ class CompressedWeekIT {
     @Test
     void noSecondNeedsMoreThanTwiceTheLiveDataAndOneLargeLayer() {
         for (GroupView group : view.groups()) {
-            long largestLayer = group.layers().layers().stream()
-                    .mapToLong(Layer::storedBytes)
-                    .max()
-                    .orElse(0);
-            LongStream.range(window.from().seconds(), window.to().seconds()).forEach(second -> {
-                Sources sources = group.sourcesAt(endOf(second));
-                assertThat(RunRef.storedBytes(sources.base().all())
-                                + RunRef.storedBytes(sources.log().all()))
-                        .as("%s at %s", group.group().name(), second)
-                        .isLessThanOrEqualTo(2 * liveBytes(sources) + largestLayer);
-            });
+            LongStream.range(window.from().seconds(), window.to().seconds())
+                    .forEach(second -> assertNoBaseIsOverdue(view, group, second));
         }
+    }
+
+    private static void assertNoBaseIsOverdue(ArchiveView seen, GroupView group, long second) {
+        long largestLayer = group.layers().layers().stream()
+                .mapToLong(Layer::storedBytes)
+                .max()
+                .orElse(0);
+        Sources sources = group.sourcesAt(endOf(second));
+        assertThat(RunRef.storedBytes(sources.base().all())
+                        + RunRef.storedBytes(sources.log().all()))
+                .as("%s at %s", group.group().name(), second)
+                .isLessThanOrEqualTo(2 * liveBytes(seen, sources) + largestLayer);
     }
 
     private static List<Base> compactedBases() {
@@ -264,8 +281,8 @@ class CompressedWeekIT {
     }
 
     /** What the documents at that time take when stored, which is well under their BSON size. */
-    private static long liveBytes(Sources sources) {
-        return RunWriter.write(new GroupAt(view.store(), sources)
+    private static long liveBytes(ArchiveView seen, Sources sources) {
+        return RunWriter.write(new GroupAt(seen.store(), sources)
                         .documents(KeyRange.ALL)
                         .map(each -> new Version(each.key(), sources.time(), 0, Version.Kind.IMAGE, each.bytes()))
                         .toList())
