@@ -4,6 +4,7 @@ import cutline.archive.Archive;
 import cutline.base.Clock;
 import cutline.base.Failure;
 import cutline.base.Records;
+import cutline.base.Refused;
 import cutline.control.Control;
 import cutline.control.Operation;
 import cutline.control.Result;
@@ -42,6 +43,7 @@ import org.jspecify.annotations.Nullable;
 public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives, Clock clock) {
     private static final Duration AGENT_PATIENCE = Duration.ofSeconds(30);
     private static final Duration POLL = Duration.ofMillis(100);
+    private static final String CANCELLED_BY = "cancelled by ";
 
     /** For one restore, which looks at the same links, manifests and catalogs many times. */
     public static Restores forOne(Cluster cluster, Function<StoreAddress, Archive> archives, Clock clock) {
@@ -84,7 +86,7 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
     public Result cancel(Operation restore, String cancelledBy) {
         Rejected.unless(
                 () -> ending(Records.fromDocument(restore.request(), Request.class))
-                        .cancel(restore, "cancelled by " + cancelledBy),
+                        .cancel(restore, CANCELLED_BY + cancelledBy),
                 ErrorCodes.UNAUTHORIZED);
         // A user who may only give commands cannot lift the write block, and waits for an agent to do it.
         Duration start = clock.uptime();
@@ -92,11 +94,16 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
                 && clock.since(start).compareTo(AGENT_PATIENCE) < 0) {
             clock.sleep(POLL);
         }
-        return control()
+        Result result = control()
                 .operations()
                 .result(restore.id())
                 .orElseThrow(() -> new Failure("restore " + restore.id()
                         + " is cancelled, but no agent has lifted its write block yet; see 'cutline status'"));
+        // A restore that failed by itself may have changed live data.
+        if (!result.done() && !String.valueOf(result.reason()).startsWith(CANCELLED_BY)) {
+            throw new Refused("restore " + restore.id() + " failed first: " + result.reason());
+        }
+        return result;
     }
 
     /** See {@link Ending#repair}. It costs a few small reads when there is nothing to do. */

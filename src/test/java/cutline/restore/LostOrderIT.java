@@ -1,7 +1,9 @@
 package cutline.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.mongodb.ConnectionString;
 import cutline.archive.Archive;
 import cutline.archive.Base;
 import cutline.archive.GroupView;
@@ -9,7 +11,10 @@ import cutline.archive.Layers;
 import cutline.archive.Manifest;
 import cutline.archive.Outcome;
 import cutline.base.ClusterTime;
+import cutline.base.Refused;
+import cutline.base.SystemClock;
 import cutline.chain.ChainWriter;
+import cutline.control.Operation;
 import cutline.fold.Folded;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
@@ -18,7 +23,10 @@ import cutline.lab.sandbox.Child;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Sandbox;
+import cutline.mongo.Cluster;
 import cutline.past.GroupAt;
+import cutline.restore.plan.Request;
+import cutline.restore.plan.Scope;
 import cutline.run.KeyRange;
 import cutline.run.RunRef;
 import cutline.run.RunWriter;
@@ -26,6 +34,7 @@ import cutline.run.Version;
 import cutline.store.StoreAddress;
 import cutline.store.Stores;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
@@ -96,6 +105,33 @@ class LostOrderIT {
         assertThat(logs.collection("plain").countDocuments()).isOne();
         logs.insert("plain", 1, _ -> "{note: 'writes are not blocked'}");
         logs.sandbox().cli().json("backup");
+    }
+
+    @Test
+    void aCancelThatComesTooLateDoesNotClaimToHaveStoppedIt() {
+        try (Cluster cluster =
+                Cluster.connect(new ConnectionString(logs.sandbox().cluster().uri()))) {
+            Restores restores =
+                    new Restores(cluster, address -> new Archive(LAB.closing(Stores.open(address))), new SystemClock());
+            Request request = new Request(
+                    ClusterTime.of(lost.time()),
+                    null,
+                    Scope.EVERYTHING,
+                    Request.Method.LOAD,
+                    List.of(),
+                    false,
+                    false,
+                    true,
+                    cluster.connector().hosts());
+            Operation restore = Restores.operation(request, "the test", Instant.now());
+            cluster.control().operations().start(restore);
+            Await.until(
+                    "the restore to end", () -> cluster.control().operations().hasEnded(restore.id()));
+
+            assertThatThrownBy(() -> restores.cancel(restore, "the test"))
+                    .isInstanceOf(Refused.class)
+                    .hasMessageContainingAll("failed first", "every document is restored");
+        }
     }
 
     @Test
