@@ -121,7 +121,7 @@ On one 32-core machine with 24 one-member shards and 240 MB, alternated three ti
 | Rewind | 7.3 (6.8 to 7.5) | 6.4 (6.3 to 6.5) |
 | Backup, whose code is the same | 4.2 (3.7 to 4.4) | 3.8 (3.7 to 4.0) |
 
-We had guessed that the zones explained the slow staging above. Adding them never took more than 0.22 s, so they do not.
+We had guessed that the zones explained the slow staging above. Adding them never took more than 0.22 s here, so it remains unexplained.
 
 What is left of the fixed cost is MongoDB's own `shardCollection` (0.7 to 2.1 s) and renames, and the check. In the two checks whose requests we read, the slowest
 took 54 ms. Yet the check took 1.3 s in an agent that had run it before and 1.7 to 2.8 s in a fresh one. So we take its cost to be Java's warming up.
