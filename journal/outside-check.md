@@ -196,7 +196,7 @@ client's write to staging, and backups that end or are cut off at narrow moments
 So the restore may fail, and if it reports success it is compared as ever. The client names the collection's UUID, or a late write would
 create a collection, or change one that had been switched in.
 
-These runs followed the product as it changed, on a busy 32-core machine. [The results](../docs/promises.md#results) have the last ones.
+These runs followed the product as it changed, on a busy 32-core machine.
 
 | Commit | Seed | Minutes | Kind | Faults | Operations checked | Violations |
 |---|---|---|---|---|---|---|
@@ -212,7 +212,27 @@ These runs followed the product as it changed, on a busy 32-core machine. [The r
 | abe9f1b | 110 | 15 | 20 MB | 162 | 99,241 | 0 |
 | 7505ceb | 111 | 9 | Writes to staging | 110 | 36,189 | 0 |
 | | 112 | 9 | Mostly those, 8.3.7 | 99 | 36,556 | 0 |
+| 424b78d | 121 | 15 | | 162 | 86,500 | 0 |
+| | 122 | 15 | 7.0.34 | 159 | 81,702 | 0 |
+| | 123 | 15 | 8.3.7 | 155 | 89,720 | 0 |
+| | 113 | 4 | Namespaces | 28 | 10,425 | 0 |
+| | 114 | 4 | Namespaces | 22 | 15,807 | 0 |
+| With 3a248e2 | 131 | 15 | | 166 | 78,689 | 0 |
 
 The violation is the defect that the new step was written for, on code from before [its fix](staging-guard.md). A client deleted from staging,
 and a load of that collection reported success with 4,780 of 5,976 documents. After the fix, these runs sent 36 such commands and no restore
 reported success over one. The other 20 of the 56 steps sent none, as when the block or the switch came first.
+
+## The fifth pass
+
+The product had gained two things that only a store of release 0.1.0 should bring about: a read that fails because a
+[capped collection's order](capped-order.md) is lost, and a full backup that the agents start to save it. The checker would have let both
+pass, as it excuses any read that fails and did not ask who started a backup. Each is now a violation. Neither rule has met a broken build,
+and the second sees only a backup that is running when `status` is asked.
+
+The checker never moves a capped collection, so it is unlikely to meet the first. That was tried once, without faults, on 8.0.23 and 8.3.7:
+capped collections went through `moveCollection`, `movePrimary`, `convertToCapped` and a rename across databases, with `--retain 20s`. Three
+times the earlier log expired and the agents restarted. No compacted base lacked an order, no full backup began, and a rewind and a load were exact.
+
+One run on 5139e2c (seed 141, 15 minutes, 154 faults, 40,888 operations) had no violation. [The results](../docs/promises.md#results) have the rest.
+A run of 15 minutes completes only 7 to 9 restores, so it says far more about the log and reads than about any one step of a restore.
