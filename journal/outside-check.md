@@ -235,4 +235,4 @@ capped collections went through `moveCollection`, `movePrimary`, `convertToCappe
 times the earlier log expired and the agents restarted. No compacted base lacked an order, no full backup began, and a rewind and a load were exact.
 
 One run on 5139e2c (seed 141, 15 minutes, 154 faults, 40,888 operations) had no violation. [The results](../docs/promises.md#results) have the rest.
-A run of 15 minutes completes only 7 to 9 restores, so it says far more about the log and reads than about any one step of a restore.
+These runs of 15 minutes each completed only 6 to 10 restores, so they say far more about the log and reads than about any one step of a restore.
