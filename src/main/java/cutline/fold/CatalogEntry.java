@@ -87,6 +87,10 @@ public record CatalogEntry(String db, String name, UUID uuid, BsonDocument optio
     }
 
     public boolean isCapped() {
+        return isCapped(options);
+    }
+
+    public static boolean isCapped(BsonDocument options) {
         return options.getBoolean("capped", BsonBoolean.FALSE).getValue();
     }
 

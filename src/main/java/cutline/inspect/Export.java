@@ -91,7 +91,7 @@ public record Export(ClusterAt cluster, Path folder, LongConsumer onBytes) {
                     append(piece.collection(), buffer);
                 }
             }
-            if (cursor instanceof InsertionOrder order && !order.isExact()) {
+            if (InsertionOrder.isLostIn(cursor)) {
                 unordered.add(piece.collection().namespace());
             }
         }

@@ -1,6 +1,7 @@
 package cutline.past;
 
 import cutline.bson.SortKey;
+import cutline.fold.CatalogEntry;
 import cutline.oplog.Namespaces;
 import cutline.run.Key;
 import java.util.List;
@@ -81,6 +82,6 @@ public record CollectionAt(
     }
 
     public boolean isCapped() {
-        return options.getBoolean("capped", BsonBoolean.FALSE).getValue();
+        return CatalogEntry.isCapped(options);
     }
 }

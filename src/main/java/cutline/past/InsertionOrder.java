@@ -2,6 +2,7 @@ package cutline.past;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
+import cutline.fold.CatalogEntry;
 import cutline.fold.Folded;
 import cutline.fold.Position;
 import cutline.run.Cursor;
@@ -9,7 +10,6 @@ import cutline.run.Key;
 import cutline.run.Sorter;
 import cutline.run.Version;
 import java.util.Arrays;
-import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 
 /** Sorts a capped collection's documents, on disk if need be, into the order in which they were inserted. */
@@ -27,7 +27,7 @@ public final class InsertionOrder implements Cursor<Folded> {
 
     /** A clustered collection can be made capped, and stays in {@code _id} order. */
     static boolean isKeptBy(BsonDocument options) {
-        return options.getBoolean("capped", BsonBoolean.FALSE).getValue() && !options.containsKey("clusteredIndex");
+        return CatalogEntry.isCapped(options) && !options.containsKey("clusteredIndex");
     }
 
     /** Reads and closes {@code documents}. */
@@ -37,6 +37,11 @@ public final class InsertionOrder implements Cursor<Folded> {
             documents.forEachRemaining(document -> sorter.add(pack(document)));
             return new InsertionOrder(sorter.sorted());
         }
+    }
+
+    /** Whether the order of {@code documents} counts, and the store does not give it for some of those read so far. */
+    public static boolean isLostIn(Cursor<Folded> documents) {
+        return documents instanceof InsertionOrder order && !order.isExact();
     }
 
     /** False once two documents have been returned of which the store cannot say which came first. */

@@ -166,8 +166,7 @@ class CompressedWeekIT {
                 - RETAIN.minus(TIME_TO_STOP).toSeconds());
         return now.groups().stream()
                 .filter(group -> !group.group().leads())
-                .anyMatch(shard -> Needs.of(shard, soonOldest).bases().stream()
-                        .anyMatch(shard.layers().bases()::contains));
+                .anyMatch(shard -> Needs.of(shard, soonOldest).bases().stream().anyMatch(shard::isCompacted));
     }
 
     private static void deleteAndPrune(String id) {

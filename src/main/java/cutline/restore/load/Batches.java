@@ -65,9 +65,8 @@ final class Batches implements Cursor<List<byte[]>> {
         return batch;
     }
 
-    /** Whether the order counts, and the store does not give it for some of the documents so far. */
     boolean hasLostOrder() {
-        return cursor instanceof InsertionOrder order && !order.isExact();
+        return InsertionOrder.isLostIn(cursor);
     }
 
     /** Just after the last batch. */

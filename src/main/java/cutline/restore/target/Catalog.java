@@ -34,12 +34,11 @@ public record Catalog(Map<Name, UUID> collections, Map<Name, BsonDocument> views
 
     /** What clients see. */
     public static Catalog read(Hosts hosts, Predicate<String> databases) {
-        return readAll(
-                hosts.router(), databases(hosts).stream().filter(databases).toList());
+        return read(hosts.router(), databases(hosts), databases);
     }
 
     public static Catalog read(Endpoint group, Predicate<String> databases) {
-        return readAll(group, databases(group).stream().filter(databases).toList());
+        return read(group, databases(group), databases);
     }
 
     /** Empty ones too. A router's own list takes a round trip to one shard after another. */
@@ -51,7 +50,8 @@ public record Catalog(Map<Name, UUID> collections, Map<Name, BsonDocument> views
                 : databases(hosts.leading());
     }
 
-    private static Catalog readAll(Endpoint endpoint, List<String> chosen) {
+    private static Catalog read(Endpoint endpoint, List<String> present, Predicate<String> wanted) {
+        List<String> chosen = present.stream().filter(wanted).toList();
         Catalog catalog = new Catalog(new TreeMap<>(), new TreeMap<>());
         Parallel.map(Hosts.SIDE_BY_SIDE, chosen, db -> list(endpoint, db, new BsonDocument()))
                 .forEach(catalog::add);
