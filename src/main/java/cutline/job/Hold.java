@@ -28,7 +28,8 @@ public final class Hold {
     private final Lease claim;
     private final AtomicLong bytesRead;
     private final AtomicInteger waiters = new AtomicInteger();
-    private volatile Row<Lease> row;
+    private final AtomicLong tries = new AtomicLong();
+    private final AtomicReference<Written> latest;
     private volatile Duration lastProgress;
     private volatile Duration lastRenewal;
     private volatile long bytesDone;
@@ -36,11 +37,14 @@ public final class Hold {
     private volatile String note = "";
     private final AtomicReference<@Nullable Fenced> lost = new AtomicReference<>();
 
+    /** Replies can arrive in any order. Of two writes that succeeded, the later was tried with the higher number. */
+    private record Written(long number, Row<Lease> row) {}
+
     public Hold(Control control, Clock clock, Row<Lease> claimed) {
         this.control = control;
         this.clock = clock;
         this.claim = claimed.value();
-        this.row = claimed;
+        this.latest = new AtomicReference<>(new Written(0, claimed));
         this.lastProgress = clock.uptime();
         this.lastRenewal = lastProgress;
         this.bytesRead = new AtomicLong(claim.progress().bytesRead());
@@ -58,7 +62,7 @@ public final class Hold {
 
     /** The lease as this holder last wrote it. */
     public Lease lease() {
-        return row.value();
+        return latest.get().row().value();
     }
 
     /** Seals and plugs {@code chain}, and only then shows this holder in status. */
@@ -131,6 +135,12 @@ public final class Hold {
         progressed();
     }
 
+    /** Like {@link #save}, but {@code change} is applied to what the lease holds, so that no thread's change is lost. */
+    public <T extends Record> void update(Class<T> type, T initial, UnaryOperator<T> change) {
+        write(lease -> lease.saving(change.apply(lease.saved(type).orElse(initial))));
+        progressed();
+    }
+
     public <T extends Record> Optional<T> saved(Class<T> type) {
         return lease().saved(type);
     }
@@ -175,7 +185,12 @@ public final class Hold {
     void write(UnaryOperator<Lease> change) {
         Progress progress = new Progress(bytesDone, bytesTotal, bytesRead.get(), note);
         Duration sent = clock.uptime();
-        row = control.leases().change(row, lease -> change.apply(lease.with(progress)));
+        AtomicLong number = new AtomicLong();
+        Row<Lease> row = control.leases().change(latest.get().row(), lease -> {
+            number.set(tries.incrementAndGet());
+            return change.apply(lease.with(progress));
+        });
+        latest.updateAndGet(known -> known.number() > number.get() ? known : new Written(number.get(), row));
         lastRenewal = sent;
     }
 }

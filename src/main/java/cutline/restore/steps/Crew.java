@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 
 /** The holders of all the target's groups, as the leader directs them. A task's name holds no dot. */
@@ -54,20 +55,28 @@ public final class Crew {
     }
 
     public void awaitDone(String task) {
-        await(task, report -> report.done().contains(task));
+        await(task, (_, report) -> report.done().contains(task));
     }
 
     /** Waits until what each group has saved for {@code task} passes {@code enough}. */
     public <T extends Record> void await(String task, Class<T> type, Predicate<T> enough) {
         await(
                 task,
-                report -> report.saved().containsKey(task)
+                (_, report) -> report.saved().containsKey(task)
                         && enough.test(Records.fromDocument(report.saved().get(task), type)));
     }
 
-    /** What the groups have saved for {@code task}. */
+    /** What the groups have saved for {@code task}. No target shard is left out: silence must not pass for good news. */
     public <T extends Record> List<T> saved(String task, Class<T> type) {
-        return reports().values().stream()
+        List<String> targets = leadership.state().placement().targets();
+        Map<String, Report> reports = await(task, (shard, report) -> {
+            boolean missing = targets.contains(shard) && !report.saved().containsKey(task);
+            if (missing && report.done().contains(task)) {
+                throw new Failure(shard + " finished '" + task + "', but its report is lost");
+            }
+            return !missing;
+        });
+        return reports.values().stream()
                 .map(report -> report.saved().get(task))
                 .filter(Objects::nonNull)
                 .map(saved -> Records.fromDocument(saved, type))
@@ -84,16 +93,16 @@ public final class Crew {
         leadership.check();
     }
 
-    private void await(String task, Predicate<Report> enough) {
+    private Map<String, Report> await(String task, BiPredicate<String, Report> enough) {
         Patience patience = new Patience(hold, clock);
         while (true) {
             Map<String, Report> reports = reports();
             reports.forEach(Crew::raiseFailure);
             List<String> behind = reports.keySet().stream()
-                    .filter(shard -> !enough.test(Objects.requireNonNull(reports.get(shard))))
+                    .filter(shard -> !enough.test(shard, Objects.requireNonNull(reports.get(shard))))
                     .toList();
             if (behind.isEmpty()) {
-                return;
+                return reports;
             }
             patience.pause("waiting for " + Units.some(behind) + " to " + task);
             leadership.check();

@@ -1,8 +1,10 @@
 package cutline.restore.steps;
 
+import cutline.job.Hold;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,10 @@ public record Report(
         boolean refused) {
     static final Report NOTHING = new Report(List.of(), Map.of(), null, false);
 
+    static void update(Hold hold, UnaryOperator<Report> change) {
+        hold.update(Report.class, NOTHING, change);
+    }
+
     Report saving(String task, BsonDocument progress) {
         Map<String, BsonDocument> updated = new HashMap<>(saved);
         updated.put(task, progress);
@@ -27,7 +33,8 @@ public record Report(
     }
 
     Report finishing(String task) {
-        return new Report(Stream.concat(done.stream(), Stream.of(task)).toList(), saved, failure, refused);
+        return new Report(
+                Stream.concat(done.stream(), Stream.of(task)).distinct().toList(), saved, failure, refused);
     }
 
     Report failing(String reason, boolean asRefusal) {

@@ -30,7 +30,7 @@ public final class Shift {
 
     /** Succeeds only while this holder has the highest token. {@code progress} must not grow with the data. */
     public synchronized void save(Record progress) {
-        hold.save(report().saving(task, Records.toDocument(progress)));
+        Report.update(hold, report -> report.saving(task, Records.toDocument(progress)));
     }
 
     /** Does the task, unless the group has done it or has failed. A failure is left for the leader to act on. */
@@ -40,7 +40,7 @@ public final class Shift {
         }
         try {
             route.work(this);
-            hold.save(report().finishing(task));
+            Report.update(hold, report -> report.finishing(task));
         } catch (Failure failure) {
             Worker.fail(hold, failure);
         }

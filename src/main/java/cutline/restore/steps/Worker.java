@@ -16,8 +16,7 @@ public final class Worker {
 
     /** Leaves {@code failure} for the leader to act on. */
     public static void fail(Hold hold, Failure failure) {
-        Report report = hold.saved(Report.class).orElse(Report.NOTHING);
-        hold.save(report.failing(String.valueOf(failure.getMessage()), failure instanceof Refused));
+        Report.update(hold, report -> report.failing(String.valueOf(failure.getMessage()), failure instanceof Refused));
     }
 
     public static void run(Control control, Hold hold, Clock clock, Function<State, Route> routes) {
