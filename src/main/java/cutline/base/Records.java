@@ -1,13 +1,10 @@
 package cutline.base;
 
 import java.lang.reflect.Type;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import org.bson.BsonBinaryReader;
-import org.bson.BsonBinaryWriter;
 import org.bson.BsonDocument;
 import org.bson.BsonDocumentReader;
 import org.bson.BsonDocumentWriter;
@@ -27,7 +24,6 @@ import org.bson.codecs.configuration.CodecRegistries;
 import org.bson.codecs.configuration.CodecRegistry;
 import org.bson.codecs.jsr310.Jsr310CodecProvider;
 import org.bson.codecs.record.RecordCodecProvider;
-import org.bson.io.BasicOutputBuffer;
 
 /**
  * Turns public Java records into BSON and back, for control rows and stored objects alike. A null component is left
@@ -37,6 +33,7 @@ import org.bson.io.BasicOutputBuffer;
 public final class Records {
     private static final CodecRegistry CODECS = CodecRegistries.fromRegistries(
             CodecRegistries.fromCodecs(
+                    Lossless.DOCUMENTS,
                     new UuidCodec(UuidRepresentation.STANDARD),
                     new ScalarCodec<>(
                             ClusterTime.class,
@@ -75,9 +72,7 @@ public final class Records {
     }
 
     public static <T> byte[] toBytes(T value, Codec<T> codec) {
-        BasicOutputBuffer buffer = new BasicOutputBuffer();
-        codec.encode(new BsonBinaryWriter(buffer), value, ENCODING);
-        return buffer.toByteArray();
+        return Lossless.encode(value, codec);
     }
 
     public static <T extends Record> T fromBytes(byte[] bytes, Class<T> type) {
@@ -85,7 +80,7 @@ public final class Records {
     }
 
     public static <T> T fromBytes(byte[] bytes, Codec<T> codec) {
-        return codec.decode(new BsonBinaryReader(ByteBuffer.wrap(bytes)), DECODING);
+        return codec.decode(Lossless.reader(bytes, 0, bytes.length), DECODING);
     }
 
     /** The codec of a record, given its type arguments if it is generic. */

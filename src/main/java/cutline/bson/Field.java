@@ -1,8 +1,8 @@
 package cutline.bson;
 
 import com.google.common.base.Preconditions;
+import cutline.base.Lossless;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.UUID;
 import org.bson.BsonDocument;
@@ -33,7 +33,7 @@ public record Field(byte[] bytes, int start, int valueStart, int end) {
     }
 
     public String name() {
-        return new String(bytes, start + 1, valueStart - start - 2, StandardCharsets.UTF_8);
+        return Lossless.text(bytes, start + 1, valueStart - start - 2);
     }
 
     public boolean isNamed(byte[] name) {
@@ -49,7 +49,7 @@ public record Field(byte[] bytes, int start, int valueStart, int end) {
     public String string() {
         expect(type() == BsonType.STRING, "a string");
         int text = valueStart + Integer.BYTES;
-        return new String(bytes, text, end - 1 - text, StandardCharsets.UTF_8);
+        return Lossless.text(bytes, text, end - 1 - text);
     }
 
     /** The value of an integer of either width, a date or a timestamp. */

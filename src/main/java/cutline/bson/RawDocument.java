@@ -1,24 +1,20 @@
 package cutline.bson;
 
+import cutline.base.Lossless;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Iterator;
-import org.bson.BsonBinaryReader;
 import org.bson.BsonDocument;
 import org.bson.RawBsonDocument;
-import org.bson.codecs.BsonDocumentCodec;
-import org.bson.codecs.DecoderContext;
 import org.jspecify.annotations.Nullable;
 
 /** A BSON document or array that starts at {@code offset}. Walking it copies and decodes nothing. */
 public record RawDocument(byte[] bytes, int offset) implements Iterable<Field> {
     private static final VarHandle INT32 = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle INT64 = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final BsonDocumentCodec CODEC = new BsonDocumentCodec();
 
     public static RawDocument of(byte[] bytes) {
         return new RawDocument(bytes, 0);
@@ -26,7 +22,9 @@ public record RawDocument(byte[] bytes, int offset) implements Iterable<Field> {
 
     /** Shares the bytes of a {@link RawBsonDocument}, and encodes any other. */
     public static RawDocument of(BsonDocument document) {
-        RawBsonDocument raw = document instanceof RawBsonDocument ready ? ready : new RawBsonDocument(document, CODEC);
+        if (!(document instanceof RawBsonDocument raw)) {
+            return of(Lossless.encode(document));
+        }
         ByteBuffer buffer = raw.getByteBuffer().asNIO();
         return new RawDocument(buffer.array(), buffer.arrayOffset() + buffer.position());
     }
@@ -39,15 +37,14 @@ public record RawDocument(byte[] bytes, int offset) implements Iterable<Field> {
         return Arrays.copyOfRange(bytes, offset, offset + length());
     }
 
-    /** A mutable copy, for paths that are not hot. */
+    /** A copy that encodes to the same bytes again, for paths that are not hot. See {@link Lossless}. */
     public BsonDocument decode() {
-        BsonBinaryReader reader = new BsonBinaryReader(ByteBuffer.wrap(bytes, offset, length()));
-        return CODEC.decode(reader, DecoderContext.builder().build());
+        return Lossless.decode(bytes, offset, length());
     }
 
     /** The first field of that name. */
     public @Nullable Field find(String name) {
-        return find(name.getBytes(StandardCharsets.UTF_8));
+        return find(Lossless.bytes(name));
     }
 
     public @Nullable Field find(byte[] name) {

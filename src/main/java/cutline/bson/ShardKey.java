@@ -1,7 +1,7 @@
 package cutline.bson;
 
 import com.google.common.base.Splitter;
-import java.nio.charset.StandardCharsets;
+import cutline.base.Lossless;
 import java.util.List;
 import org.bson.BsonDocument;
 import org.bson.BsonInt64;
@@ -54,8 +54,8 @@ public final class ShardKey {
 
     private static List<byte[]> path(String dotted) {
         return Splitter.on('.')
-                .splitToStream(dotted)
-                .map(name -> name.getBytes(StandardCharsets.UTF_8))
+                .splitToStream(Lossless.fieldName(dotted))
+                .map(Lossless::bytes)
                 .toList();
     }
 

@@ -41,8 +41,9 @@ public record CatalogEntry(String db, String name, UUID uuid, BsonDocument optio
     }
 
     /** Reads one result of {@code $listCatalog} for which {@link #isCollection} holds. */
-    public static CatalogEntry fromListCatalog(BsonDocument listed) {
-        BsonDocument metadata = RawDocument.of(listed.getDocument("md")).decode();
+    public static CatalogEntry fromListCatalog(BsonDocument raw) {
+        BsonDocument listed = RawDocument.of(raw).decode();
+        BsonDocument metadata = listed.getDocument("md");
         BsonDocument options = metadata.getDocument("options");
         UUID uuid = options.getBinary("uuid").asUuid();
         options.remove("uuid");

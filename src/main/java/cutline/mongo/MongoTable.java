@@ -8,7 +8,8 @@ import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.FindOneAndUpdateOptions;
 import com.mongodb.client.model.ReturnDocument;
 import com.mongodb.client.model.Sorts;
-import com.mongodb.client.model.Updates;
+import cutline.base.Lossless;
+import cutline.bson.Fields;
 import cutline.control.Row;
 import cutline.control.Table;
 import java.time.Duration;
@@ -34,9 +35,7 @@ public final class MongoTable implements Table {
 
     public MongoTable(Server server) {
         this.server = server;
-        this.rows = server.client()
-                .getDatabase(Server.ADMIN)
-                .getCollection("cutline.state", BsonDocument.class)
+        this.rows = server.collection(Server.ADMIN, "cutline.state")
                 .withReadConcern(ReadConcern.MAJORITY)
                 .withTimeout(LIMIT.toMillis(), TimeUnit.MILLISECONDS);
     }
@@ -87,8 +86,11 @@ public final class MongoTable implements Table {
     }
 
     private Optional<Row<BsonDocument>> write(Bson filter, BsonDocument value, FindOneAndUpdateOptions options) {
-        Bson update = Updates.combine(
-                Updates.set("version", UUID.randomUUID()), Updates.set("value", value), Updates.currentDate("at"));
+        Bson update = Fields.of(
+                "$set",
+                Fields.of("version", UUID.randomUUID(), "value", Lossless.forDriver(value)),
+                "$currentDate",
+                Fields.of("at", true));
         return server.inSession(session -> Optional.ofNullable(
                         rows.findOneAndUpdate(session, filter, update, options.returnDocument(ReturnDocument.AFTER))))
                 .map(document -> row(document, "at"));

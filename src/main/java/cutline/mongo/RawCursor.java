@@ -32,8 +32,8 @@ public final class RawCursor implements AutoCloseable {
         this.session = session;
         this.cursor = firstReply.getDocument("cursor");
         this.database = database;
-        this.collection =
-                new BsonString(new MongoNamespace(cursor.getString("ns").getValue()).getCollectionName());
+        this.collection = new BsonString(
+                new MongoNamespace(RawDocument.of(cursor).require("ns").string()).getCollectionName());
     }
 
     /** The latest reply's {@code cursor} field, for {@code atClusterTime} and {@code postBatchResumeToken}. */

@@ -55,6 +55,10 @@ public record Release(int major, int minor, int patch) {
         return major >= 8;
     }
 
+    public boolean takesAutoIndexId() {
+        return major < 8 || (major == 8 && minor < 2);
+    }
+
     /** From 8.0 a shard will not do it alone. Before that, a router cannot pass it on through the write block. */
     public boolean convertsToCappedByRouter() {
         return major >= 8;

@@ -4,8 +4,10 @@ import com.mongodb.ClientSessionOptions;
 import com.mongodb.ReadConcern;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
 import cutline.base.ClusterTime;
+import cutline.base.Lossless;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +17,7 @@ import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonString;
 import org.bson.RawBsonDocument;
+import org.bson.codecs.configuration.CodecRegistries;
 import org.bson.conversions.Bson;
 
 /**
@@ -60,7 +63,7 @@ public final class Server {
     /** The limit may be shorter or longer than the usual one. The driver also sends it as {@code maxTimeMS}. */
     public RawBsonDocument run(String database, BsonDocument command, Duration limit) {
         MongoDatabase timed = client.getDatabase(database).withTimeout(limit.toMillis(), TimeUnit.MILLISECONDS);
-        return inSession(session -> timed.runCommand(session, command, RawBsonDocument.class));
+        return inSession(session -> timed.runCommand(session, Lossless.forDriver(command), RawBsonDocument.class));
     }
 
     /** Opens the cursor of a {@code find}, {@code aggregate} or similar command. It reads at {@code local} unless it says otherwise. */
@@ -94,11 +97,17 @@ public final class Server {
 
     /** All matches of a small query, read at majority. */
     public List<BsonDocument> find(String database, String collection, Bson filter) {
-        return inSession(session -> client.getDatabase(database)
-                .getCollection(collection, BsonDocument.class)
+        return inSession(session -> collection(database, collection)
                 .withReadConcern(ReadConcern.MAJORITY)
                 .find(session, filter)
                 .into(new ArrayList<>()));
+    }
+
+    /** For the driver's own API. What it reads is decoded by {@link Lossless}. */
+    MongoCollection<BsonDocument> collection(String database, String name) {
+        MongoCollection<BsonDocument> collection = client.getDatabase(database).getCollection(name, BsonDocument.class);
+        return collection.withCodecRegistry(CodecRegistries.fromRegistries(
+                CodecRegistries.fromCodecs(Lossless.DOCUMENTS), collection.getCodecRegistry()));
     }
 
     /** For the driver's own API. The session passes cluster times on to this process's other connections. */
@@ -119,7 +128,7 @@ public final class Server {
     }
 
     RawBsonDocument run(ClientSession session, MongoDatabase database, BsonDocument command) {
-        RawBsonDocument reply = database.runCommand(session, command, RawBsonDocument.class);
+        RawBsonDocument reply = database.runCommand(session, Lossless.forDriver(command), RawBsonDocument.class);
         gossip.learn(session);
         return reply;
     }

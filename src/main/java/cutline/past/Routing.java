@@ -4,7 +4,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import cutline.base.Failure;
-import cutline.bson.RawDocument;
+import cutline.base.Lossless;
 import cutline.bson.ShardKey;
 import cutline.past.CollectionAt.Chunk;
 import cutline.past.CollectionAt.Zone;
@@ -120,9 +120,9 @@ final class Routing {
         return all;
     }
 
-    /** A large cluster has some 300,000 chunks, so their bounds stay encoded. */
+    /** A large cluster has some 300,000 chunks, so their bounds stay encoded, where the driver can read them rightly. */
     private static BsonDocument compact(BsonDocument bound) {
-        return new RawBsonDocument(RawDocument.of(bound).copy());
+        return Lossless.isPlain(bound) ? new RawBsonDocument(Lossless.encode(bound)) : bound;
     }
 
     private ListMultimap<String, BsonDocument> readZones() {

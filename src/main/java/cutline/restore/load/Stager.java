@@ -1,9 +1,11 @@
 package cutline.restore.load;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableSetMultimap;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
 import cutline.bson.ShardKey;
+import cutline.mongo.Creatable;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Release;
 import cutline.mongo.Server;
@@ -18,7 +20,6 @@ import cutline.restore.target.Balancing;
 import cutline.restore.target.Endpoint;
 import cutline.restore.target.Furnishing;
 import cutline.restore.target.Hosts;
-import cutline.restore.target.Indexes;
 import cutline.restore.target.Rejected;
 import cutline.restore.target.Zones;
 import java.util.Arrays;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.bson.BsonDocument;
 
 /** Creates empty staging collections, with each range on the shard that will fill it and migrations forbidden. */
@@ -39,6 +41,7 @@ final class Stager {
     private final Balancing balancing;
     private final String prefix;
     private final String zonePrefix;
+    private final Supplier<Release> release;
 
     Stager(Assignment job, String task) {
         this.job = job;
@@ -47,6 +50,7 @@ final class Stager {
         this.balancing = new Balancing(hosts);
         this.prefix = Name.stagingPrefix(job.operation());
         this.zonePrefix = prefix + task + ".";
+        this.release = Suppliers.memoize(() -> Release.of(hosts.leading().server()));
     }
 
     /** {@code present} is what an earlier leader has already created. */
@@ -175,14 +179,10 @@ final class Stager {
         return hosts.config("chunks", Fields.of("uuid", tracked.getBinary("uuid")));
     }
 
-    /** Nothing may expire or be evicted from staging. The server derives a time series' validator and clustering itself. */
-    private static BsonDocument options(CollectionAt source) {
-        BsonDocument options = Indexes.withoutCollationVersion(source.options());
+    /** Nothing may expire or be evicted from staging. */
+    private BsonDocument options(CollectionAt source) {
+        BsonDocument options = Creatable.options(source.options(), release.get());
         options.remove("expireAfterSeconds");
-        if (source.isTimeSeries()) {
-            options.remove("validator");
-            options.remove("clusteredIndex");
-        }
         if (source.isCapped()) {
             options.remove("max");
             options.putAll(Fields.of("size", NO_CAP));

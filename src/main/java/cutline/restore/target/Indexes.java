@@ -4,6 +4,8 @@ import com.google.common.collect.Sets;
 import cutline.base.Failure;
 import cutline.bson.Fields;
 import cutline.fold.CatalogEntry;
+import cutline.fold.Definitions;
+import cutline.mongo.Creatable;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Server;
 import cutline.past.CollectionAt;
@@ -14,14 +16,9 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import org.bson.BsonDocument;
-import org.bson.BsonInt64;
 
 /** The secondary indexes of one collection on one group. Every change is fenced by {@code uuid}. */
 public record Indexes(Endpoint group, Name name, UUID uuid) {
-    private static final String COLLATION = "collation";
-    /** A time series' index keeps the definition that the user gave, which has a collation of its own. */
-    private static final String ORIGINAL_SPEC = "originalSpec";
-
     private static final String BUILDS_PARAMETER = "maxNumActiveUserIndexBuilds";
     private static final int USUAL_BUILDS = 3;
 
@@ -115,13 +112,8 @@ public record Indexes(Endpoint group, Name name, UUID uuid) {
         }
     }
 
-    /** The target fills in its own version of the collation library. */
     public static BsonDocument withoutCollationVersion(BsonDocument definition) {
-        BsonDocument copy = definition.clone();
-        if (copy.isDocument(COLLATION)) {
-            copy.getDocument(COLLATION).remove("version");
-        }
-        return copy;
+        return Creatable.view(definition);
     }
 
     public List<BsonDocument> list() {
@@ -139,34 +131,13 @@ public record Indexes(Endpoint group, Name name, UUID uuid) {
     }
 
     static BsonDocument portable(BsonDocument stored, CollectionAt source) {
-        return portable(stored, source.options().containsKey(COLLATION));
-    }
-
-    /** A stored index with no collation compares bytes, but a new one would take its collection's, unless it is version 1. */
-    private static BsonDocument portable(BsonDocument stored, boolean collectionHasCollation) {
-        BsonDocument spec = withoutCollationVersion(stored);
-        spec.remove("ns");
-        boolean canHaveCollation = !spec.isNumber("v") || spec.getNumber("v").intValue() > 1;
-        if (collectionHasCollation && canHaveCollation && !spec.containsKey(COLLATION)) {
-            spec.put(COLLATION, Fields.of("locale", "simple"));
-        }
-        if (spec.isDocument(ORIGINAL_SPEC)) {
-            spec.put(ORIGINAL_SPEC, portable(spec.getDocument(ORIGINAL_SPEC), collectionHasCollation));
-        }
-        return spec;
-    }
-
-    public static boolean isSame(BsonDocument one, BsonDocument other) {
-        return comparable(one).equals(comparable(other))
-                && List.copyOf(one.getDocument("key").keySet())
-                        .equals(List.copyOf(other.getDocument("key").keySet()));
+        return Creatable.index(stored, source.options());
     }
 
     /** An index is not rebuilt for its expiry time, which can be changed in place. */
-    private static BsonDocument comparable(BsonDocument spec) {
-        BsonDocument plain = portable(spec, true);
-        plain.remove("background");
-        plain.replace(Expiry.SECONDS, new BsonInt64(0));
-        return plain;
+    public static boolean isSame(BsonDocument one, BsonDocument other) {
+        return CatalogEntry.indexName(one).equals(CatalogEntry.indexName(other))
+                && one.containsKey(Expiry.SECONDS) == other.containsKey(Expiry.SECONDS)
+                && Definitions.sameIndex(one, other, Expiry.SECONDS);
     }
 }

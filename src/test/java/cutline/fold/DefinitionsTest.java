@@ -1,4 +1,4 @@
-package cutline.restore.target;
+package cutline.fold;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -32,6 +32,7 @@ class DefinitionsTest {
             {name: 'i', key: {b: 1, a: 1}}                                                   | i
             {name: 'i', key: {a: 1, b: 1}, hidden: true}                                     | i
             {name: 'i', key: {a: 1, b: 1}, partialFilterExpression: {a: 1}}                  | i
+            {name: 'i', key: {a: 1, b: 1}, safe: null, bits: 26, min: -180, background: 1}   |
             {name: 'h', key: {a: 1, b: 1}}                                                   | h
             """)
     void indexesDifferOnlyInMeaning(String listed, String difference) {
