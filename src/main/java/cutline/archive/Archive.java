@@ -6,13 +6,28 @@ import cutline.run.RunRef;
 import cutline.store.ObjectStore;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Where each thing lives in a store. */
 public record Archive(ObjectStore store) {
+    private static final String LEDGER = "ledger";
+    private static final String WITHDRAWALS = "withdrawn";
     private static final StoredForm<Outcome> OUTCOME = StoredForm.of(Outcome.class);
 
     public Ledger ledger() {
-        return new Ledger(store, "ledger");
+        return new Ledger(store, LEDGER);
+    }
+
+    public Withdrawals withdrawals() {
+        return new Withdrawals(store, WITHDRAWALS);
+    }
+
+    /** Changes whenever the ledger or the withdrawals do, and costs far less than reading them. */
+    public List<String> revision() {
+        return Stream.of(LEDGER, WITHDRAWALS)
+                .flatMap(folder -> store.list(folder + "/", 1).stream())
+                .map(ObjectStore.Listed::key)
+                .toList();
     }
 
     /** Each link commits the runs of one slice. */
@@ -71,9 +86,9 @@ public record Archive(ObjectStore store) {
         return ArchiveView.onDemand(this, contents());
     }
 
-    /** Its window also takes in the times at which a restore was changing the cluster. */
+    /** Its window also takes in the times at which a restore was changing the cluster, and withdrawn ones. */
     public ArchiveView viewWithDirtySpans() {
-        return new ArchiveView(this, contents().withDirty(List.of()));
+        return new ArchiveView(this, contents().withDirty(List.of())).ignoringWithdrawals();
     }
 
     public GroupView group(Group group, LedgerState ledger) {

@@ -2,11 +2,15 @@ package cutline.archive;
 
 import com.google.common.base.Suppliers;
 import cutline.base.ClusterTime;
+import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.store.ObjectStore;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Future;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** A store's contents at one moment. It needs no cluster. */
 public final class ArchiveView {
@@ -15,27 +19,37 @@ public final class ArchiveView {
     private final List<Member> members;
     private final Supplier<List<GroupView>> groups;
     private final Supplier<Window> window;
+    private final Supplier<List<Withdrawal>> withdrawals;
+    private final Predicate<Withdrawal> heeded;
 
     private record Member(Group group, Supplier<GroupView> view) {}
 
     public ArchiveView(Archive archive, LedgerState ledger) {
-        this(archive, ledger, unread(archive, ledger));
+        this(archive, ledger, unread(archive, ledger), readAhead(archive), _ -> true);
         window();
     }
 
-    private ArchiveView(Archive archive, LedgerState ledger, List<Member> members) {
+    private ArchiveView(
+            Archive archive,
+            LedgerState ledger,
+            List<Member> members,
+            Supplier<List<Withdrawal>> withdrawals,
+            Predicate<Withdrawal> heeded) {
+        this.withdrawals = withdrawals;
+        this.heeded = heeded;
         this.archive = archive;
         this.ledger = ledger;
         this.members = members;
         this.groups = Suppliers.memoize(
                 () -> archive.store().each(members, member -> member.view().get()));
-        this.window = Suppliers.memoize(() ->
-                new Window(groups.get().stream().map(GroupView::coverage).toList(), ledger.floor(), ledger.dirty()));
+        this.window = Suppliers.memoize(
+                () -> new Window(groups.get().stream().map(GroupView::coverage).toList(), ledger.floor(), leftOut()));
     }
 
     /** Reads each group when it is first asked for, and all of them for the window. */
     static ArchiveView onDemand(Archive archive, LedgerState ledger) {
-        return new ArchiveView(archive, ledger, unread(archive, ledger));
+        return new ArchiveView(
+                archive, ledger, unread(archive, ledger), Suppliers.memoize(archive.withdrawals()::read), _ -> true);
     }
 
     /** The same ledger, with a new look at only those groups whose log is still to reach {@code time}. */
@@ -47,7 +61,35 @@ public final class ArchiveView {
                         .map(member -> member.view().get().log().isBehind(time)
                                 ? unread(archive, ledger, member.group())
                                 : member)
-                        .toList());
+                        .toList(),
+                withdrawals,
+                heeded);
+    }
+
+    /**
+     * For a reader of only {@code names}, each {@code DB} or {@code DB.COLLECTION}: its window keeps the times that are
+     * withdrawn for something else. No names means everything.
+     */
+    public ArchiveView about(List<String> names) {
+        return new ArchiveView(archive, ledger, members, withdrawals, heeded.and(each -> each.concerns(names)));
+    }
+
+    /** Its window has all that is stored, withdrawn or not. */
+    public ArchiveView ignoringWithdrawals() {
+        return new ArchiveView(archive, ledger, members, withdrawals, _ -> false);
+    }
+
+    /** The withdrawals that cover a time which has not expired, each with its end as it stands now. */
+    public List<Withdrawal> withdrawn() {
+        return withdrawals.get().stream()
+                .map(each -> Withdrawals.ended(each, this))
+                .filter(each -> !each.isEmpty() && !each.through().isBefore(ledger.floor()))
+                .toList();
+    }
+
+    /** If the group's history is bad, the time after which a new image must start. */
+    public Optional<ClusterTime> imageWantedAfter(GroupView group) {
+        return Withdrawals.imageWantedAfter(withdrawals.get(), group, ledger.floor());
     }
 
     public ObjectStore store() {
@@ -80,6 +122,7 @@ public final class ArchiveView {
     /** The groups that count at {@code time}, the leading one first. Refuses a time that cannot be restored. */
     public List<GroupView> groupsAt(ClusterTime time) {
         if (!window().contains(time)) {
+            refuseIfWithdrawn(time);
             throw new Refused(time.describe() + " cannot be restored: "
                     + window().nearest(time)
                             .map(nearest -> whyNot(time) + "; the nearest time that can is " + nearest.describe())
@@ -88,6 +131,38 @@ public final class ArchiveView {
         return window().groupsAt(time).stream()
                 .map(group -> group(group.id()).orElseThrow())
                 .toList();
+    }
+
+    private void refuseIfWithdrawn(ClusterTime time) {
+        Optional<Withdrawal> withdrawal = withdrawn().stream()
+                .filter(heeded)
+                .filter(each -> each.contains(time))
+                .findFirst();
+        if (withdrawal.isPresent()) {
+            throw new Refused("%s is withdrawn for %s (%s); %s'cutline withdraw --reverse' puts it back"
+                    .formatted(
+                            time.describe(),
+                            withdrawal.get().scope(),
+                            withdrawal.get().reason(),
+                            window().nearest(time)
+                                    .map(nearest ->
+                                            "the nearest time that can be restored is " + nearest.describe() + ", and ")
+                                    .orElse("")));
+        }
+    }
+
+    /** To the window, a withdrawn time is like one at which the cluster was in a mixed state. */
+    private List<DirtySpan> leftOut() {
+        Stream<DirtySpan> withdrawn = withdrawn().stream()
+                .filter(heeded)
+                .map(each -> new DirtySpan(
+                        each.reason(), each.after(), each.through().next()));
+        return Stream.concat(ledger.dirty().stream(), withdrawn).toList();
+    }
+
+    private static Supplier<List<Withdrawal>> readAhead(Archive archive) {
+        Future<List<Withdrawal>> reading = archive.store().ahead(archive.withdrawals()::read);
+        return Suppliers.memoize(() -> Parallel.await(reading));
     }
 
     private static List<Member> unread(Archive archive, LedgerState ledger) {

@@ -58,10 +58,14 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
         GroupView stored = new GroupView(archive, source.group(), ledger.backups());
         source.requireRestorable(hold);
         ClusterTime fresh = source.freshTime();
-        if (request.full() || stored.coverage().basesIn(epoch).isEmpty()) {
+        Optional<ClusterTime> badUntil = archive.withdrawals().imageWantedAfter(stored, ledger.floor());
+        if (request.full() || stored.coverage().basesIn(epoch).isEmpty() || badUntil.isPresent()) {
             // Retention keeps the log from the last good backup on, so a base that starts there cannot lose its own.
-            ClusterTime notBefore =
-                    ledger.lastDone().map(Outcome::time).orElse(ClusterTime.MIN).max(epoch.start());
+            ClusterTime notBefore = ledger.lastDone()
+                    .map(Outcome::time)
+                    .orElse(ClusterTime.MIN)
+                    .max(epoch.start())
+                    .max(badUntil.map(ClusterTime::next).orElse(ClusterTime.MIN));
             hold.note("copying");
             Base base = source.copy(
                     new ImageRequest(operation.id(), epoch.number(), notBefore, request.bytesPerSecond()), hold);

@@ -127,6 +127,9 @@ final class Cut {
             Group group = stored.group();
             List<Base> bases = new ArrayList<>(stored.bases());
             newBases.stream().filter(base -> base.group().equals(group.id())).forEach(bases::add);
+            view.imageWantedAfter(stored)
+                    .ifPresent(bad -> bases.removeIf(
+                            base -> !newBases.contains(base) || !base.from().isAfter(bad)));
             coverage.add(new Coverage(group, logOf(group).epochs(), bases));
         }
         return new Window(coverage, view.ledger().floor(), view.ledger().dirty());
@@ -138,7 +141,7 @@ final class Cut {
             if (window.groups().stream()
                     .noneMatch(has ->
                             has.group().equals(group) && has.baseFor(time).isPresent())) {
-                hold.post("the log of " + group.name() + " broke, so it is copied again");
+                hold.post("the log of " + group.name() + " broke or its history is bad, so it is copied again");
                 job.control().leases().reopen(part);
             }
         }

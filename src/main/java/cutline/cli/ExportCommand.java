@@ -63,7 +63,11 @@ final class ExportCommand implements Runnable {
             if (time != null) {
                 Past.awaitIfRecent(new Archive(opened), time);
             }
-            export(new Archive(opened).view());
+            export(new Archive(opened)
+                    .view()
+                    .about(only.stream()
+                            .map(scope -> RestoreScope.name("--only", scope))
+                            .toList()));
         }
     }
 

@@ -59,7 +59,7 @@ final class GetCommand implements Runnable {
             if (time != null) {
                 Past.awaitIfRecent(new Archive(opened), time);
             }
-            BsonDocument found = Past.read(opened, view -> find(view, name, id));
+            BsonDocument found = Past.read(opened, view -> find(view.about(List.of(name.getFullName())), name, id));
             output.result(found.toJson(DocumentOption.CANONICAL), found.toJson(READABLE));
         }
     }

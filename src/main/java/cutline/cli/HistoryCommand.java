@@ -86,7 +86,7 @@ final class HistoryCommand implements Runnable {
             throw new WrongUsage(limit < 1 ? "--limit must be at least 1" : "--since is after --until");
         }
         try (ObjectStore opened = store.open()) {
-            print(Past.read(opened, view -> find(view, name, id)));
+            print(Past.read(opened, view -> find(view.about(List.of(name.getFullName())), name, id)));
         }
     }
 

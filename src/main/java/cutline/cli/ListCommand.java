@@ -5,6 +5,7 @@ import cutline.archive.ArchiveView;
 import cutline.archive.LedgerState;
 import cutline.archive.Outcome;
 import cutline.archive.Span;
+import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
 import cutline.base.Units;
 import cutline.cli.input.Times;
@@ -14,6 +15,7 @@ import cutline.cli.output.Output;
 import cutline.store.ObjectStore;
 import java.util.List;
 import java.util.stream.Stream;
+import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -34,8 +36,17 @@ final class ListCommand implements Runnable {
         try (ObjectStore opened = store.open()) {
             ArchiveView view = new Archive(opened).view();
             List<Span> spans = view.window().spans();
-            output.result(json(view.ledger(), spans), backups(view.ledger()) + "\n" + restorable(spans));
+            output.result(
+                    json(view.ledger(), spans).append("withdrawn", new BsonArray(json(view.withdrawn()))),
+                    backups(view.ledger()) + "\n" + restorable(spans) + withdrawn(view.withdrawn()));
         }
+    }
+
+    static List<BsonDocument> json(List<Withdrawal> withdrawn) {
+        return withdrawn.stream()
+                .map(each -> Json.object(
+                        "since", each.after(), "until", each.through(), "only", each.only(), "reason", each.reason()))
+                .toList();
     }
 
     private static BsonDocument json(LedgerState ledger, List<Span> spans) {
@@ -65,6 +76,16 @@ final class ListCommand implements Runnable {
         }
         ledger.undecided().forEach(id -> table.row(id, "running"));
         return table.toString();
+    }
+
+    private static String withdrawn(List<Withdrawal> withdrawn) {
+        if (withdrawn.isEmpty()) {
+            return "";
+        }
+        Columns table = new Columns().row("WITHDRAWN", "SINCE", "UNTIL", "FOR", "");
+        withdrawn.forEach(each ->
+                table.row(Times.wholeSeconds(each.span()), each.after(), each.through(), each.scope(), each.reason()));
+        return "\n" + table;
     }
 
     private static String restorable(List<Span> spans) {

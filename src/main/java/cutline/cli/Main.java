@@ -48,6 +48,7 @@ public final class Main {
 
             // Looking after the store
             VerifyCommand.class,
+            WithdrawCommand.class,
             DeleteCommand.class,
             PruneCommand.class,
             KeyCommand.class,

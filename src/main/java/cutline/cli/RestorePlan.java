@@ -1,30 +1,19 @@
 package cutline.cli;
 
 import com.google.common.collect.Lists;
-import cutline.base.Refused;
 import cutline.base.Units;
-import cutline.cli.input.WrongUsage;
 import cutline.cli.output.Columns;
 import cutline.cli.output.Json;
 import cutline.cli.output.Output;
-import cutline.cli.output.Terminal;
 import cutline.restore.plan.Request;
 import cutline.restore.preview.Forecast;
 import cutline.restore.preview.Forecast.Line;
-import java.io.BufferedReader;
-import java.io.IOException;
-import java.io.InputStreamReader;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Locale;
-import java.util.Set;
 import org.bson.BsonDocument;
 
 /** Shows what a restore would do, and asks whether to go ahead. */
 record RestorePlan(Request request, Forecast forecast) {
-    private static final Set<String> CONSENT = Set.of("y", "yes");
-
     String route() {
         return "Route: " + Json.label(forecast.method()) + ", because " + forecast.reason() + ".";
     }
@@ -72,20 +61,7 @@ record RestorePlan(Request request, Forecast forecast) {
 
     /** Returns only if the answer is yes. A script that gives no answer is not left waiting. */
     void confirm(Output output) {
-        output.note(text());
-        try {
-            if (!Terminal.isStandardInput() && System.in.available() == 0) {
-                throw new WrongUsage("there is no terminal to ask on; add --yes to go ahead");
-            }
-            output.err().print("Go ahead? [y/N] ");
-            output.err().flush();
-            String answer = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8)).readLine();
-            if (answer == null || !CONSENT.contains(answer.strip().toLowerCase(Locale.ROOT))) {
-                throw new Refused("the answer was not yes, so nothing was changed");
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot read the answer; add --yes to go ahead", e);
-        }
+        Consent.require(output, text());
     }
 
     private static BsonDocument json(Line line) {

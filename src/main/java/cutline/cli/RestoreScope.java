@@ -38,7 +38,7 @@ final class RestoreScope {
         if (ids.isEmpty()) {
             return List.of();
         }
-        ClusterAt past = ClusterAt.of(source.view(), time);
+        ClusterAt past = ClusterAt.of(source.view().about(scope().only()), time);
         Name name = Name.parse(scope().only().getFirst());
         Lookup lookup = new Lookup(
                 past,

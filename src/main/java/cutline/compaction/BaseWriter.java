@@ -54,7 +54,11 @@ public final class BaseWriter {
         // Newest first, so that a damaged old base holds up nothing after the next full backup.
         Optional<Plan> plan = needs.bases().reversed().stream()
                 .flatMap(base -> planAfter(base, view).stream())
-                .findFirst();
+                .findFirst()
+                // A base folded from bad history could take the place of the image that is to mend it.
+                .filter(_ -> archive.withdrawals()
+                        .imageWantedAfter(view, ledger.floor())
+                        .isEmpty());
         if (plan.isEmpty()) {
             rewrite = null;
             writer.commit(state -> state.withBaseDraft(null), List.of());

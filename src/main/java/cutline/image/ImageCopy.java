@@ -62,14 +62,16 @@ public final class ImageCopy {
         Chain<ImageState, Chunk> chain = chain(archive, request.backup(), group);
         ChainWriter<ImageState, Chunk> writer = hold.takeOver(chain);
         Base finished = writer.state().base();
-        if (finished != null && finished.epoch() == request.epoch()) {
+        boolean resumes = writer.state().epoch() == request.epoch()
+                && !writer.state().from().isBefore(request.notBefore());
+        if (finished != null && resumes) {
             readCommitted(chain, writer, hold);
             return finished;
         }
         ImageCopy copy = new ImageCopy(site, hold, request, new RunReader(archive.store()), writer);
         Release release = Release.of(site.member().server());
         release.requireResumableScans();
-        if (writer.state().epoch() != request.epoch()) {
+        if (!resumes) {
             copy.storeCatalog();
         }
         Committed committed = readCommitted(chain, writer, hold);

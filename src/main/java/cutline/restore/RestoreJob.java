@@ -135,7 +135,8 @@ public final class RestoreJob implements Job {
     }
 
     private Route route(State state, Hosts hosts, History history, Hold hold) {
-        ArchiveView view = restores.source(request.from()).viewOnDemand();
+        // Its time was checked at the start. Refusing it now could leave the cluster half restored.
+        ArchiveView view = restores.source(request.from()).viewOnDemand().ignoringWithdrawals();
         ClusterAt past = outlines()
                 .past()
                 .map(outline -> ClusterAt.of(view, outline, new RunReader(view.store())))

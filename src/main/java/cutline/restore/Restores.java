@@ -65,10 +65,15 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
     /** {@code blueprint} is what {@link #check} gave for {@code request}. */
     public Preview preview(Request request, Blueprint blueprint) {
         Archive source = source(request.from());
-        return new Preview(source.view(), blueprint, request.keepTtlPaused(), hosts(request.routers()), () -> {
-            dirty().ifPresent(left -> left.requireRewindableTo(request.time()));
-            return Rewindable.check(request, source, blueprint);
-        });
+        return new Preview(
+                source.view().about(request.scope().only()),
+                blueprint,
+                request.keepTtlPaused(),
+                hosts(request.routers()),
+                () -> {
+                    dirty().ifPresent(left -> left.requireRewindableTo(request.time()));
+                    return Rewindable.check(request, source, blueprint);
+                });
     }
 
     /** Once this holds the lock, the agents do the rest. */
@@ -146,7 +151,11 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
         Blueprint blueprint = new Fit(
                         hosts,
                         request,
-                        ClusterAt.of(source(request.from()).view(), request.time())
+                        ClusterAt.of(
+                                        source(request.from())
+                                                .view()
+                                                .about(request.scope().only()),
+                                        request.time())
                                 .withCatalogsRead())
                 .check(dirty);
         if (request.method() == Request.Method.DOCUMENTS) {

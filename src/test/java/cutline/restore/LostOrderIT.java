@@ -9,7 +9,6 @@ import cutline.archive.Base;
 import cutline.archive.GroupView;
 import cutline.archive.Layers;
 import cutline.archive.Manifest;
-import cutline.archive.Outcome;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
 import cutline.base.SystemClock;
@@ -56,7 +55,7 @@ class LostOrderIT {
     private static Snapshot copiedAgain;
 
     @BeforeAll
-    static void upgradeAndWaitForTheAgentsToCopyAgain() {
+    static void upgradeAndCopyAgain() {
         Sandbox sandbox = LAB.sandbox(ClusterSpec.replicaSet().members(1));
         Archive archive = new Archive(LAB.closing(Stores.open(
                 StoreAddress.parse(sandbox.store().url(), sandbox.store().endpoint()))));
@@ -71,13 +70,7 @@ class LostOrderIT {
         compactAsTheEarlierRelease(archive, ClusterTime.of(lost.time()));
 
         agent.start();
-        Await.until(
-                "a second full backup",
-                () -> archive.contents().backups().stream()
-                                        .filter(Outcome::full)
-                                        .count()
-                                == 2
-                        && sandbox.cli().json("status").get("operation") == null);
+        sandbox.cli().json("backup", "--full");
         copiedAgain = logs.remember();
     }
 

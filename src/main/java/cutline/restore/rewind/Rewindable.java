@@ -3,6 +3,7 @@ package cutline.restore.rewind;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.Group;
+import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
 import cutline.restore.plan.Blueprint;
@@ -22,6 +23,12 @@ public final class Rewindable {
             throw cannot("--as makes a new collection");
         }
         ArchiveView view = source.viewWithDirtySpans();
+        for (Withdrawal withdrawn : view.withdrawn()) {
+            if (withdrawn.through().isAfter(request.time())
+                    && withdrawn.concerns(request.scope().only())) {
+                throw cannot("it would rely on the log of times that are withdrawn for " + withdrawn.scope());
+            }
+        }
         Present present = Present.at(view.window().spans().getLast().to(), view, new RunReader(view.store()));
         present.requireWholeLog(blueprint.past());
         for (String shard : blueprint.placement().targets()) {

@@ -23,9 +23,11 @@ public record History(Control control, Optional<Archive> archive, Clock clock) {
     private static final Duration LOG_PATIENCE = Duration.ofMinutes(2);
     private static final long A_MOMENT_SECONDS = 4;
 
-    /** Waits until {@code time} can be restored. False if it never will be, because some group's log or image is missing. */
+    /** Waits until {@code time} can be restored. False if it never will be, because a log or image is missing or bad. */
     boolean awaitRestorable(String operation, ClusterTime time, Hold hold) {
-        return awaitLogged(operation, time, hold).isPresent();
+        return awaitLogged(operation, time, hold)
+                .filter(view -> view.withdrawn().stream().noneMatch(withdrawn -> withdrawn.contains(time)))
+                .isPresent();
     }
 
     /** The last time that the logs were hurried to, if that was a moment before {@code now}: it shows them keeping up. */

@@ -1,0 +1,80 @@
+package cutline.archive;
+
+import cutline.base.ClusterTime;
+import cutline.oplog.Namespaces;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Times that are stored but not offered, because they would give a wrong result or none: those after {@code after} and
+ * up to {@code through}.
+ *
+ * @param only {@code DB} or {@code DB.COLLECTION}, as applications name it; null for the whole cluster
+ * @param cause null if an operator withdrew them; otherwise they also end where that group has a sound image again
+ */
+public record Withdrawal(
+        ClusterTime after,
+        ClusterTime through,
+        @Nullable String only,
+        String reason,
+        Instant madeAt,
+        @Nullable BadHistory cause) {
+
+    public boolean contains(ClusterTime time) {
+        return time.isAfter(after) && !time.isAfter(through);
+    }
+
+    public boolean isEmpty() {
+        return !through.isAfter(after);
+    }
+
+    public Span span() {
+        return new Span(after.next(), through);
+    }
+
+    /** Whether it matters to a reader of {@code names}, each {@code DB} or {@code DB.COLLECTION}. None means all. */
+    public boolean concerns(List<String> names) {
+        return only == null
+                || names.isEmpty()
+                || names.stream()
+                        .map(Withdrawal::visible)
+                        .anyMatch(name -> isWithin(name, only) || isWithin(only, name));
+    }
+
+    public String scope() {
+        return only == null ? "the whole cluster" : only;
+    }
+
+    /** The name that applications use for {@code namespace}, which differs for the buckets of a time series. */
+    public static String visible(String namespace) {
+        int name = namespace.indexOf('.') + 1;
+        return name > 0 && namespace.startsWith(Namespaces.BUCKETS_PREFIX, name)
+                ? namespace.substring(0, name) + namespace.substring(name + Namespaces.BUCKETS_PREFIX.length())
+                : namespace;
+    }
+
+    /** Whether {@code outer} is its scope, or takes that in. Null stands for the whole cluster. */
+    public boolean liesIn(@Nullable String outer) {
+        return outer == null || (only != null && isWithin(only, outer));
+    }
+
+    public Withdrawal limitedTo(ClusterTime newAfter, ClusterTime newThrough) {
+        return new Withdrawal(after.max(newAfter), through.min(newThrough), only, reason, madeAt, cause);
+    }
+
+    /** What is left once the times after {@code since} and up to {@code until} are put back. */
+    Stream<Withdrawal> without(ClusterTime since, ClusterTime until) {
+        Withdrawal earlier = limitedTo(ClusterTime.MIN, since);
+        Withdrawal later = limitedTo(until, ClusterTime.MAX);
+        // A cause is kept even with no times left, so that it still gets its image and is not reported again.
+        return Stream.concat(
+                Stream.of(earlier).filter(part -> !part.isEmpty()),
+                Stream.of(later).filter(part -> !part.isEmpty() || cause != null));
+    }
+
+    private static boolean isWithin(String inner, String outer) {
+        return inner.equals(outer) || (outer.indexOf('.') < 0 && inner.startsWith(outer + "."));
+    }
+}

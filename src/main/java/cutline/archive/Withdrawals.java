@@ -1,0 +1,114 @@
+package cutline.archive;
+
+import cutline.base.ClusterTime;
+import cutline.chain.Sequence;
+import cutline.chain.StoredForm;
+import cutline.store.ObjectStore;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A store's withdrawn times. Anyone may change them, by creating their next version. They are apart from the ledger,
+ * because agents of an earlier release rewrite that without the fields that they do not know. Retention pays them no
+ * heed, so nothing is deleted on their account.
+ */
+public final class Withdrawals {
+    private final Sequence<Version> versions;
+
+    public record Version(List<Withdrawal> withdrawn) {}
+
+    Withdrawals(ObjectStore store, String folder) {
+        this.versions = new Sequence<>(store, folder, StoredForm.of(Version.class));
+    }
+
+    /** As they are stored. {@link ArchiveView#withdrawn} tells where those with a cause end. */
+    public List<Withdrawal> read() {
+        return listIn(versions.last());
+    }
+
+    public void withdraw(Withdrawal withdrawal) {
+        update(all -> LedgerState.plus(all, withdrawal));
+    }
+
+    /**
+     * Withdraws the times that {@code bad} spoils, raises an alert and has its group copied again. False if that was
+     * known already, even if an operator has since put the times back.
+     *
+     * @param only the one {@code DB} or {@code DB.COLLECTION} that is affected; null for anything in the group
+     */
+    public boolean report(BadHistory bad, @Nullable String only, String reason, Instant now) {
+        Withdrawal withdrawal = new Withdrawal(bad.after(), ClusterTime.MAX, only, reason, now, bad);
+        return update(all -> all.stream()
+                        .anyMatch(known ->
+                                known.cause() != null && known.cause().includes(bad) && withdrawal.liesIn(known.only()))
+                ? all
+                : LedgerState.plus(all, withdrawal));
+    }
+
+    /** Puts back the times after {@code since} and up to {@code until}, of the withdrawals that lie in {@code only}. */
+    public void reverse(ClusterTime since, ClusterTime until, @Nullable String only) {
+        update(all -> all.stream()
+                .flatMap(each -> each.liesIn(only) ? each.without(since, until) : Stream.of(each))
+                .distinct()
+                .toList());
+    }
+
+    /** Drops those that ended before the floor. */
+    public void forgetExpired(ArchiveView view) {
+        update(all -> LedgerState.without(
+                all, each -> ended(each, view).through().isBefore(view.ledger().floor())));
+    }
+
+    /** If the group needs a new image, the time after which that must start. */
+    public Optional<ClusterTime> imageWantedAfter(GroupView group, ClusterTime floor) {
+        return imageWantedAfter(read(), group, floor);
+    }
+
+    static Optional<ClusterTime> imageWantedAfter(List<Withdrawal> all, GroupView group, ClusterTime floor) {
+        return all.stream()
+                .map(Withdrawal::cause)
+                .filter(Objects::nonNull)
+                .filter(bad -> bad.group().equals(group.group().id())
+                        && bad.mendedAt(group, floor).isEmpty())
+                .map(BadHistory::latest)
+                .max(Comparator.naturalOrder());
+    }
+
+    /** One with a cause ends at its group's next sound image. A removed shard gets none, and spoils no time after its log. */
+    static Withdrawal ended(Withdrawal withdrawal, ArchiveView view) {
+        BadHistory bad = withdrawal.cause();
+        if (bad == null) {
+            return withdrawal;
+        }
+        ClusterTime end = view.group(bad.group())
+                .map(group -> bad.mendedAt(group, view.ledger().floor())
+                        .map(ClusterTime::previous)
+                        .orElse(group.log().settled()))
+                .orElse(ClusterTime.MIN);
+        return withdrawal.limitedTo(ClusterTime.MIN, end);
+    }
+
+    /** Returns whether anything changed. */
+    private boolean update(UnaryOperator<List<Withdrawal>> change) {
+        while (true) {
+            Optional<Sequence.Numbered<Version>> last = versions.last();
+            List<Withdrawal> after = change.apply(listIn(last));
+            if (after.equals(listIn(last))) {
+                return false;
+            }
+            if (versions.create(last.map(version -> version.index() + 1).orElse(0L), new Version(after))) {
+                return true;
+            }
+        }
+    }
+
+    private static List<Withdrawal> listIn(Optional<Sequence.Numbered<Version>> last) {
+        return last.map(version -> version.value().withdrawn()).orElse(List.of());
+    }
+}
