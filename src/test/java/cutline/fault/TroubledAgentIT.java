@@ -38,8 +38,7 @@ class TroubledAgentIT {
         Node member = drill.cluster.group(CONFIG).secondaries().getFirst();
         String backup;
         try (Cable network = new Cable()) {
-            Child agent = drill.sandbox.startAgent(
-                    member, AgentSpec.of("mongodb://" + member.address() + network.uriOptions()));
+            Child agent = drill.sandbox.startAgent(member, AgentSpec.of(member.uri() + network.uriOptions()));
             int oldLog = agent.log().length();
             Await.until("the agent", () -> agent.log().substring(oldLog).contains("standing beside"));
             backup = drill.startBackup("--full", "--max-rate", "160KB");

@@ -19,7 +19,8 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 /**
  * Starts servers for a test class: {@code @RegisterExtension static final Lab LAB = new Lab();}. What a test starts
  * ends with that test, and what {@code @BeforeAll} starts ends with the class. If anything fails, every process's log
- * stays in {@code target/lab/CLASS}.
+ * stays in {@code target/lab/CLASS}. Unless its spec says otherwise, a cluster demands logins, and agents and commands
+ * have the least role that they need.
  */
 public final class Lab implements BeforeAllCallback, BeforeEachCallback, AfterEachCallback, AfterAllCallback {
     private final Deque<AutoCloseable> open = new ConcurrentLinkedDeque<>();
@@ -28,16 +29,16 @@ public final class Lab implements BeforeAllCallback, BeforeEachCallback, AfterEa
     private boolean failed;
 
     public LocalCluster cluster(ClusterSpec spec) {
-        return closing(LocalCluster.start(spec, newFolder()));
+        return closing(LocalCluster.start(spec.leastRolesByDefault(), newFolder()));
     }
 
     /** Cluster, store and agents. It has not been through {@code init}. */
     public Sandbox sandbox(ClusterSpec spec) {
-        return closing(Sandbox.start(spec, newFolder()));
+        return closing(Sandbox.start(spec.leastRolesByDefault(), newFolder()));
     }
 
     public Sandbox sandboxWithoutAgents(ClusterSpec spec) {
-        return closing(Sandbox.startWithoutAgents(spec, newFolder()));
+        return closing(Sandbox.startWithoutAgents(spec.leastRolesByDefault(), newFolder()));
     }
 
     public LocalStore store() {

@@ -11,6 +11,7 @@ import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Sandbox;
+import cutline.mongo.Access;
 import java.util.ArrayList;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -249,6 +250,7 @@ class PartialRestoreIT {
 
     @Test
     void restoresUsersAndRolesOnlyOnRequest() {
+        cluster.sandbox().cluster().setAgentsLevel(Access.ACCOUNTS);
         insert("staff", "rota", 1, _ -> "{}");
         run("staff", "{createRole: 'reader', privileges: [], roles: ['read']}");
         run(

@@ -14,6 +14,7 @@ import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Sandbox;
+import cutline.mongo.Access;
 import cutline.past.ClusterAt;
 import cutline.restore.MixedWorkload.Moment;
 import cutline.run.RunReader;
@@ -158,6 +159,7 @@ class RandomMixIT {
     }
 
     private void restore(Sandbox target, Moment moment, String... options) {
+        target.cluster().setAgentsLevel(Access.ACCOUNTS);
         Snapshot data = target.cluster().routers().isEmpty() ? moment.data().withoutShardKeys() : moment.data();
         restore(
                 target,

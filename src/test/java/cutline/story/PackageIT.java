@@ -38,7 +38,7 @@ class PackageIT {
         Map<String, String> environment = new HashMap<>(sandbox.environment());
         environment.put("JAVA_HOME", home.resolve("no-java").toString());
         environment.put("CUTLINE_KEY_FILE", home.resolve("key.json").toString());
-        Cli cutline = Cli.of(launcher, environment, LAB.newFolder());
+        Cli cutline = sandbox.cli(launcher, environment);
         cutline.json("key", "create");
         for (Node member : sandbox.cluster().members()) {
             List<String> command = List.of(

@@ -1,5 +1,6 @@
 package cutline.lab.sandbox;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.ObjectArrays;
 import cutline.base.Failure;
 import java.io.File;
@@ -13,8 +14,17 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.bson.Document;
 
-/** Runs a command-line program as a user would. Each run's output is kept in {@code logs}. */
-public record Cli(Path program, Map<String, String> environment, Path logs, Duration limit) {
+/**
+ * Runs a command-line program as a user would. Each run's output is kept in {@code logs}.
+ *
+ * @param byCommand variables that one subcommand gets in place of those in {@code environment}
+ */
+public record Cli(
+        Path program,
+        Map<String, String> environment,
+        Map<String, Map<String, String>> byCommand,
+        Path logs,
+        Duration limit) {
     private static final Duration DEFAULT_LIMIT = Duration.ofMinutes(10);
     private static final AtomicInteger RUNS = new AtomicInteger();
 
@@ -45,18 +55,24 @@ public record Cli(Path program, Map<String, String> environment, Path logs, Dura
     }
 
     public static Cli of(Path program, Map<String, String> environment, Path logs) {
-        return new Cli(program, environment, logs, DEFAULT_LIMIT);
+        return new Cli(program, environment, Map.of(), logs, DEFAULT_LIMIT);
     }
 
     public Cli with(String variable, String value) {
         Map<String, String> changed = new HashMap<>(environment);
         changed.put(variable, value);
-        return new Cli(program, changed, logs, limit);
+        Map<String, Map<String, String>> others = Maps.transformValues(
+                byCommand, variables -> Maps.filterKeys(variables, name -> !name.equals(variable)));
+        return new Cli(program, changed, others, logs, limit);
+    }
+
+    Cli forCommands(Map<String, Map<String, String>> variables) {
+        return new Cli(program, environment, variables, logs, limit);
     }
 
     /** A command that takes longer than this is killed. */
     public Cli limitedTo(Duration newLimit) {
-        return new Cli(program, environment, logs, newLimit);
+        return new Cli(program, environment, byCommand, logs, newLimit);
     }
 
     /** Returns whatever the exit status. */
@@ -80,6 +96,9 @@ public record Cli(Path program, Map<String, String> environment, Path logs, Dura
                 .redirectOutput(out.toFile())
                 .redirectError(err.toFile());
         builder.environment().putAll(environment);
+        if (arguments.length > 0) {
+            builder.environment().putAll(byCommand.getOrDefault(arguments[0], Map.of()));
+        }
         long started = System.nanoTime();
         Process process = Child.launch(builder);
         CompletableFuture<Result> result = process.onExit()

@@ -16,6 +16,14 @@ public final class ClusterSpec {
         REPLICA_SET
     }
 
+    /** Whether servers demand a login, and who has one. */
+    enum Logins {
+        UNSPECIFIED,
+        NONE,
+        ADMINISTRATOR_ONLY,
+        LEAST_ROLES
+    }
+
     Layout layout;
     final int shards;
     int members = 3;
@@ -26,7 +34,7 @@ public final class ClusterSpec {
     int oplogMb = 256;
     Duration electionTimeout = Duration.ofSeconds(10);
     boolean smallJournal = true;
-    boolean keyFile;
+    Logins logins = Logins.UNSPECIFIED;
     String uriOptions = "";
     final List<String> mongodArguments = new ArrayList<>();
     final List<String> mongosArguments = new ArrayList<>();
@@ -107,8 +115,28 @@ public final class ClusterSpec {
 
     /** Turns authentication on. The cluster's own clients log in with full rights; its URIs carry no user. */
     public ClusterSpec keyFile() {
-        keyFile = true;
+        logins = Logins.ADMINISTRATOR_ONLY;
         return this;
+    }
+
+    public ClusterSpec withoutLogins() {
+        logins = Logins.NONE;
+        return this;
+    }
+
+    /**
+     * Unless {@link #keyFile} or {@link #withoutLogins} was chosen, turns authentication on with a user for each of
+     * Cutline's roles. The cluster's URIs then carry the agents' login, and its own client is an application.
+     */
+    public ClusterSpec leastRolesByDefault() {
+        if (logins == Logins.UNSPECIFIED) {
+            logins = Logins.LEAST_ROLES;
+        }
+        return this;
+    }
+
+    boolean hasKeyFile() {
+        return logins == Logins.ADMINISTRATOR_ONLY || logins == Logins.LEAST_ROLES;
     }
 
     /** Demands TLS. A client may show a certificate from {@code authority}, but need not. Its URIs carry no TLS option. */

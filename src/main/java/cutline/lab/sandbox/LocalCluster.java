@@ -3,6 +3,7 @@ package cutline.lab.sandbox;
 import com.mongodb.client.MongoClient;
 import cutline.base.Parallel;
 import cutline.lab.sandbox.ClusterSpec.Layout;
+import cutline.mongo.Access;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,15 +48,33 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    /** What an application connects to: the first router, or the plain replica set. */
+    /** The first router, or the plain replica set. It has the agents' login, if the cluster has one. */
     public String uri() {
         return routers.isEmpty() ? config.uri() : routers.getFirst().uri();
     }
 
-    /** A client of {@link #uri()}, which the cluster closes. */
+    /** {@link #uri()} for a user who has only this one of Cutline's roles. */
+    public String uri(Access level) {
+        return uriFor(Users.at(level));
+    }
+
+    public String applicationUri() {
+        return uriFor(Users.APPLICATION);
+    }
+
+    /** For {@code root}, whom the write block does not stop. */
+    public String administratorUri() {
+        return uriFor(Users.ADMINISTRATOR);
+    }
+
+    private String uriFor(String user) {
+        return uri().replace(servers.login(Users.at(Access.RESTORE)), servers.login(user));
+    }
+
+    /** An application's client, which the cluster closes. */
     public synchronized MongoClient client() {
         if (client == null) {
-            client = servers.connectAsAdministrator(uri());
+            client = servers.connectAsApplication(uri());
         }
         return client;
     }
@@ -115,6 +134,11 @@ public final class LocalCluster implements AutoCloseable {
         return servers.keyFile();
     }
 
+    /** Gives the agents' user another of Cutline's roles. It starts with {@link Access#RESTORE}. */
+    public void setAgentsLevel(Access level) {
+        groups().forEach(group -> servers.setAgentsLevel(group, level));
+    }
+
     public Path logs() {
         return servers.logs();
     }
@@ -122,7 +146,9 @@ public final class LocalCluster implements AutoCloseable {
     public ReplicaSet addShard() {
         ReplicaSet shard = newShard();
         shard.initiate(spec.electionTimeout);
+        servers.createCutlineUsers(shard);
         join(shard);
+        shard.awaitReplication();
         return shard;
     }
 
@@ -153,13 +179,13 @@ public final class LocalCluster implements AutoCloseable {
             }
         });
         config.awaitHealthy();
-        if (spec.keyFile) {
-            servers.createAdministrator(config.primary());
-        }
+        servers.createClientUsers(config);
+        Parallel.forEach(groups().size(), groups(), servers::createCutlineUsers);
         if (spec.layout == Layout.CONFIG_SHARD) {
             admin(new Document("transitionFromDedicatedConfigServer", 1));
         }
         shards.forEach(this::join);
+        Parallel.forEach(groups().size(), groups(), ReplicaSet::awaitReplication);
     }
 
     private ReplicaSet newShard() {

@@ -13,14 +13,16 @@ public final class Node {
     private final Child process;
     private final int port;
     private final Path data;
+    private final String login;
     private final Function<String, MongoClient> connect;
     private @Nullable MongoClient client;
     private volatile boolean paused;
 
-    Node(Child process, int port, Path data, Function<String, MongoClient> connect) {
+    Node(Child process, int port, Path data, String login, Function<String, MongoClient> connect) {
         this.process = process;
         this.port = port;
         this.data = data;
+        this.login = login;
         this.connect = connect;
     }
 
@@ -37,8 +39,13 @@ public final class Node {
         return Ports.HOST + ":" + port;
     }
 
+    /** With the agents' login, if the cluster has one. */
     public String uri() {
-        return "mongodb://" + address();
+        return "mongodb://" + login + address();
+    }
+
+    String login() {
+        return login;
     }
 
     public Path dataFolder() {

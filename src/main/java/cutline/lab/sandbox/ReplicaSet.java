@@ -21,7 +21,7 @@ public record ReplicaSet(String name, List<Node> members) {
     }
 
     public String uri() {
-        return "mongodb://" + addresses() + "/?replicaSet=" + name;
+        return "mongodb://" + members.getFirst().login() + addresses() + "/?replicaSet=" + name;
     }
 
     /** {@code NAME/HOST:PORT,...}, as addShard takes it. */
@@ -48,6 +48,14 @@ public record ReplicaSet(String name, List<Node> members) {
                         .filter(Node::isRunning)
                         .allMatch(node -> node.isPrimary() || node.isSecondary()));
         primary();
+    }
+
+    /** Waits until every member has all that was written so far, such as a new user. */
+    void awaitReplication() {
+        primary()
+                .admin(new Document("appendOplogNote", 1)
+                        .append("data", new Document())
+                        .append("writeConcern", new Document("w", members.size())));
     }
 
     void initiate(Duration electionTimeout) {

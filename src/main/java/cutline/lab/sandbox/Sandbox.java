@@ -1,7 +1,9 @@
 package cutline.lab.sandbox;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.ObjectArrays;
 import cutline.base.ClusterTime;
+import cutline.mongo.Access;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,6 +18,11 @@ import org.bson.Document;
 
 /** A cluster, a directory store and an agent beside each mongod. Closing it leaves only the logs. */
 public final class Sandbox implements AutoCloseable {
+    private static final String CLUSTER_VARIABLE = "CUTLINE_CLUSTER";
+    /** The commands that need more than the operator's role. */
+    private static final Map<String, Access> LEVELS = Map.of(
+            "init", Access.BACKUP, "doctor", Access.BACKUP, "verify", Access.BACKUP, "resume-ttl", Access.RESTORE);
+
     private final Path folder;
     private final LocalCluster cluster;
     private final LocalStore store;
@@ -61,12 +68,20 @@ public final class Sandbox implements AutoCloseable {
     /** The variables that point the {@code cutline} command at this sandbox. */
     public Map<String, String> environment() {
         Map<String, String> environment = new HashMap<>(LocalStore.CREDENTIALS);
-        environment.put("CUTLINE_CLUSTER", cluster.uri());
+        environment.put(CLUSTER_VARIABLE, cluster.uri(Access.OPERATOR));
         return environment;
     }
 
+    /** Where there are logins, each command runs with the least role that the manual gives for it. */
     public Cli cli() {
-        return Cli.of(Checkout.launcher(), environment(), logs().resolve("commands"));
+        return cli(Checkout.launcher(), environment());
+    }
+
+    public Cli cli(Path launcher, Map<String, String> environment) {
+        Map<String, String> uris = new HashMap<>(Maps.transformValues(LEVELS, cluster::uri));
+        uris.put("lab", cluster.applicationUri());
+        return Cli.of(launcher, environment, logs().resolve("commands"))
+                .forCommands(Maps.transformValues(uris, uri -> Map.of(CLUSTER_VARIABLE, uri)));
     }
 
     /** Starts an agent beside every member that never had one, such as those of a new shard. */

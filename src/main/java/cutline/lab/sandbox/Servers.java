@@ -5,6 +5,8 @@ import com.mongodb.MongoClientSettings;
 import com.mongodb.MongoCredential;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
+import cutline.lab.sandbox.ClusterSpec.Logins;
+import cutline.mongo.Access;
 import cutline.mongo.Tls;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,23 +18,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Function;
-import org.bson.Document;
 import org.bson.UuidRepresentation;
 
 /** Turns a spec into command lines and clients. */
 final class Servers {
     private static final double MB_PER_GB = 1024;
-    private static final String ADMINISTRATOR = "sandbox";
+
+    /** One for all clusters of this process, so that a test can move a group or a disk from one to another. */
+    private static final String KEY = UUID.randomUUID().toString().replace("-", "");
 
     private final ClusterSpec spec;
     private final Path folder;
-    private final String key = UUID.randomUUID().toString().replace("-", "");
 
     Servers(ClusterSpec spec, Path folder) {
         this.spec = spec;
         this.folder = folder;
         Folders.create(logs());
-        if (spec.keyFile) {
+        if (spec.hasKeyFile()) {
             writeKeyFile();
         }
     }
@@ -54,6 +56,10 @@ final class Servers {
                 "--wiredTigerCacheSizeGB=" + spec.cacheMb / MB_PER_GB,
                 "--oplogSize=" + spec.oplogMb,
                 "--setParameter=shutdownTimeoutMillisForSignaledShutdown=100"));
+        if (spec.hasKeyFile()) {
+            // The least that the server takes. Every command of a test pays for these rounds when it logs in.
+            arguments.add("--setParameter=scramSHA256IterationCount=5000");
+        }
         if (spec.smallJournal) {
             arguments.add("--wiredTigerEngineConfigString=log=(prealloc=false,file_max=8MB)");
         }
@@ -68,14 +74,41 @@ final class Servers {
         return node(name, "mongos", arguments, folder.resolve("data").resolve(name), this::connectAsAdministrator);
     }
 
-    /** A router refuses the key's own user, so clients of routers need this one. */
-    void createAdministrator(Node primary) {
-        primary.admin(
-                new Document("createUser", ADMINISTRATOR).append("pwd", key).append("roles", List.of("root")));
+    /** A router refuses the key's own user, so clients of routers need these. */
+    void createClientUsers(ReplicaSet leading) {
+        if (spec.hasKeyFile()) {
+            Users.createAdministrator(leading.primary(), KEY);
+        }
+        if (spec.logins == Logins.LEAST_ROLES) {
+            Users.createApplication(leading.primary(), KEY);
+        }
+    }
+
+    void createCutlineUsers(ReplicaSet group) {
+        if (spec.logins == Logins.LEAST_ROLES) {
+            Users.createCutlineUsers(group.primary(), KEY);
+        }
+    }
+
+    void setAgentsLevel(ReplicaSet group, Access level) {
+        if (spec.logins == Logins.LEAST_ROLES) {
+            Users.grant(group.primary(), Users.at(Access.RESTORE), level, KEY);
+        }
+    }
+
+    /** {@code USER:PASSWORD@} for a URI, or nothing where Cutline has no users. */
+    String login(String user) {
+        return spec.logins == Logins.LEAST_ROLES ? user + ":" + KEY + "@" : "";
     }
 
     MongoClient connectAsAdministrator(String uri) {
-        return connect(uri, ADMINISTRATOR, "admin");
+        return connect(uri, Users.ADMINISTRATOR, "admin");
+    }
+
+    MongoClient connectAsApplication(String uri) {
+        return spec.logins == Logins.LEAST_ROLES
+                ? connect(uri, Users.APPLICATION, "admin")
+                : connectAsAdministrator(uri);
     }
 
     private MongoClient connect(String uri, String user, String database) {
@@ -83,8 +116,8 @@ final class Servers {
                 .applyConnectionString(new ConnectionString(uri))
                 .applyToSslSettings(Tls.of(new ConnectionString("mongodb://any/?" + spec.uriOptions))::applyTo)
                 .uuidRepresentation(UuidRepresentation.STANDARD);
-        if (spec.keyFile) {
-            settings.credential(MongoCredential.createScramSha256Credential(user, database, key.toCharArray()));
+        if (spec.hasKeyFile()) {
+            settings.credential(MongoCredential.createScramSha256Credential(user, database, KEY.toCharArray()));
         }
         return MongoClients.create(settings.build());
     }
@@ -98,16 +131,17 @@ final class Servers {
                 "--bind_ip=" + Ports.HOST,
                 "--nounixsocket",
                 "--setParameter=diagnosticDataCollectionEnabled=false"));
-        if (spec.keyFile) {
+        if (spec.hasKeyFile()) {
             command.add("--keyFile=" + keyFile());
         }
         command.addAll(arguments);
-        return new Node(new Child(name, command, Map.of(), logs().resolve(name + ".log")), port, data, connect);
+        Child process = new Child(name, command, Map.of(), logs().resolve(name + ".log"));
+        return new Node(process, port, data, login(Users.at(Access.RESTORE)), connect);
     }
 
     private void writeKeyFile() {
         try {
-            Files.setPosixFilePermissions(Folders.write(keyFile(), key), PosixFilePermissions.fromString("rw-------"));
+            Files.setPosixFilePermissions(Folders.write(keyFile(), KEY), PosixFilePermissions.fromString("rw-------"));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
