@@ -1,7 +1,10 @@
 package cutline.agent;
 
 import cutline.job.Site;
+import cutline.mongo.Seeds;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /** Whether the agent's group is in {@code config.shards}. A removed shard keeps its identity, so only that list tells. */
@@ -13,6 +16,7 @@ final class Enrolment implements BooleanSupplier {
     private final Runnable wake;
     private volatile boolean listed;
     private volatile boolean known;
+    private volatile boolean displaced;
     private Duration nextCheck;
 
     Enrolment(Site site, Runnable wake) {
@@ -26,6 +30,11 @@ final class Enrolment implements BooleanSupplier {
         return listed;
     }
 
+    /** Whether the cluster gives this shard's name to other hosts, so that this is a copy of it or its forerunner. */
+    boolean isDisplaced() {
+        return displaced;
+    }
+
     boolean isKnown() {
         return known;
     }
@@ -34,12 +43,21 @@ final class Enrolment implements BooleanSupplier {
         if (site.clock().uptime().compareTo(nextCheck) < 0) {
             return;
         }
-        listed = site.group().leads()
-                || site.cluster().shards().stream()
-                        .anyMatch(shard -> shard.name().equals(site.group().shard())
-                                && shard.setName().equals(site.group().name()));
+        List<String> named = site.group().leads() ? List.of() : hostsUnderItsName();
+        displaced = !named.isEmpty()
+                && !named.contains(site.member().host())
+                && Collections.disjoint(named, site.member().status().peers());
+        listed = site.group().leads() || (!named.isEmpty() && !displaced);
         nextCheck = site.clock().uptime().plus(listed ? WHILE_LISTED : WHILE_UNLISTED);
         known = true;
         wake.run();
+    }
+
+    private List<String> hostsUnderItsName() {
+        return site.cluster().shards().stream()
+                .filter(shard -> shard.name().equals(site.group().shard())
+                        && shard.setName().equals(site.group().name()))
+                .flatMap(shard -> Seeds.parse(shard.seeds()).members().stream())
+                .toList();
     }
 }

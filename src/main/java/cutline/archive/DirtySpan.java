@@ -10,4 +10,8 @@ public record DirtySpan(String operation, ClusterTime after, ClusterTime until) 
     public boolean contains(ClusterTime time) {
         return time.isAfter(after) && time.isBefore(until);
     }
+
+    public boolean isOpen() {
+        return until.equals(ClusterTime.MAX);
+    }
 }

@@ -9,6 +9,7 @@ import cutline.control.Operation;
 import cutline.control.Result;
 import cutline.control.Rows;
 import cutline.control.Settings;
+import cutline.owner.Standing;
 import java.time.Instant;
 
 /** Starts and cancels backups, for the command line and the agents' schedule alike. */
@@ -21,6 +22,7 @@ public final class Backups {
 
     /** Takes the lock, or throws {@link Refused}. It may be repeated with the same operation after any other error. */
     public static void start(Control control, Operation backup) {
+        Standing.requireNoRefusal(control);
         requireClean(control);
         if (!control.requireSettings().keepLog()) {
             control.settings().update(Rows.ONLY, Settings::keepingLog);

@@ -40,7 +40,7 @@ final class DeleteCommand implements Runnable {
 
     @Override
     public void run() {
-        try (ObjectStore opened = store.open()) {
+        try (ObjectStore opened = store.openToChange()) {
             Archive archive = new Archive(opened);
             Deletion deletion = new Deletion(archive, id.strip());
             LedgerState after = dryRun ? deletion.without(archive.contents()) : deletion.apply();

@@ -14,6 +14,7 @@ import cutline.control.Settings;
 import cutline.mongo.Cluster;
 import cutline.mongo.Release;
 import cutline.monitor.Topology;
+import cutline.owner.StoreOwnership;
 import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
 import cutline.store.StoreCheck;
@@ -58,6 +59,11 @@ final class InitCommand implements Runnable {
     @Option(names = "--retain", paramLabel = "SPAN", description = "How far back a restore can go. Default: 7d.")
     @Nullable
     Duration retain;
+
+    @Option(
+            names = "--take-over",
+            description = "Confirm that this cluster, perhaps on other hosts, is the store's own and not a copy of it.")
+    boolean takeOver;
 
     @Mixin
     ClusterOption cluster;
@@ -138,10 +144,17 @@ final class InitCommand implements Runnable {
     }
 
     /** Marks the store as this cluster's, or is refused because it is another's. */
-    private static void claim(Cluster connected, StoreAddress address) {
+    private void claim(Cluster connected, StoreAddress address) {
         try (ObjectStore store = Stores.open(address)) {
             StoreCheck.requireConditionalWrites(store);
-            new Archive(store).ledger().register(Topology.leadingGroup(connected));
+            Archive archive = new Archive(store);
+            archive.ledger().register(Topology.leadingGroup(connected));
+            StoreOwnership ownership = new StoreOwnership(connected, address, archive);
+            if (takeOver) {
+                ownership.takeOver();
+            } else {
+                ownership.require();
+            }
         }
     }
 

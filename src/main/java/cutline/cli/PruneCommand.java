@@ -11,6 +11,7 @@ import cutline.cli.output.Json;
 import cutline.cli.output.Output;
 import cutline.control.Settings;
 import cutline.mongo.Cluster;
+import cutline.owner.StoreOwnership;
 import cutline.retention.Expiry;
 import cutline.retention.Removal;
 import cutline.store.ObjectStore;
@@ -77,7 +78,11 @@ final class PruneCommand implements Runnable {
 
     private Settings settings() {
         try (Cluster connected = cluster.connect()) {
-            return connected.control().requireSettings();
+            Settings settings = connected.control().requireSettings();
+            try (ObjectStore store = Stores.open(settings.store())) {
+                new StoreOwnership(connected, settings.store(), new Archive(store)).require();
+            }
+            return settings;
         }
     }
 

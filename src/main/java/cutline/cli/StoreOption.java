@@ -1,7 +1,9 @@
 package cutline.cli;
 
+import cutline.archive.Archive;
 import cutline.cli.input.WrongUsage;
 import cutline.mongo.Cluster;
+import cutline.owner.StoreOwnership;
 import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
 import cutline.store.Stores;
@@ -56,6 +58,21 @@ public final class StoreOption {
                 return connected.control().requireSettings().store();
             }
         });
+    }
+
+    /** For a command that changes the store. Unless {@code --from} names it, it must hold this cluster's history. */
+    public ObjectStore openToChange() {
+        StoreAddress address = address();
+        ObjectStore store = Stores.open(address);
+        if (from().isEmpty()) {
+            try (Cluster connected = cluster.connect()) {
+                new StoreOwnership(connected, address, new Archive(store)).require();
+            } catch (RuntimeException e) {
+                store.close();
+                throw e;
+            }
+        }
+        return store;
     }
 
     public ObjectStore open() {

@@ -57,7 +57,7 @@ final class WithdrawCommand implements Runnable {
     @Override
     public void run() {
         String scope = only == null ? null : RestoreScope.name("--only", only);
-        try (ObjectStore opened = store.open()) {
+        try (ObjectStore opened = store.openToChange()) {
             Archive archive = new Archive(opened);
             if (until != null) {
                 Past.awaitIfRecent(archive, until);

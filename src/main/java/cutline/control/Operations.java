@@ -94,7 +94,7 @@ public final class Operations {
         results.deleteAll(row -> row.age().compareTo(RESULTS_KEPT) > 0);
     }
 
-    Rows<Operation> lock() {
+    public Rows<Operation> lock() {
         return lock;
     }
 

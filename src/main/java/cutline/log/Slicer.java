@@ -1,12 +1,10 @@
 package cutline.log;
 
-import com.google.common.hash.Hashing;
 import cutline.archive.Epoch;
 import cutline.archive.LogPosition;
 import cutline.archive.LogState;
 import cutline.base.ClusterTime;
 import cutline.base.InFlight;
-import cutline.bson.RawDocument;
 import cutline.chain.ChainWriter;
 import cutline.job.Hold;
 import cutline.oplog.OplogDecoder;
@@ -153,10 +151,6 @@ final class Slicer implements AutoCloseable {
     }
 
     private static LogPosition positionOf(byte[] entry, ClusterTime replayFrom) {
-        return new LogPosition(
-                Oplog.timeOf(entry),
-                RawDocument.of(entry).require("t").longValue(),
-                Hashing.farmHashFingerprint64().hashBytes(entry).asLong(),
-                replayFrom);
+        return LogPosition.of(entry).replayingFrom(replayFrom);
     }
 }

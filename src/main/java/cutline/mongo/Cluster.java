@@ -3,13 +3,17 @@ package cutline.mongo;
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoException;
 import com.mongodb.client.model.Filters;
+import cutline.archive.Group;
 import cutline.base.Refused;
 import cutline.control.Control;
+import cutline.control.Row;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
+import org.bson.BsonArray;
 import org.bson.BsonDocument;
-import org.bson.BsonValue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,6 +21,8 @@ import org.slf4j.LoggerFactory;
 public final class Cluster implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Cluster.class);
     private static final Duration PROBE = Duration.ofSeconds(2);
+    private static final String PROOFS = "proof/";
+    private static final Duration PROOFS_KEPT = Duration.ofHours(1);
 
     private final Connector connector;
     private final Server config;
@@ -80,23 +86,69 @@ public final class Cluster implements AutoCloseable {
         return connector.primary(shard.seeds());
     }
 
+    /** The same, but refused if the shard answers to another config group: a copy may still list the original's shards. */
+    public Server provenPrimaryOf(Shard shard) {
+        Server primary = primaryOf(shard);
+        if (!shard.name().equals(Group.CONFIG_SHARD)) {
+            Seeds its = Seeds.parse(primary.find(Server.ADMIN, "system.version", Filters.eq("shardIdentity")).stream()
+                    .findAny()
+                    .orElseThrow(() -> new Refused(shard.seeds() + " is not a shard of any cluster"))
+                    .getString("configsvrConnectionString")
+                    .getValue());
+            if (Collections.disjoint(its.members(), leadingSeeds().members())) {
+                throw new Refused("shard " + shard.seeds() + " belongs to another cluster, whose config group is " + its
+                        + "; correct config.shards");
+            }
+        }
+        return primary;
+    }
+
+    /** The config group, or the plain replica set. Hidden members are left out. */
+    public Seeds leadingSeeds() {
+        BsonDocument hello = config.run(Server.ADMIN, Server.command("hello"));
+        if (!hello.containsKey("setName")) {
+            BsonDocument map = config.run(Server.ADMIN, Server.command("getShardMap"));
+            return Seeds.parse(map.getDocument("map").getString("config").getValue());
+        }
+        return new Seeds(
+                hello.getString("setName").getValue(),
+                Stream.of("hosts", "passives")
+                        .flatMap(field -> hello.getArray(field, new BsonArray()).stream())
+                        .map(host -> host.asString().getValue())
+                        .toList());
+    }
+
     /**
-     * Where a client's commands go: a router that answers and belongs to this cluster, or a plain set's primary.
+     * Where a client's commands go: a router that answers and reaches this config group, or a plain set's primary.
      * {@code hints} are tried first, then the routers that have reported to the config group.
      */
     public Server router(List<String> hints) {
         if (!sharded) {
             return config;
         }
-        BsonValue clusterId = clusterId(config);
         Stream<String> reported = config.find(Server.CONFIG, "mongos", Filters.empty()).stream()
                 .sorted((a, b) -> b.getDateTime("ping").compareTo(a.getDateTime("ping")))
                 .map(router -> router.getString("_id").getValue());
-        return Stream.concat(hints.stream(), reported)
-                .map(connector::direct)
-                .filter(candidate -> routesFor(candidate, clusterId))
-                .findFirst()
-                .orElseThrow(() -> new MongoException("no mongos of this cluster answers"));
+        // A copy of a cluster has the original's id and its list of routers, but not a row that is written now.
+        Row<BsonDocument> proof = control.table()
+                .insert(PROOFS + UUID.randomUUID(), new BsonDocument())
+                .orElseThrow();
+        try {
+            return Stream.concat(hints.stream(), reported)
+                    .map(connector::direct)
+                    .filter(candidate -> shows(candidate, proof))
+                    .findFirst()
+                    .orElseThrow(() -> new MongoException("no mongos of this cluster answers"));
+        } finally {
+            control.table().delete(proof);
+        }
+    }
+
+    /** Removes the rows that processes left behind which died while they looked for a router. */
+    public void forgetOldProofs() {
+        control.table().list(List.of(PROOFS)).stream()
+                .filter(row -> row.age().compareTo(PROOFS_KEPT) > 0)
+                .forEach(control.table()::delete);
     }
 
     @Override
@@ -104,10 +156,10 @@ public final class Cluster implements AutoCloseable {
         connector.close();
     }
 
-    private static boolean routesFor(Server candidate, BsonValue clusterId) {
+    private static boolean shows(Server candidate, Row<?> proof) {
         try {
             return isRouter(candidate.run(Server.ADMIN, Server.command("hello"), PROBE))
-                    && clusterId(candidate).equals(clusterId);
+                    && new MongoTable(candidate).get(proof.id()).isPresent();
         } catch (MongoException e) {
             LOG.debug("passing over a router", e);
             return false;
@@ -116,9 +168,5 @@ public final class Cluster implements AutoCloseable {
 
     public static boolean isRouter(BsonDocument hello) {
         return hello.isString("msg") && hello.getString("msg").getValue().equals("isdbgrid");
-    }
-
-    private static BsonValue clusterId(Server server) {
-        return server.find(Server.CONFIG, "version", Filters.empty()).getFirst().getObjectId("clusterId");
     }
 }

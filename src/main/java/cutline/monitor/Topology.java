@@ -6,13 +6,10 @@ import cutline.base.Failure;
 import cutline.mongo.Cluster;
 import cutline.mongo.Member;
 import cutline.mongo.Seeds;
-import cutline.mongo.Server;
 import cutline.mongo.Shard;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import org.bson.BsonArray;
-import org.bson.BsonDocument;
 
 /** The replica sets that a cluster has now, whether or not any agent stands beside them. */
 public final class Topology {
@@ -20,7 +17,7 @@ public final class Topology {
 
     /** The leading group comes first. Hidden members are left out. */
     public static List<Seeds> of(Cluster cluster) {
-        Seeds leading = leading(cluster);
+        Seeds leading = cluster.leadingSeeds();
         Stream<Seeds> shards = cluster.shards().stream()
                 .map(Shard::seeds)
                 .sorted(GroupStatus.NAME_ORDER)
@@ -31,7 +28,7 @@ public final class Topology {
 
     /** What identifies a cluster. Only the leading group's own members know its id. */
     public static Group leadingGroup(Cluster cluster) {
-        List<String> members = leading(cluster).members();
+        List<String> members = cluster.leadingSeeds().members();
         List<String> errors = new ArrayList<>();
         for (String host : members) {
             try {
@@ -45,19 +42,5 @@ public final class Topology {
         }
         throw new Failure("cannot ask any of " + members + " which cluster this is; run this from a machine that"
                 + " reaches the config group (" + errors.getFirst() + ")");
-    }
-
-    private static Seeds leading(Cluster cluster) {
-        BsonDocument hello = cluster.config().run(Server.ADMIN, Server.command("hello"));
-        if (!hello.containsKey("setName")) {
-            BsonDocument map = cluster.config().run(Server.ADMIN, Server.command("getShardMap"));
-            return Seeds.parse(map.getDocument("map").getString("config").getValue());
-        }
-        return new Seeds(
-                hello.getString("setName").getValue(),
-                Stream.of("hosts", "passives")
-                        .flatMap(field -> hello.getArray(field, new BsonArray()).stream())
-                        .map(host -> host.asString().getValue())
-                        .toList());
     }
 }

@@ -11,6 +11,8 @@ import cutline.control.Result;
 import cutline.control.Rows;
 import cutline.mongo.Cluster;
 import cutline.mongo.ErrorCodes;
+import cutline.owner.Standing;
+import cutline.owner.StoreOwnership;
 import cutline.past.ClusterAt;
 import cutline.restore.documents.DocumentsRoute;
 import cutline.restore.plan.Blueprint;
@@ -59,6 +61,9 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
 
     /** Refuses what the leader would refuse, and changes nothing. The result is what the target would hold. */
     public Blueprint check(Request request) {
+        if (request.from() == null) {
+            new StoreOwnership(cluster, control().requireSettings().store(), source(null)).require();
+        }
         return check(request, hosts(request.routers()), dirty().orElse(null));
     }
 
@@ -144,7 +149,13 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
 
     History history() {
         return new History(
-                control(), control().settings().value(Rows.ONLY).map(own -> archives.apply(own.store())), clock);
+                control(),
+                control()
+                        .settings()
+                        .value(Rows.ONLY)
+                        .filter(_ -> Standing.refusal(control()).isEmpty())
+                        .map(own -> archives.apply(own.store())),
+                clock);
     }
 
     private Blueprint checkOnce(Request request, Hosts hosts, @Nullable Dirty dirty) {

@@ -26,6 +26,7 @@ class LayersTest {
             "control",
             "mongo",
             "job",
+            "owner",
             "log",
             "image",
             "backup",

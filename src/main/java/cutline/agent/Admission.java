@@ -1,0 +1,194 @@
+package cutline.agent;
+
+import com.mongodb.MongoException;
+import cutline.agent.Duties.Duty;
+import cutline.archive.Archive;
+import cutline.archive.LogPosition;
+import cutline.base.Clock;
+import cutline.base.Records;
+import cutline.control.Board;
+import cutline.control.Control;
+import cutline.control.Operation;
+import cutline.control.Row;
+import cutline.job.Job;
+import cutline.mongo.Member;
+import cutline.mongo.NoOp;
+import cutline.owner.AdmittedJob;
+import cutline.owner.DeploymentNames;
+import cutline.owner.GuardedStore;
+import cutline.owner.Lineage;
+import cutline.owner.MongoLeadingGroup;
+import cutline.owner.OwnerCheck;
+import cutline.owner.OwnerCheck.Verdict;
+import cutline.owner.OwnerWatch;
+import cutline.owner.Standing;
+import cutline.restore.plan.Request;
+import cutline.store.StoreAddress;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps an agent from changing a store, and from taking work, while that store's history is not its cluster's. */
+final class Admission {
+    /** A name for the deployment that a copy of its disks would not have. */
+    private static final String DEPLOYMENT_VARIABLE = "CUTLINE_DEPLOYMENT";
+
+    private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
+    private static final Duration WHILE_IN_DOUBT = Duration.ofSeconds(1);
+    private static final Duration ONCE_DECIDED = Duration.ofSeconds(20);
+    private static final Duration MEMBERS_EVERY = Duration.ofSeconds(2);
+
+    private final Member member;
+    private final Member.Place place;
+    private final Control control;
+    private final Function<StoreAddress, Archive> archives;
+    private final Clock clock;
+    private final @Nullable String deployment = deploymentName();
+    private final Map<StoreAddress, Door> doors = new ConcurrentHashMap<>();
+    private volatile boolean refusing;
+    private boolean announced;
+    private @Nullable UUID judgedSettings;
+    private @Nullable Verdict judged;
+    private Duration judgedAt = Duration.ZERO;
+    private Duration membersSeenAt = Duration.ZERO;
+
+    private record Door(OwnerCheck check, OwnerWatch watch, Archive guarded) {}
+
+    Admission(Member member, Member.Place place, Function<StoreAddress, Archive> archives, Clock clock) {
+        this.member = member;
+        this.place = place;
+        this.control = place.cluster().control();
+        this.archives = archives;
+        this.clock = clock;
+    }
+
+    /** It reads any store, and changes only the cluster's own. */
+    Archive archive(StoreAddress address) {
+        return door(address).guarded();
+    }
+
+    /** Why the agent stands back from the cluster's store, if it does. */
+    Optional<String> problem(Board board) {
+        return board.store()
+                .flatMap(address -> door(address).check().last())
+                .filter(verdict -> !verdict.isOwn())
+                .map(Verdict::reason);
+    }
+
+    /** A cluster that stands back still takes up a restore, to refuse it or because it names another store. */
+    Map<Duty, Supplier<Job>> admit(Map<Duty, Supplier<Job>> duties, Board board) {
+        OwnerCheck check = board.store().map(address -> door(address).check()).orElse(null);
+        if (check == null) {
+            return duties;
+        }
+        boolean open = problem(board).isEmpty();
+        Map<Duty, Supplier<Job>> admitted = new HashMap<>();
+        duties.forEach((duty, job) -> {
+            Operation operation = Optional.ofNullable(board.operation())
+                    .filter(running -> running.id().equals(duty.job()))
+                    .orElse(null);
+            if (open || (refusing && operation != null && operation.kind() == Operation.Kind.RESTORE)) {
+                admitted.put(
+                        duty,
+                        () -> new AdmittedJob(
+                                job.get(),
+                                check,
+                                operation,
+                                readsOtherStore(operation),
+                                () -> NoOp.write(place.primary())));
+            }
+        });
+        return admitted;
+    }
+
+    /** Call it often, from one thread. True if the agent's duties may have changed. */
+    boolean review(Board board) {
+        if (!announced) {
+            new DeploymentNames(control).announce(member.host(), deployment);
+            announced = true;
+        }
+        Row<?> settings = board.settings();
+        Door door = board.store().map(this::door).orElse(null);
+        if (settings == null || door == null || !isDue(door, settings.version())) {
+            return false;
+        }
+        Verdict before = judged;
+        boolean refusedBefore = refusing;
+        judgedAt = clock.uptime();
+        judged = null;
+        Verdict verdict =
+                place.group().leads() ? door.watch().look() : door.check().judge();
+        refusing = !verdict.isOwn() && Standing.refusal(control).isPresent();
+        judged = verdict;
+        judgedSettings = settings.version();
+        if (!verdict.isOwn() && (before == null || !before.reason().equals(verdict.reason()))) {
+            LOG.warn("standing back: {}", verdict.reason());
+        }
+        return before == null || before.kind() != verdict.kind() || refusedBefore != refusing;
+    }
+
+    /** {@code init} rewrites the settings, also when it takes a store over. */
+    private boolean isDue(Door door, UUID settings) {
+        Verdict verdict = judged;
+        boolean decided = verdict != null
+                && (verdict.isOwn() || (refusing && verdict.kind() == OwnerCheck.Kind.COPY))
+                && door.check().last().map(Verdict::kind).equals(Optional.of(verdict.kind()))
+                && settings.equals(judgedSettings);
+        if (clock.since(judgedAt).compareTo(decided ? ONCE_DECIDED : WHILE_IN_DOUBT) >= 0) {
+            return true;
+        }
+        if (!place.group().leads() || clock.since(membersSeenAt).compareTo(MEMBERS_EVERY) < 0) {
+            return false;
+        }
+        membersSeenAt = clock.uptime();
+        return door.watch().haveMembersChanged();
+    }
+
+    private Door door(StoreAddress address) {
+        return doors.computeIfAbsent(address, _ -> {
+            Archive archive = archives.apply(address);
+            OwnerCheck check = new OwnerCheck(
+                    address,
+                    archive,
+                    control,
+                    new MongoLeadingGroup(place.cluster().config()),
+                    deployment);
+            GuardedStore guarded = new GuardedStore(archive.store(), () -> requireOwn(check, archive));
+            return new Door(check, new OwnerWatch(check, clock), new Archive(guarded));
+        });
+    }
+
+    private void requireOwn(OwnerCheck check, Archive archive) {
+        try {
+            Verdict verdict = check.last().filter(Verdict::isOwn).orElseGet(check::judge);
+            if (!verdict.isOwn()) {
+                throw new IllegalStateException(verdict.reason());
+            }
+        } catch (MongoException configIsAway) {
+            // An agent that starts now must still be able to fail a backup. Its own member is then the only witness.
+            LogPosition end = archive.log(place.group().id()).tail().state().position();
+            if (check.last().isPresent() || end == null || !Lineage.isHeldBy(member.server(), end)) {
+                throw configIsAway;
+            }
+        }
+    }
+
+    private static boolean readsOtherStore(@Nullable Operation operation) {
+        return operation != null
+                && operation.kind() == Operation.Kind.RESTORE
+                && Records.fromDocument(operation.request(), Request.class).from() != null;
+    }
+
+    private static @Nullable String deploymentName() {
+        String name = System.getenv(DEPLOYMENT_VARIABLE);
+        return name == null || name.isBlank() ? null : name.strip();
+    }
+}

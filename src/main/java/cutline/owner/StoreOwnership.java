@@ -1,0 +1,107 @@
+package cutline.owner;
+
+import cutline.archive.Archive;
+import cutline.archive.LogState;
+import cutline.base.Clock;
+import cutline.base.Refused;
+import cutline.base.SystemClock;
+import cutline.chain.Link;
+import cutline.control.Control;
+import cutline.control.Holder;
+import cutline.control.Lease;
+import cutline.control.Leases;
+import cutline.control.Rows;
+import cutline.mongo.Cluster;
+import cutline.run.RunRef;
+import cutline.store.StoreAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A command's test of a store. A command may have neither the right to read an oplog nor a way past the router, so it
+ * goes by the hosts, by what the agents have decided, and by who is writing the stored log.
+ */
+public record StoreOwnership(Cluster cluster, StoreAddress address, Archive archive) {
+    /** A running log gets a link every two or three seconds. */
+    private static final Duration WATCH_FOR = Duration.ofSeconds(6);
+
+    private static final Duration POLL = Duration.ofMillis(250);
+
+    /** Throws {@link Refused}, with what to type, if the store is another cluster's. */
+    public void require() {
+        refusal().ifPresent(reason -> {
+            throw new Refused(reason);
+        });
+    }
+
+    public Optional<String> refusal() {
+        return Optional.ofNullable(Standing.toward(cluster.control(), address).refusal())
+                .or(() -> StoreOwner.of(archive).flatMap(this::signOfCopy));
+    }
+
+    /** The operator says that this cluster is the store's own. It is refused while another still writes there. */
+    public void takeOver() {
+        Control control = cluster.control();
+        control.operations().requireIdle();
+        StoreOwner owner = StoreOwner.of(archive).orElseThrow();
+        Link<LogState, RunRef> tail = tailOf(owner);
+        if (hasOtherWriter(owner, tail)) {
+            throw new Refused("the cluster at " + String.join(", ", owner.hostsWith(tail)) + " is still writing to "
+                    + address + "; stop its agents, or give it another store, before this one takes over");
+        }
+        // The agents record their deployment's name again, if they have one.
+        if (!owner.change(archive, members(), null)) {
+            throw new Refused("another cluster has just claimed " + address);
+        }
+        Standing.rows(control).put(Rows.ONLY, new Standing(address, null, false, tail.appends(), null));
+    }
+
+    /** Who holds the leading group's log, by this cluster's own tables. */
+    static Optional<Holder> liveLogHolder(Control control) {
+        return control.leases().of(Lease.LOG).stream()
+                .filter(row -> row.value().group().leads() && !Leases.isFree(row))
+                .map(row -> row.value().claimed())
+                .findAny();
+    }
+
+    private Optional<String> signOfCopy(StoreOwner owner) {
+        Link<LogState, RunRef> tail = tailOf(owner);
+        return owner.refusalOf(members(), address, tail)
+                .or(() -> hasOtherWriter(owner, tail)
+                        ? Optional.of(owner.copyBecause("that one is still writing there", address, tail))
+                        : Optional.empty());
+    }
+
+    private boolean hasOtherWriter(StoreOwner owner, Link<LogState, RunRef> first) {
+        if (first.state().position() == null || isOurs(first)) {
+            return false;
+        }
+        Clock clock = new SystemClock();
+        Duration began = clock.uptime();
+        Link<LogState, RunRef> tail = first;
+        while (clock.since(began).compareTo(WATCH_FOR) < 0) {
+            clock.sleep(POLL);
+            tail = tailOf(owner);
+            if (isOurs(tail)) {
+                return false;
+            }
+        }
+        return tail.appends() != first.appends();
+    }
+
+    /** A copy inherits the lease, but nothing renews it there. */
+    private boolean isOurs(Link<LogState, RunRef> tail) {
+        return liveLogHolder(cluster.control())
+                .filter(holder -> holder.name().equals(tail.holder()))
+                .isPresent();
+    }
+
+    private Link<LogState, RunRef> tailOf(StoreOwner owner) {
+        return archive.log(owner.group()).tail();
+    }
+
+    private List<String> members() {
+        return cluster.leadingSeeds().members().stream().sorted().toList();
+    }
+}
