@@ -2,19 +2,27 @@ package cutline.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import com.google.common.io.Resources;
 import cutline.base.ClusterTime;
 import cutline.bson.RawDocument;
+import cutline.fold.Folded;
 import cutline.inspect.ObjectCheck;
+import cutline.lab.judge.Stored;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
+import cutline.store.Fixture;
 import cutline.store.MemoryStore;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
+import java.util.Map;
+import java.util.TreeMap;
 import org.bson.BsonDocument;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -26,7 +34,7 @@ class StoredFormatTest {
     @ParameterizedTest
     @ValueSource(strings = "format-1")
     void anOldStoreOpensWhole(String fixture) throws IOException {
-        ArchiveView view = new Archive(unzip("stores/" + fixture + ".zip")).view();
+        ArchiveView view = new Archive(unzip(fixture + ".zip")).view();
         List<String> snapshots =
                 Resources.readLines(Resources.getResource("stores/" + fixture + ".jsonl"), StandardCharsets.UTF_8);
 
@@ -42,6 +50,51 @@ class StoredFormatTest {
         });
     }
 
+    @Test
+    void anEncryptedStoreWithEveryKindOfCollectionOpensWhole() throws IOException {
+        Fixture fixture = Fixture.named("0.1.0-every-kind");
+        ArchiveView view = new Archive(fixture.open()).view();
+
+        assertThat(view.ledger().dirty()).hasSize(1);
+        assertThat(view.window().spans()).hasSize(2);
+        assertThat(view.groups()).anyMatch(group -> !group.layers().bases().isEmpty());
+        assertThat(view.groups())
+                .flatMap(GroupView::bases)
+                .anyMatch(base ->
+                        new Manifest(view.store(), base.manifest()).pages().size() > 1);
+        assertThat(new ObjectCheck((_, _) -> {}).check(view, view.window().spans()))
+                .isEmpty();
+        assertThat(fixture.snapshots()).hasSize(5).allSatisfy(expected -> {
+            assertThat(contents(ClusterAt.of(view, ClusterTime.of(expected.time()))))
+                    .hasSizeGreaterThan(30)
+                    .isEqualTo(Maps.transformValues(expected.namespaces(), Stored::summary));
+        });
+    }
+
+    /** Every document, byte for byte. {@code OldStoreIT} compares the definitions too, on a real cluster. */
+    private static Map<String, String> contents(ClusterAt cluster) {
+        Map<String, String> contents = new TreeMap<>();
+        String none = Stored.summary(Collections.emptyIterator(), false);
+        cluster.views().forEach(view -> contents.put(view.namespace(), none));
+        for (CollectionAt collection : cluster.collections()) {
+            contents.put(collection.db() + "." + collection.visibleName(), none);
+            contents.put(collection.namespace(), summary(cluster, collection));
+        }
+        return contents;
+    }
+
+    static String summary(ClusterAt cluster, CollectionAt collection) {
+        List<Folded> documents = new ArrayList<>();
+        collection
+                .parts()
+                .forEach(part ->
+                        documents.addAll(cluster.documents(collection, part).toList()));
+        if (collection.keepsInsertionOrder()) {
+            documents.sort(Comparator.comparing(Folded::position));
+        }
+        return Stored.summary(documents.stream().map(Folded::bytes).iterator(), collection.keepsInsertionOrder());
+    }
+
     private static List<String> orders(ClusterAt cluster) {
         CollectionAt orders = cluster.collection("shop", "orders").orElseThrow();
         return orders.parts().stream()
@@ -50,16 +103,9 @@ class StoredFormatTest {
                 .toList();
     }
 
-    private static MemoryStore unzip(String resource) throws IOException {
+    private static MemoryStore unzip(String name) {
         MemoryStore store = new MemoryStore();
-        try (ZipInputStream zip =
-                new ZipInputStream(Resources.getResource(resource).openStream())) {
-            for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
-                if (!entry.isDirectory()) {
-                    store.putIfAbsent(entry.getName(), zip.readAllBytes());
-                }
-            }
-        }
+        Fixture.unzip(Fixture.named(name).folder()).forEach(store::putIfAbsent);
         return store;
     }
 }
