@@ -1,5 +1,6 @@
 package cutline.restore.rewind;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.UUID;
 
@@ -11,6 +12,11 @@ import java.util.UUID;
  * @param unfit those that only staging can make exact; they are not counted in the rest
  */
 public record Damage(long documents, List<UUID> collections, List<UUID> unfit) {
+    /** The count of documents may then be too high, but a survey that finds anything unfit is repeated. */
+    Damage withUnfit(Collection<UUID> more) {
+        return total(List.of(this, new Damage(0, List.of(), List.copyOf(more))));
+    }
+
     static Damage total(List<Damage> shards) {
         List<UUID> unfit = shards.stream()
                 .flatMap(shard -> shard.unfit.stream())

@@ -1,11 +1,14 @@
 package cutline.restore.rewind;
 
+import com.google.common.collect.Sets;
 import cutline.restore.load.Staging;
 import cutline.restore.steps.Orders;
 import cutline.restore.steps.Orders.Order;
 import cutline.restore.steps.Shift;
 import cutline.restore.target.Assignment;
 import cutline.restore.target.Endpoint;
+import java.util.Set;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** One holder's part of a rewind's tasks. It keeps its last survey, which only saves time: a successor makes its own. */
@@ -30,7 +33,7 @@ final class ShardWork implements AutoCloseable {
         Order order = orders.require(shift.task());
         switch (task) {
             case FILL -> new Staging(job, shift.task(), outlook.planned(order)).fill(shift);
-            case SURVEY -> shift.save(survey(order).damage());
+            case SURVEY -> shift.save(survey(order).damage().withUnfit(givenUp(shift, order)));
             case REWRITE -> rewrite(shift, order);
         }
     }
@@ -41,6 +44,10 @@ final class ShardWork implements AutoCloseable {
             latest.close();
         }
         shelf.close();
+    }
+
+    private static Set<UUID> givenUp(Shift shift, Order order) {
+        return Sets.intersection(Set.copyOf(new Reloads(shift).all()), Set.copyOf(order.collections()));
     }
 
     /** The seal is set even if nothing is wrong here, to shut out the workers of a restore that failed. */

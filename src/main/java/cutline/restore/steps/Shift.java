@@ -23,6 +23,11 @@ public final class Shift {
         return task;
     }
 
+    /** For progress that is saved under another name than this task's. */
+    public Shift forTask(String other) {
+        return new Shift(hold, other);
+    }
+
     /** What this group's holders last saved for this task. */
     public <T extends Record> Optional<T> saved(Class<T> type) {
         return Optional.ofNullable(report().saved().get(task)).map(saved -> Records.fromDocument(saved, type));
