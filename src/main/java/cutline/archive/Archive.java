@@ -22,6 +22,10 @@ public record Archive(ObjectStore store) {
         return new Withdrawals(store, WITHDRAWALS);
     }
 
+    public WrongTimes wrongTimes() {
+        return new WrongTimes(store, "clocks");
+    }
+
     /** Changes whenever the ledger or the withdrawals do, and costs far less than reading them. */
     public List<String> revision() {
         return Stream.of(LEDGER, WITHDRAWALS)

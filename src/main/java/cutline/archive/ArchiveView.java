@@ -121,6 +121,7 @@ public final class ArchiveView {
 
     /** The groups that count at {@code time}, the leading one first. Refuses a time that cannot be restored. */
     public List<GroupView> groupsAt(ClusterTime time) {
+        archive.wrongTimes().requireMeaningful(time, this);
         if (!window().contains(time)) {
             refuseIfWithdrawn(time);
             throw new Refused(time.describe() + " cannot be restored: "

@@ -11,9 +11,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param position null unless the last epoch is open
  * @param storedBytes the size of every slice ever stored
+ * @param after what the log was settled through before its last slice; null from an older release
+ * @param clock null from an older release
  */
-public record LogState(List<Epoch> epochs, @Nullable LogPosition position, long storedBytes) {
-    public static final LogState EMPTY = new LogState(List.of(), null, 0);
+public record LogState(
+        List<Epoch> epochs,
+        @Nullable LogPosition position,
+        long storedBytes,
+        @Nullable ClusterTime after,
+        @Nullable LogClock clock) {
+    public static final LogState EMPTY = new LogState(List.of(), null, 0, null, null);
 
     /** Whether it is running, and not yet settled through {@code time}. */
     public boolean isBehind(ClusterTime time) {
@@ -42,6 +49,10 @@ public record LogState(List<Epoch> epochs, @Nullable LogPosition position, long 
         List<Epoch> updated = new ArrayList<>(epochs);
         updated.removeIf(earlier -> earlier.number() == epoch.number());
         updated.add(epoch);
-        return new LogState(updated, newPosition, storedBytes + moreBytes);
+        return new LogState(updated, newPosition, storedBytes + moreBytes, settled(), clock);
+    }
+
+    public LogState with(@Nullable LogClock reading) {
+        return new LogState(epochs, position, storedBytes, after, reading);
     }
 }

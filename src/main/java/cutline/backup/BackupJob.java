@@ -43,6 +43,7 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
     private void lead(Hold hold) {
         Backups.requireClean(control);
         archive.begin(operation.id());
+        new Orphans(this, hold).endOperations();
         Optional<Outcome> outcome;
         do {
             doPart(hold);

@@ -6,6 +6,7 @@ import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.Base;
 import cutline.archive.Coverage;
+import cutline.archive.DirtySpan;
 import cutline.archive.Group;
 import cutline.archive.GroupView;
 import cutline.archive.LedgerState;
@@ -65,7 +66,12 @@ final class Cut {
             hold.renew();
             return Optional.of(done(time, parts, bases, view.ledger()));
         }
-        if (view.ledger().dirty().stream().anyMatch(span -> span.contains(time))) {
+        List<DirtySpan> dirty = view.ledger().dirty().stream()
+                .filter(span -> span.contains(time))
+                .toList();
+        List<LogState> partLogs =
+                parts.stream().map(part -> logOf(part.group())).toList();
+        if (!dirty.isEmpty() && !new Orphans(job, hold).endDirty(dirty, partLogs, time)) {
             throw new Failure("a restore left the cluster in a mixed state; run it again first");
         }
         reopenUncovered(shardParts, window, time);

@@ -1,5 +1,6 @@
 package cutline.backup;
 
+import com.google.common.collect.Comparators;
 import cutline.archive.Archive;
 import cutline.archive.Outcome;
 import cutline.base.Refused;
@@ -21,6 +22,7 @@ import java.util.Optional;
  */
 public final class Ticks {
     private static final Duration FULL_EVERY = Duration.ofDays(7);
+    private static final Duration CLOCKS_MAY_DIFFER = Duration.ofSeconds(30);
     private static final String STARTED_BY = "the schedule";
 
     private final Control control;
@@ -34,6 +36,11 @@ public final class Ticks {
 
     public void startIfDue(Board board, Archive archive) {
         Row<Settings> settings = board.settings();
+        if (settings != null && countsFrom(settings).isAfter(settings.readAt().plus(CLOCKS_MAY_DIFFER))) {
+            // A primary's clock was fast, and no tick would be due until that time came round.
+            control.settings().replace(settings, settings.value().after(settings.readAt()));
+            return;
+        }
         Optional<Instant> due = Optional.ofNullable(settings).flatMap(Ticks::latestDue);
         if (settings == null || due.isEmpty()) {
             return;
@@ -68,8 +75,7 @@ public final class Ticks {
         }
         Schedule schedule = new Schedule(expression);
         Optional<Instant> due = Optional.empty();
-        Optional<Instant> next =
-                schedule.firstAfter(Objects.requireNonNullElse(settings.value().lastTick(), settings.writtenAt()));
+        Optional<Instant> next = schedule.firstAfter(countsFrom(settings));
         while (next.isPresent() && !next.get().isAfter(settings.readAt())) {
             due = next;
             next = schedule.firstAfter(next.get());
@@ -77,11 +83,18 @@ public final class Ticks {
         return due;
     }
 
+    private static Instant countsFrom(Row<Settings> settings) {
+        return Objects.requireNonNullElse(settings.value().lastTick(), settings.writtenAt());
+    }
+
+    /** A backup's cluster time may be ahead of the time of day, and so may the clock of the agent that ended it. */
     private static boolean needsFull(Archive archive, Instant tick) {
         return archive.contents().backups().stream()
                 .filter(Outcome::full)
-                .map(Outcome::time)
-                .noneMatch(
-                        time -> time != null && time.instant().plus(FULL_EVERY).isAfter(tick));
+                .flatMap(
+                        backup -> Optional.ofNullable(backup.time())
+                                .map(time -> Comparators.min(time.instant(), backup.endedAt()))
+                                .stream())
+                .noneMatch(taken -> taken.plus(FULL_EVERY).isAfter(tick));
     }
 }

@@ -139,7 +139,15 @@ public final class Chain<S extends Record, E extends Record> {
         return slotPrefix + Sequence.padded(slot);
     }
 
+    /** A bucket that was put back has lost the link before, and its writer must start again from what is there. */
     void append(Link<S, E> link) {
+        String before = links.key(link.index() - 1);
+        if (store.get(before).isEmpty()) {
+            Link<S, E> tail = tail();
+            throw tail.index() >= link.index()
+                    ? fencedBy(tail)
+                    : new IllegalStateException("the store has gone back to an earlier state: " + before + " is gone");
+        }
         if (!links.create(link.index(), link)) {
             throw fencedBy(tail());
         }

@@ -18,6 +18,7 @@ public record Tiers(Duration small, Duration medium, Duration large) {
     private static final int HOURS_IN_A_WEEK = 168;
     private static final int MAX_LARGE_LAYERS = 1000;
     private static final int SMALL_IN_LARGE = 120;
+    private static final int LEAST_FULL_BATCH = 16;
     private static final Duration SHORTEST_LARGE = Duration.ofSeconds(6);
     private static final Duration LONGEST_SMALL = Duration.ofSeconds(30);
 
@@ -40,10 +41,10 @@ public record Tiers(Duration small, Duration medium, Duration large) {
 
     /** The highest tier comes first, so that a batch that is being merged stays the one that is due. */
     Optional<Batch> due(Layers state) {
-        return due(state, TOP, large).or(() -> due(state, TOP - 1, medium));
+        return due(state, TOP, large, medium).or(() -> due(state, TOP - 1, medium, small));
     }
 
-    private static Optional<Batch> due(Layers state, int tier, Duration span) {
+    private static Optional<Batch> due(Layers state, int tier, Duration span, Duration lowerSpan) {
         List<Layer> candidates = state.layers().stream()
                 .filter(layer -> layer.tier() == tier - 1)
                 .toList();
@@ -51,7 +52,10 @@ public record Tiers(Duration small, Duration medium, Duration large) {
             return Optional.empty();
         }
         ClusterTime end = ClusterTime.of(candidates.getFirst().oldest().seconds() + span.toSeconds(), 0);
+        // After a fast clock, cluster time stands still until the time of day has caught up, and no span ever ends.
+        long most = Math.max(LEAST_FULL_BATCH, 2 * span.dividedBy(lowerSpan));
         List<Layer> inputs = candidates.stream()
+                .limit(most)
                 .takeWhile(layer ->
                         layer.equals(candidates.getFirst()) || layer.newest().isBefore(end))
                 .toList();
@@ -59,7 +63,7 @@ public record Tiers(Duration small, Duration medium, Duration large) {
                 || state.layers().stream()
                         .anyMatch(layer ->
                                 layer.tier() < tier - 1 && layer.newest().isBefore(end));
-        return inputs.size() == candidates.size() && moreToCome
+        return inputs.size() == candidates.size() && inputs.size() < most && moreToCome
                 ? Optional.empty()
                 : Optional.of(new Batch(inputs, tier));
     }

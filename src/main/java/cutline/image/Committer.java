@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,14 +16,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class Committer {
     private final ChainWriter<ImageState, Chunk> writer;
-    private final ImageState state;
+    private final Supplier<ImageState> state;
     private final Committed committed;
     private final BlockingQueue<Chunk> waiting = new LinkedBlockingQueue<>();
     private @Nullable RuntimeException failure;
 
-    Committer(ChainWriter<ImageState, Chunk> writer, Committed committed) {
+    /** {@code state} is asked after the chunks of a link have been read. */
+    Committer(ChainWriter<ImageState, Chunk> writer, Committed committed, Supplier<ImageState> state) {
         this.writer = writer;
-        this.state = writer.state();
+        this.state = state;
         this.committed = committed;
     }
 
@@ -50,7 +52,7 @@ final class Committer {
         }
         try {
             writer.commit(
-                    state,
+                    state.get(),
                     chunks,
                     chunks.stream().flatMap(chunk -> chunk.objects().stream()).toList());
         } catch (RuntimeException e) {

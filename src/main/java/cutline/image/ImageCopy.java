@@ -3,6 +3,7 @@ package cutline.image;
 import com.google.common.collect.Streams;
 import cutline.archive.Archive;
 import cutline.archive.Base;
+import cutline.archive.LogPosition;
 import cutline.archive.Manifest;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
@@ -14,6 +15,7 @@ import cutline.job.Site;
 import cutline.mongo.Member;
 import cutline.mongo.Release;
 import cutline.oplog.Unsupported;
+import cutline.owner.Lineage;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
@@ -23,6 +25,7 @@ import cutline.run.RunWriter;
 import cutline.run.Sorter;
 import cutline.run.Version;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies one group's collections from the holder's own member, continuing from whatever earlier holders committed.
@@ -63,7 +66,8 @@ public final class ImageCopy {
         ChainWriter<ImageState, Chunk> writer = hold.takeOver(chain);
         Base finished = writer.state().base();
         boolean resumes = writer.state().epoch() == request.epoch()
-                && !writer.state().from().isBefore(request.notBefore());
+                && !writer.state().from().isBefore(request.notBefore())
+                && isOnThisTimeline(site, writer.state().witness());
         if (finished != null && resumes) {
             readCommitted(chain, writer, hold);
             return finished;
@@ -76,6 +80,15 @@ public final class ImageCopy {
         }
         Committed committed = readCommitted(chain, writer, hold);
         return copy.finish(group, committed, copy.copyCollections(committed, release));
+    }
+
+    /** After a forced reconfig, committed chunks may hold writes that the group has lost and the log never had. */
+    private static boolean isOnThisTimeline(Site site, @Nullable LogPosition witness) {
+        return witness == null || Lineage.await(site.member().server(), witness, site.clock()) != Lineage.LACKS;
+    }
+
+    private ImageState witnessed(ImageState state) {
+        return state.seenAt(retries.get(() -> Lineage.newest(member.server())));
     }
 
     /** Also counts as read what a holder committed and then crashed before it had saved the count in its lease. */
@@ -91,7 +104,8 @@ public final class ImageCopy {
         Snapshots snapshots = new Snapshots(member.server(), request.notBefore(), clock);
         Chunk catalog = retries.get(() -> uploadCatalog(snapshots));
         writer.commit(
-                new ImageState(request.epoch(), catalog.time(), writer.tail().index() + 1, null),
+                witnessed(new ImageState(
+                        request.epoch(), catalog.time(), writer.tail().index() + 1, null)),
                 List.of(catalog),
                 catalog.objects());
     }
@@ -117,7 +131,10 @@ public final class ImageCopy {
         Snapshots snapshots = new Snapshots(member.server(), committed.time(), clock);
         Pace pace = new Pace(request.bytesPerSecond(), clock, retries.lag()::measure);
         Copying copying = new Copying(
-                new Scanner(snapshots, retries, release, clock), pace, new Committer(writer, committed), reader);
+                new Scanner(snapshots, retries, release, clock),
+                pace,
+                new Committer(writer, committed, () -> witnessed(writer.state())),
+                reader);
         List<List<Part>> tasks = new Planner(copying).plan(sources(committed));
         hold.note("copying");
         new Workers(copying).copy(tasks);
@@ -139,7 +156,9 @@ public final class ImageCopy {
         long storedBytes = RunRef.storedBytes(runs);
         Base base = new Base(group, state.epoch(), state.from(), time, manifest, committed.rawBytes(), storedBytes);
         writer.commitLast(
-                new ImageState(state.epoch(), state.from(), state.firstLink(), base), List.of(), List.of(manifest));
+                witnessed(new ImageState(state.epoch(), state.from(), state.firstLink(), base)),
+                List.of(),
+                List.of(manifest));
         hold.report(base.rawBytes(), base.rawBytes());
         return base;
     }

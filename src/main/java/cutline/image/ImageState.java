@@ -1,6 +1,7 @@
 package cutline.image;
 
 import cutline.archive.Base;
+import cutline.archive.LogPosition;
 import cutline.base.ClusterTime;
 import org.jspecify.annotations.Nullable;
 
@@ -11,11 +12,21 @@ import org.jspecify.annotations.Nullable;
  * @param from the time of the catalog
  * @param firstLink the link that committed the catalog; earlier ones belong to another epoch and do not count
  * @param base set once the image is whole
+ * @param witness the newest oplog entry of the member that was read; null from an older release
  */
 public record ImageState(
         long epoch,
         ClusterTime from,
         long firstLink,
-        @Nullable Base base) {
+        @Nullable Base base,
+        @Nullable LogPosition witness) {
     static final ImageState EMPTY = new ImageState(-1, ClusterTime.MIN, 0, null);
+
+    public ImageState(long epoch, ClusterTime from, long firstLink, @Nullable Base base) {
+        this(epoch, from, firstLink, base, null);
+    }
+
+    ImageState seenAt(LogPosition entry) {
+        return new ImageState(epoch, from, firstLink, base, entry);
+    }
 }

@@ -76,7 +76,7 @@ public final class LogJob implements Job {
             @Nullable LogPosition resumeAt) {
         ShardRoll shards = tracksShards() ? new ShardRoll(site.member().server(), epoch.shards()) : null;
         try (Tail tail = new Oplog(site, hold).tailFrom(readFrom);
-                Slicer slicer = new Slicer(chain, hold, epoch, resumeAt, shards)) {
+                Slicer slicer = new Slicer(chain, archive.wrongTimes(), hold, epoch, resumeAt, shards)) {
             try {
                 read(tail, slicer, new Pace(site, epoch.start()), hold);
             } catch (Gap | NotUnderstood | MongoException e) {

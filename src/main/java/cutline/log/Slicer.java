@@ -1,10 +1,14 @@
 package cutline.log;
 
 import cutline.archive.Epoch;
+import cutline.archive.LogClock;
 import cutline.archive.LogPosition;
 import cutline.archive.LogState;
+import cutline.archive.Span;
+import cutline.archive.WrongTimes;
 import cutline.base.ClusterTime;
 import cutline.base.InFlight;
+import cutline.bson.RawDocument;
 import cutline.chain.ChainWriter;
 import cutline.job.Hold;
 import cutline.oplog.OplogDecoder;
@@ -33,6 +37,8 @@ final class Slicer implements AutoCloseable {
     private final ChainWriter<LogState, RunRef> chain;
     private final Hold hold;
     private final Epoch epoch;
+    private final WrongTimes wrongTimes;
+    private final ClockWatch clocks;
     private final @Nullable ShardRoll shards;
     private final ClusterTime storedThrough;
     private final OplogDecoder decoder;
@@ -43,11 +49,13 @@ final class Slicer implements AutoCloseable {
     private long heldBytes;
 
     /** A slice on its way to the store. {@code runs} are added as they arrive. */
-    private record Upload(Epoch epoch, LogPosition end, List<RunRef> runs) {}
+    private record Upload(
+            Epoch epoch, LogPosition end, @Nullable LogClock clock, List<Span> wrongTimes, List<RunRef> runs) {}
 
     /** {@code resumeAt} is null for an epoch that has no slice yet. */
     Slicer(
             ChainWriter<LogState, RunRef> chain,
+            WrongTimes wrongTimes,
             Hold hold,
             Epoch epoch,
             @Nullable LogPosition resumeAt,
@@ -58,11 +66,14 @@ final class Slicer implements AutoCloseable {
         this.toMeet = resumeAt;
         this.shards = shards;
         this.storedThrough = resumeAt == null ? epoch.start() : resumeAt.time();
+        this.wrongTimes = wrongTimes;
+        this.clocks = new ClockWatch(chain.state().clock(), storedThrough);
         this.decoder = new OplogDecoder(storedThrough);
     }
 
     void accept(byte[] entry) {
-        boolean reached = !Oplog.timeOf(entry).isBefore(storedThrough);
+        ClusterTime time = Oplog.timeOf(entry);
+        boolean reached = !time.isBefore(storedThrough);
         if (reached && toMeet != null) {
             if (!positionOf(entry, toMeet.replayFrom()).equals(toMeet)) {
                 throw new Gap("the oplog no longer agrees with the stored log at " + storedThrough.describe());
@@ -71,6 +82,7 @@ final class Slicer implements AutoCloseable {
         }
         decoder.accept(entry, this::add);
         if (reached) {
+            clocks.accept(time, RawDocument.of(entry));
             lastEntry = entry;
         }
         if (heldBytes > LONE_SLICE_BYTES || entry.length > SLICE_BYTES) {
@@ -120,7 +132,12 @@ final class Slicer implements AutoCloseable {
         }
         Epoch longer = new Epoch(
                 epoch.number(), epoch.start(), settled(), shards == null ? List.of() : shards.members(), null);
-        Upload upload = new Upload(longer, positionOf(lastEntry, decoder.replayFrom()), new ArrayList<>());
+        Upload upload = new Upload(
+                longer,
+                positionOf(lastEntry, decoder.replayFrom()),
+                clocks.reading(),
+                clocks.takeWrongTimes(),
+                new ArrayList<>());
         Cursor<Version> sorted = sorter.sorted();
         heldBytes = 0;
         storing.add(() -> upload(sorted, upload.runs()), upload);
@@ -137,7 +154,13 @@ final class Slicer implements AutoCloseable {
 
     private void append(Upload upload) {
         List<RunRef> runs = upload.runs();
-        LogState state = chain.state().with(upload.epoch(), upload.end(), RunRef.storedBytes(runs));
+        LogState state = chain.state()
+                .with(upload.epoch(), upload.end(), RunRef.storedBytes(runs))
+                .with(upload.clock());
+        if (!upload.wrongTimes().isEmpty()) {
+            // Before the link that would make those times restorable.
+            wrongTimes.add(upload.wrongTimes());
+        }
         chain.commit(state, runs, runs.stream().map(RunRef::object).toList());
         hold.progressed();
     }

@@ -1,9 +1,11 @@
 package cutline.owner;
 
 import cutline.archive.LogPosition;
+import cutline.base.Clock;
 import cutline.bson.Fields;
 import cutline.mongo.RawCursor;
 import cutline.mongo.Server;
+import java.time.Duration;
 import java.util.Optional;
 import org.bson.BsonDocument;
 
@@ -18,6 +20,7 @@ public enum Lineage {
 
     private static final String COMMITTED = "majority";
     private static final int LIMIT_MS = 5_000;
+    private static final Duration POLL = Duration.ofMillis(100);
 
     /** It goes by the majority-committed oplog, so {@link #LACKS} is never taken back. */
     public static Lineage of(Server member, LogPosition entry) {
@@ -29,6 +32,17 @@ public enum Lineage {
             return HOLDS;
         }
         return end(member, 1).time().isAfter(entry.time()) ? DROPPED : LACKS;
+    }
+
+    /** Never {@link #NOT_YET}. The wait is no progress, so a peer's agent takes over if it lasts. */
+    public static Lineage await(Server member, LogPosition entry, Clock clock) {
+        while (true) {
+            Lineage found = of(member, entry);
+            if (found != NOT_YET) {
+                return found;
+            }
+            clock.sleep(POLL);
+        }
     }
 
     /** For a member whose group may have no majority. */

@@ -14,6 +14,7 @@ import cutline.chain.Chain;
 import cutline.chain.ChainWriter;
 import cutline.run.RunRef;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -88,7 +89,6 @@ public record Expiry(Archive archive, Duration retain) {
         return Objects.requireNonNullElse(backup.time(), ClusterTime.endOfSecond(backup.endedAt()));
     }
 
-    /** The present is the end of the leading group's log, so no agent's wrong clock can make history expire. */
     private ClusterTime highestFloor(ArchiveView view) {
         Optional<ClusterTime> lastGood = view.ledger().backups().stream()
                 .map(Outcome::time)
@@ -99,8 +99,18 @@ public record Expiry(Archive archive, Duration retain) {
         if (lastGood.isEmpty() || leader.isEmpty()) {
             return ClusterTime.MIN;
         }
-        ClusterTime byAge =
-                ClusterTime.of(Math.max(0, leader.get().log().settled().seconds() - retain.toSeconds()), 0);
+        ClusterTime byAge = ClusterTime.of(Math.max(0, presentSecond(leader.get()) - retain.toSeconds()), 0);
         return view.ledger().pins().stream().map(Pin::time).reduce(byAge.min(lastGood.get()), ClusterTime::min);
+    }
+
+    /**
+     * The end of the leading group's log, by cluster time or by the store's date on it, whichever is earlier. So it takes
+     * two wrong clocks to make history expire early, and no agent's has a say.
+     */
+    private long presentSecond(GroupView leader) {
+        return archive.store().list(archive.log(leader.group().id()).folder() + Chain.LINKS, 1).stream()
+                .flatMap(newest -> Optional.ofNullable(newest.writtenAt()).stream())
+                .map(Instant::getEpochSecond)
+                .reduce(leader.log().settled().seconds(), Math::min);
     }
 }

@@ -1,6 +1,7 @@
 package cutline.store;
 
 import cutline.base.Parallel;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What Cutline needs of a store. Keys are relative to the store's prefix, and no key is a folder of another. Reads and
@@ -61,6 +63,13 @@ public interface ObjectStore extends AutoCloseable {
         return task;
     }
 
-    /** {@code size} is what the store holds, and is 0 only for an empty object. */
-    record Listed(String key, long size) {}
+    /**
+     * @param size what the store holds, which is 0 only for an empty object
+     * @param writtenAt by the store's own clock, if it says
+     */
+    record Listed(String key, long size, @Nullable Instant writtenAt) {
+        public Listed(String key, long size) {
+            this(key, size, null);
+        }
+    }
 }

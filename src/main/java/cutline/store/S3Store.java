@@ -91,7 +91,8 @@ public final class S3Store implements ObjectStore {
                     .flatMap(page -> page.contents().stream())
                     .filter(object -> !object.key().endsWith("/")) // Some servers and consoles make folder markers.
                     .limit(limit)
-                    .map(object -> new Listed(object.key().substring(root.length()), object.size()))
+                    .map(object ->
+                            new Listed(object.key().substring(root.length()), object.size(), object.lastModified()))
                     .toList();
         } catch (SdkException e) {
             throw S3Errors.explain(address, "list " + prefix + "*", e);

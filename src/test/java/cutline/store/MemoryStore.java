@@ -1,7 +1,10 @@
 package cutline.store;
 
+import java.time.Instant;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -9,13 +12,18 @@ import java.util.TreeMap;
 /** A store in memory. Every call is atomic, and is counted. */
 public class MemoryStore implements ObjectStore {
     private final NavigableMap<String, byte[]> objects = new TreeMap<>();
+    private final Map<String, Instant> dates = new HashMap<>();
     private long requests;
     private long bytesRead;
 
     @Override
     public synchronized boolean putIfAbsent(String key, byte[] bytes) {
         requests++;
-        return objects.putIfAbsent(key, bytes.clone()) == null;
+        boolean created = objects.putIfAbsent(key, bytes.clone()) == null;
+        if (created) {
+            dates.put(key, date());
+        }
+        return created;
     }
 
     @Override
@@ -40,7 +48,7 @@ public class MemoryStore implements ObjectStore {
         return objects.tailMap(prefix).entrySet().stream()
                 .takeWhile(object -> object.getKey().startsWith(prefix))
                 .limit(limit)
-                .map(object -> new Listed(object.getKey(), object.getValue().length))
+                .map(object -> new Listed(object.getKey(), object.getValue().length, dates.get(object.getKey())))
                 .toList();
     }
 
@@ -48,10 +56,16 @@ public class MemoryStore implements ObjectStore {
     public synchronized void delete(String key) {
         requests++;
         objects.remove(key);
+        dates.remove(key);
     }
 
     @Override
     public void close() {}
+
+    /** The store's own clock. It has none unless a test gives it one. */
+    protected Instant date() {
+        return null;
+    }
 
     /** Replaces an object, as damage would. */
     public synchronized void overwrite(String key, byte[] bytes) {

@@ -2,6 +2,7 @@ package cutline.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import cutline.base.Parallel;
 import cutline.store.ObjectStore.Listed;
@@ -68,7 +69,7 @@ public abstract class StoreContract {
         assertThat(store.create("plug", randomBytes(1, 10))).isFalse();
         assertThat(store.require("plug")).isEmpty();
         assertThat(store.getRange("plug", 0, 10)).isEmpty();
-        assertThat(store.list("plug")).containsExactly(new Listed("plug", 0));
+        assertThat(store.list("plug")).extracting(Listed::key, Listed::size).containsExactly(tuple("plug", 0L));
     }
 
     @Test

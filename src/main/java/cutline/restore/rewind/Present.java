@@ -28,7 +28,11 @@ public record Present(ArchiveView view, RunReader reader, ClusterAt cluster) {
     /** Refuses unless every group that has lasted since {@code past} has logged all of that time. */
     public void requireWholeLog(ClusterAt past) {
         for (Group group : cluster.groups()) {
-            if (past.groups().contains(group) && !viewOf(group.shard()).isLogWhole(past.time(), horizon())) {
+            // A shard that was rebuilt has its old name, a new replica set id and a log of its own.
+            boolean wasThere =
+                    past.groups().stream().anyMatch(then -> then.shard().equals(group.shard()));
+            if (wasThere
+                    && !(past.groups().contains(group) && viewOf(group.shard()).isLogWhole(past.time(), horizon()))) {
                 throw Rewindable.cannot("the log of " + group.name() + " has a gap since then");
             }
         }
