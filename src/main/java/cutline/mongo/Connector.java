@@ -2,6 +2,7 @@ package cutline.mongo;
 
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoClientSettings;
+import com.mongodb.MongoCompressor;
 import com.mongodb.MongoCredential;
 import com.mongodb.ReadConcern;
 import com.mongodb.ReadPreference;
@@ -93,12 +94,21 @@ public final class Connector implements AutoCloseable {
         return servers.computeIfAbsent(name, _ -> new Server(MongoClients.create(settings(target)), gossip));
     }
 
+    /** A URI only offers compressors to the server, so one whose library is not here can be left out. */
+    private List<MongoCompressor> compressors() {
+        return uri.getCompressorList().stream()
+                .filter(compressor -> !compressor.getName().equals("snappy"))
+                .toList();
+    }
+
     private MongoClientSettings settings(Consumer<ClusterSettings.Builder> target) {
         MongoClientSettings.Builder settings = MongoClientSettings.builder().applyConnectionString(uri);
         if (credential != null) {
             settings.credential(credential);
         }
         return settings.applyToSslSettings(tls::applyTo)
+                .inetAddressResolver(Tls::resolveKeepingName)
+                .compressorList(compressors())
                 .applicationName("cutline")
                 .uuidRepresentation(UuidRepresentation.STANDARD)
                 .readPreference(ReadPreference.primary())

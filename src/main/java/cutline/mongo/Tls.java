@@ -7,13 +7,17 @@ import com.google.common.base.Throwables;
 import com.mongodb.ConnectionString;
 import com.mongodb.connection.SslSettings;
 import cutline.base.Failure;
+import java.net.InetAddress;
 import java.net.URLDecoder;
+import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.X509ExtendedKeyManager;
@@ -21,12 +25,29 @@ import javax.net.ssl.X509ExtendedTrustManager;
 import nl.altindag.ssl.SSLFactory;
 import nl.altindag.ssl.pem.util.PemUtils;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** The PEM files that a URI names, as mongosh and the MongoDB tools read them. The Java driver ignores these options. */
 public final class Tls {
     private static final String AUTHORITY = "tlsCAFile";
     private static final String IDENTITY = "tlsCertificateKeyFile";
     private static final String PASSWORD = "tlsCertificateKeyFilePassword";
+
+    /** Checking all the same is stricter than asked, so this one only earns a warning. */
+    private static final String UNCHECKED = "tlsAllowInvalidCertificates";
+
+    private static final List<String> ACCEPTED = List.of(
+            "tls",
+            "ssl",
+            AUTHORITY,
+            IDENTITY,
+            PASSWORD,
+            UNCHECKED,
+            "tlsAllowInvalidHostnames",
+            "sslInvalidHostNameAllowed");
+
+    public static final String ADVICE = "It always checks certificates, and reads no revocation list. It takes tls, "
+            + AUTHORITY + ", " + IDENTITY + ", " + PASSWORD + " and tlsAllowInvalidHostnames.";
 
     private final @Nullable SSLContext context;
 
@@ -37,12 +58,35 @@ public final class Tls {
     /** Naming a file turns TLS on, unless the URI turns it off. Throws {@link Failure} if a file cannot be used. */
     public static Tls of(ConnectionString uri) {
         Map<String, String> options = options(uri);
+        if (Boolean.parseBoolean(options.get(Ascii.toLowerCase(UNCHECKED)))) {
+            LoggerFactory.getLogger(Tls.class).warn("{} has no effect: certificates are always checked", UNCHECKED);
+        }
         String authority = options.get(Ascii.toLowerCase(AUTHORITY));
         String identity = options.get(Ascii.toLowerCase(IDENTITY));
         if ((authority == null && identity == null) || Boolean.FALSE.equals(uri.getSslEnabled())) {
             return new Tls(null);
         }
         return new Tls(Pem.context(authority, identity, options.getOrDefault(Ascii.toLowerCase(PASSWORD), "")));
+    }
+
+    /** A TLS option that would have no effect, or not the one that its name promises. */
+    public static Optional<String> unsupportedOption(ConnectionString uri) {
+        return options(uri).entrySet().stream()
+                .filter(option ->
+                        option.getKey().startsWith("tls") || option.getKey().startsWith("ssl"))
+                .filter(option -> ACCEPTED.stream().noneMatch(name -> Ascii.equalsIgnoreCase(name, option.getKey())))
+                .filter(option -> !option.equals(Map.entry("tlsinsecure", "false")))
+                .map(Map.Entry::getKey)
+                .findFirst();
+    }
+
+    /** Left to itself, the driver checks a certificate against whatever name reverse DNS gives for an address. */
+    static List<InetAddress> resolveKeepingName(String host) throws UnknownHostException {
+        List<InetAddress> addresses = new ArrayList<>();
+        for (InetAddress address : InetAddress.getAllByName(host)) {
+            addresses.add(InetAddress.getByAddress(host, address.getAddress()));
+        }
+        return addresses;
     }
 
     public void applyTo(SslSettings.Builder settings) {

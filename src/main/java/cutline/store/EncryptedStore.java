@@ -4,7 +4,6 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.crypto.tink.StreamingAead;
 import cutline.base.Damaged;
-import cutline.base.Refused;
 import java.util.List;
 import java.util.Optional;
 
@@ -13,14 +12,14 @@ final class EncryptedStore implements ObjectStore {
     private static final int REMEMBERED_ENVELOPES = 10_000;
 
     private final ObjectStore store;
-    private final KeyFile keyFile;
+    private final ProvenKeys keys;
     /** Saves a second request on all but the first ranged read of an object. */
     private final Cache<String, Envelope> envelopes =
             CacheBuilder.newBuilder().maximumSize(REMEMBERED_ENVELOPES).build();
 
-    EncryptedStore(ObjectStore store, KeyFile keyFile) {
+    EncryptedStore(ObjectStore store, ProvenKeys keys) {
         this.store = store;
-        this.keyFile = keyFile;
+        this.keys = keys;
     }
 
     @Override
@@ -28,8 +27,9 @@ final class EncryptedStore implements ObjectStore {
         if (bytes.length == 0) {
             return store.putIfAbsent(key, bytes);
         }
-        int id = keyFile.keys().primaryId();
-        return store.putIfAbsent(key, Envelope.seal(key, bytes, id, cipher(key, id)));
+        Keys current = keys.current();
+        int id = current.primaryId();
+        return store.putIfAbsent(key, Envelope.seal(key, bytes, id, keys.cipher(current, key, id)));
     }
 
     @Override
@@ -82,10 +82,6 @@ final class EncryptedStore implements ObjectStore {
     }
 
     private StreamingAead cipher(String key, int id) {
-        return keyFile.keys()
-                .cipher(id)
-                .orElseThrow(() -> new Refused("wrong key: stored object " + key + " is encrypted with key "
-                        + Integer.toUnsignedString(id) + ", which is not in " + keyFile + ". Point " + KeyFile.VARIABLE
-                        + " at the latest copy of this store's key file."));
+        return keys.cipher(keys.current(), key, id);
     }
 }

@@ -1,11 +1,15 @@
 package cutline.store;
 
+import com.google.common.base.Preconditions;
+import com.google.common.base.Suppliers;
 import cutline.base.Damaged;
 import cutline.base.Refused;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,23 +20,29 @@ final class MarkedStore implements ObjectStore {
     static final String MARK = "encryption";
     private static final byte[] MARK_TEXT = "cutline store, format 1\n".getBytes(StandardCharsets.US_ASCII);
 
+    /** A bucket can be emptied, and begun again under another key, while an agent is writing to it. */
+    private static final Duration MARK_TRUSTED_FOR = Duration.ofSeconds(30);
+
     private final ObjectStore raw;
-    private final @Nullable KeyFile keyFile;
+    private final @Nullable ProvenKeys keys;
     private final ObjectStore store;
+    private final Supplier<Boolean> recentlyMarked;
     private volatile boolean markMatches;
 
     MarkedStore(ObjectStore raw, @Nullable KeyFile keyFile) {
+        this(raw, keyFile, MARK_TRUSTED_FOR);
+    }
+
+    MarkedStore(ObjectStore raw, @Nullable KeyFile keyFile, Duration markTrustedFor) {
         this.raw = raw;
-        this.keyFile = keyFile;
-        this.store = keyFile == null ? raw : new EncryptedStore(raw, keyFile);
+        this.keys = keyFile == null ? null : new ProvenKeys(keyFile);
+        this.store = keys == null ? raw : new EncryptedStore(raw, keys);
+        this.recentlyMarked = Suppliers.memoizeWithExpiration(this::mark, markTrustedFor);
     }
 
     @Override
     public boolean putIfAbsent(String key, byte[] bytes) {
-        if (!isMarked()) {
-            store.putIfAbsent(MARK, MARK_TEXT);
-            accept(raw.require(MARK));
-        }
+        Preconditions.checkState(recentlyMarked.get());
         return store.putIfAbsent(key, bytes);
     }
 
@@ -67,27 +77,30 @@ final class MarkedStore implements ObjectStore {
 
     /** A store with no mark has not been written to, and a reader leaves it so. */
     private ObjectStore checked() {
-        isMarked();
-        return store;
-    }
-
-    private boolean isMarked() {
         if (!markMatches) {
             raw.get(MARK).ifPresent(this::accept);
         }
-        return markMatches;
+        return store;
+    }
+
+    private boolean mark() {
+        accept(raw.get(MARK).orElseGet(() -> {
+            store.putIfAbsent(MARK, MARK_TEXT);
+            return raw.require(MARK);
+        }));
+        return true;
     }
 
     private void accept(byte[] mark) {
-        if (keyFile == null && Envelope.isOne(mark)) {
+        if (keys == null && Envelope.isOne(mark)) {
             throw new Refused("this store is encrypted, and no key was given. Set " + KeyFile.VARIABLE
                     + " to the path of its key file, for every agent and command.");
         }
-        if (keyFile != null && Arrays.equals(mark, MARK_TEXT)) {
-            throw new Refused("this store is not encrypted, but " + KeyFile.VARIABLE + " names " + keyFile
+        if (keys != null && Arrays.equals(mark, MARK_TEXT)) {
+            throw new Refused("this store is not encrypted, but " + KeyFile.VARIABLE + " names " + keys
                     + ". Unset it, or start encrypted backups with 'cutline init' and a new prefix.");
         }
-        if (!Arrays.equals(Envelope.isOne(mark) ? store.require(MARK) : mark, MARK_TEXT)) {
+        if (!Arrays.equals(keys != null && Envelope.isOne(mark) ? keys.prove(mark) : mark, MARK_TEXT)) {
             throw new Damaged(
                     MARK, "it is not in a format that this release knows. Check that the endpoint is an S3 server");
         }

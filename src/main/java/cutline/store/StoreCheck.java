@@ -1,22 +1,30 @@
 package cutline.store;
 
+import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.store.ObjectStore.Listed;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.Phaser;
 import java.util.stream.IntStream;
 
 /** Tries out a store before anything is trusted to it. */
 public final class StoreCheck {
     private static final String FOLDER = "probe/";
     private static final int SORTED_KEYS = 6;
+    private static final int RACES = 8;
+    private static final int RACERS = 8;
+    /** Enough that the uploads overlap. */
+    private static final int RACED_BYTES = 64 << 10;
+
     private static final byte[] FIRST = {1};
     private static final byte[] SECOND = {2};
 
     private StoreCheck() {}
 
-    /** Writes one key twice, and throws {@link Refused} unless the first write stands. It leaves nothing behind. */
+    /** Throws {@link Refused} unless the first write to a key stands, in turn or in a race. It leaves nothing behind. */
     public static void requireConditionalWrites(ObjectStore store) {
         String key = FOLDER + UUID.randomUUID();
         boolean firstStands =
@@ -32,6 +40,26 @@ public final class StoreCheck {
                     + " Use a store with consistent listings, such as Amazon S3 or 'cutline store serve'.");
         }
         requireSortedListings(store, key + "-");
+        IntStream.range(0, RACES).forEach(race -> requireOneWinner(store, key + "-race-" + race));
+    }
+
+    /** Some stores look for the key first and write afterwards, which only writers at the same moment can show. */
+    private static void requireOneWinner(ObjectStore store, String key) {
+        Phaser start = new Phaser(RACERS);
+        List<Boolean> won =
+                Parallel.map(RACERS, IntStream.range(0, RACERS).boxed().toList(), racer -> {
+                    byte[] bytes = new byte[RACED_BYTES];
+                    bytes[0] = racer.byteValue();
+                    start.arriveAndAwaitAdvance();
+                    return store.create(key, bytes);
+                });
+        byte kept = store.require(key)[0];
+        store.delete(key);
+        if (Collections.frequency(won, true) != 1 || won.indexOf(true) != kept) {
+            throw new Refused("this store let several writers create one object at the same moment, so two agents"
+                    + " could both hold one job. Use a store whose conditional writes are atomic, such as Amazon S3"
+                    + " or 'cutline store serve'.");
+        }
     }
 
     /** The first key listed is taken for the end of a chain. Amazon's directory buckets list in no order. */

@@ -22,6 +22,10 @@ record Certificates(Path folder) {
                 .formatted(folder.resolve("ca.crt"), folder.resolve("ca.key"));
         made.issue(
                 "server", "/O=Tollmere/OU=database/CN=server", signed + "-noenc -addext subjectAltName=IP:127.0.0.1");
+        made.issue(
+                "localhost",
+                "/O=Tollmere/OU=database/CN=localhost",
+                signed + "-noenc -addext subjectAltName=DNS:localhost");
         made.issue("client", "/O=Tollmere/OU=backup/CN=cutline", signed + "-passout pass:" + CLIENT_KEY_PASSWORD);
         made.issue("stranger", "/CN=Another authority", "-noenc -addext basicConstraints=critical,CA:TRUE");
         return made;

@@ -171,6 +171,9 @@ class SecuredClusterIT {
             assertThatThrownBy(() -> server.run("kinds", BsonDocument.parse("{insert: 'notes', documents: [{}]}")))
                     .hasMessageContaining("not authorized");
             assertThatThrownBy(() -> commands.asGiven().run("kinds", find)).hasMessageContaining("not authorized");
+            // A retryable findAndModify leaves its whole document there.
+            assertThatThrownBy(() -> commands.asGiven().run("config", BsonDocument.parse("{find: 'image_collection'}")))
+                    .hasMessageContaining("not authorized");
         }
     }
 
@@ -184,10 +187,28 @@ class SecuredClusterIT {
         assertFails(right.replace("ca.crt", "stranger.crt"), "certificate");
         assertFails(right.substring(0, right.indexOf('?')), "tls=true");
         assertFails(byCertificate(router()).replace("Zq81", "wrong"), "tlsCertificateKeyFilePassword");
+        assertFails(right + "&tlsCRLFile=revoked.pem", "tlscrlfile");
+        as(right + "&compressors=snappy,zstd").run("list").succeeded();
         Cli.Result noShardLogin = administrator().run("roles", "--user", "partial");
         assertThat(noShardLogin.err()).contains("--key-file", "shard0/", "shard1/");
         assertThat(as(right).run("statsu", "--cluster", byCertificate(router())).err())
                 .doesNotContain(SECRET);
+    }
+
+    @Test
+    @Order(5)
+    void anAddressDoesNotPassOnItsReverseName() {
+        Node byName = LAB.cluster(ClusterSpec.replicaSet()
+                        .members(1)
+                        .withoutLogins()
+                        .mongodArguments(
+                                "--tlsMode=allowTLS",
+                                "--tlsCAFile=" + certificates.authority(),
+                                "--tlsAllowConnectionsWithoutCertificates",
+                                "--tlsCertificateKeyFile=" + certificates.pem("localhost")))
+                .config()
+                .primary();
+        assertFails(uri("", byName, ""), "TLS failed");
     }
 
     @Test

@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -142,6 +143,47 @@ class EncryptedStoreTest extends StoreContract {
         assertThat(ready.require("new")).isEqualTo(BYTES);
         assertThatThrownBy(() -> behind.get("new")).hasMessageContaining(Integer.toUnsignedString(prepared));
         assertThat(Files.getPosixFilePermissions(file)).isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    }
+
+    @Test
+    void anotherStoresKeyFileAtThePathSpoilsNothing() throws IOException {
+        Path file = folder.resolve("key.json");
+        Path right = Files.copy(file, folder.resolve("right.json"));
+        store.create("before", BYTES);
+        Files.delete(file);
+        new KeyFile(file).create();
+
+        store.create("during", BYTES);
+
+        assertThat(store.require("before")).isEqualTo(BYTES);
+        assertThat(new MarkedStore(raw, new KeyFile(right)).require("during")).isEqualTo(BYTES);
+        assertRefused(new MarkedStore(raw, new KeyFile(file)), "wrong key");
+    }
+
+    @Test
+    void aCopyFromBeforeARotationIsNotFollowed() throws IOException {
+        Path file = folder.resolve("key.json");
+        String earlier = Files.readString(file);
+        store.create("old", BYTES);
+        new KeyFile(file).rotate();
+        store.create("new", BYTES);
+
+        Files.writeString(file, earlier);
+
+        assertThat(store.require("new")).isEqualTo(BYTES);
+    }
+
+    @Test
+    void aWriterNoticesThatTheStoreWasBegunAgainUnderAnotherKey() {
+        ObjectStore running = new MarkedStore(raw, keyFile, Duration.ofNanos(1));
+        running.create("a", BYTES);
+        raw.list("").forEach(object -> raw.delete(object.key()));
+        KeyFile other = new KeyFile(folder.resolve("other.json"));
+        other.create();
+        new MarkedStore(raw, other).create("b", BYTES);
+
+        assertThatThrownBy(() -> running.create("c", BYTES)).hasMessageContaining("wrong key");
+        assertThat(raw.get("c")).isEmpty();
     }
 
     @Test

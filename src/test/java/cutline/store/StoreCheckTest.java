@@ -3,7 +3,9 @@ package cutline.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import cutline.base.Refused;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -20,6 +22,26 @@ class StoreCheckTest {
                 .isInstanceOf(Refused.class)
                 .hasMessageContaining("key order");
         assertThat(unsorted.list("")).isEmpty();
+    }
+
+    @Test
+    void refusesAStoreThatLooksFirstAndWritesAfterwards() {
+        MemoryStore racy = new MemoryStore() {
+            @Override
+            @SuppressWarnings("UnsynchronizedOverridesSynchronized") // That is its fault.
+            public boolean putIfAbsent(String key, byte[] bytes) {
+                if (get(key).isPresent()) {
+                    return false;
+                }
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
+                overwrite(key, bytes);
+                return true;
+            }
+        };
+        assertThatThrownBy(() -> StoreCheck.requireConditionalWrites(racy))
+                .isInstanceOf(Refused.class)
+                .hasMessageContaining("at the same moment");
+        assertThat(racy.list("")).isEmpty();
     }
 
     @Test

@@ -19,6 +19,11 @@ public final class Amounts {
     private static final int DECIMAL_STEP = 1000;
     private static final int BINARY_STEP = 1024;
     private static final int DAYS_IN_WEEK = 7;
+    // The longest of each, so that history is never kept for less than was asked.
+    private static final int DAYS_IN_MONTH = 31;
+    private static final int DAYS_IN_YEAR = 366;
+    /** Months to some tools and minutes to others. After hours it can only be minutes. */
+    private static final Pattern CAPITAL_M = Pattern.compile("[^hHpP]*[\\d. ]M(?![A-Za-z]).*");
 
     private Amounts() {}
 
@@ -38,8 +43,11 @@ public final class Amounts {
         return positive(text, new BigDecimal(size.group(1)).multiply(step.pow(power)));
     }
 
-    /** {@code 7d}, {@code 1h30m}, {@code 2 weeks} or {@code PT90M}. */
+    /** {@code 7d}, {@code 1h30m}, {@code 2 weeks}, {@code 3mo} or {@code PT90M}. */
     public static Duration duration(String text) {
+        if (CAPITAL_M.matcher(text.strip()).matches()) {
+            throw new WrongUsage("the M in '" + text + "' could be months or minutes; write mo or min");
+        }
         String lower = Ascii.toLowerCase(text.strip());
         BigDecimal millis = lower.startsWith("p") ? isoMillis(text, lower) : spokenMillis(text, lower);
         return Duration.ofMillis(positive(text, millis));
@@ -76,13 +84,15 @@ public final class Amounts {
             case "h", "hr", "hrs", "hour", "hours" -> Duration.ofHours(1);
             case "d", "day", "days" -> Duration.ofDays(1);
             case "w", "wk", "wks", "week", "weeks" -> Duration.ofDays(DAYS_IN_WEEK);
+            case "mo", "mos", "mon", "month", "months" -> Duration.ofDays(DAYS_IN_MONTH);
+            case "y", "yr", "yrs", "year", "years" -> Duration.ofDays(DAYS_IN_YEAR);
             default -> throw notADuration(text);
         };
     }
 
     private static WrongUsage notADuration(String text) {
-        return new WrongUsage(
-                "'" + text + "' is not a duration; give a number and a unit (s, m, h, d or w), like 7d or 1h30m");
+        return new WrongUsage("'" + text
+                + "' is not a duration; give a number and a unit (s, min, h, d, w, mo or y), like 7d or 1h30m");
     }
 
     private static long positive(String text, BigDecimal amount) {

@@ -3,6 +3,7 @@ package cutline.cli.input;
 import com.google.common.base.Ascii;
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoClientException;
+import cutline.mongo.Tls;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -16,6 +17,18 @@ public final class MongoUris {
         String uri = text.strip();
         Matcher scheme = SCHEME.matcher(uri);
         uri = scheme.lookingAt() ? Ascii.toLowerCase(scheme.group()) + uri.substring(scheme.end()) : "mongodb://" + uri;
+        ConnectionString parsed = read(option, uri);
+        if (parsed.getHosts().stream().anyMatch(host -> host.endsWith(".sock"))) {
+            throw new WrongUsage(option + " names a unix socket, which Cutline cannot use; give HOST:PORT");
+        }
+        Tls.unsupportedOption(parsed).ifPresent(name -> {
+            throw new WrongUsage(
+                    option + " has the option " + name + ", which Cutline would not honour. " + Tls.ADVICE);
+        });
+        return parsed;
+    }
+
+    private static ConnectionString read(String option, String uri) {
         try {
             return new ConnectionString(uri);
         } catch (IllegalArgumentException | MongoClientException wrong) {

@@ -3,6 +3,7 @@ package cutline.lab.server;
 import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
 import com.google.common.util.concurrent.Striped;
+import cutline.base.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryNotEmptyException;
@@ -33,8 +34,8 @@ final class DataFolder {
     private final Object folders = new Object();
 
     DataFolder(Path directory) throws IOException {
-        root = Files.createDirectories(directory).toRealPath();
-        uploads = Files.createDirectories(root.resolve(UPLOADS));
+        root = Files.createDirectories(directory, PrivateFiles.FOLDER).toRealPath();
+        uploads = Files.createDirectories(root.resolve(UPLOADS), PrivateFiles.FOLDER);
     }
 
     void removeUnfinishedUploads() throws IOException {
@@ -137,7 +138,7 @@ final class DataFolder {
             throw S3Error.invalid("InvalidArgument", "a folder of the key is itself a key");
         }
         makeFolder(parent(folder));
-        Files.createDirectory(folder);
+        Files.createDirectory(folder, PrivateFiles.FOLDER);
         sync(parent(folder));
     }
 

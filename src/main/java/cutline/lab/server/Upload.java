@@ -3,6 +3,7 @@ package cutline.lab.server;
 import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingInputStream;
 import com.google.common.primitives.Ints;
+import cutline.base.PrivateFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -10,6 +11,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Base64;
+import java.util.Set;
 import java.util.zip.CRC32;
 import org.eclipse.jetty.io.Content;
 
@@ -40,7 +42,8 @@ final class Upload {
     private static void write(S3Request request, InputStream body, Path file) throws IOException {
         byte[] buffer = new byte[Math.clamp(request.http().getLength(), 1024, BUFFER_BYTES)];
         CRC32 crc = new CRC32();
-        try (FileChannel out = FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+        try (FileChannel out = FileChannel.open(
+                file, Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE), PrivateFiles.FILE)) {
             for (int count; (count = body.readNBytes(buffer, 0, buffer.length)) > 0; ) {
                 crc.update(buffer, 0, count);
                 ByteBuffer bytes = ByteBuffer.wrap(buffer, 0, count);

@@ -32,13 +32,26 @@ class AmountsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"7d,P7D", "7 Days,P7D", "1w,P7D", "1h30m,PT90M", "1h 30min,PT90M", "1.5h,PT90M", "pt90m,PT90M"})
+    @CsvSource({
+        "7d,P7D",
+        "7 Days,P7D",
+        "1w,P7D",
+        "1h30m,PT90M",
+        "1h 30min,PT90M",
+        "1.5h,PT90M",
+        "pt90m,PT90M",
+        "PT90M,PT90M",
+        "1H30M,PT90M",
+        "3mo,P93D",
+        "12 Months,P372D",
+        "1y,P366D"
+    })
     void readsDurations(String text, Duration duration) {
         assertThat(Amounts.duration(text)).isEqualTo(duration);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"", "7", "d", "-7d", "0s", "1 month", "7d ago", "1h30", "P1Y", "1,5h"})
+    @ValueSource(strings = {"", "7", "d", "-7d", "0s", "3M", "3 M", "1y3M", "7d ago", "1h30", "P1Y", "1,5h"})
     void refusesOtherDurations(String text) {
         assertThatThrownBy(() -> Amounts.duration(text))
                 .isInstanceOf(WrongUsage.class)

@@ -14,6 +14,7 @@ import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -52,6 +53,19 @@ class DirectoryServerIT {
     void stop() {
         store.close();
         server.close();
+    }
+
+    @Test
+    void onlyItsOwnerCanReadWhatItStores() throws IOException {
+        store.create("folder/object", BYTES);
+        try (Stream<Path> files = Files.walk(served)) {
+            Path object = files.filter(file -> file.endsWith("folder/object"))
+                    .findAny()
+                    .orElseThrow();
+            assertThat(Files.getPosixFilePermissions(object)).isEqualTo(PosixFilePermissions.fromString("rw-------"));
+            assertThat(Files.getPosixFilePermissions(object.getParent()))
+                    .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+        }
     }
 
     @ParameterizedTest

@@ -1,0 +1,80 @@
+package cutline.store;
+
+import com.google.crypto.tink.StreamingAead;
+import cutline.base.Damaged;
+import cutline.base.Refused;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The keys that one store is read and written with. They follow the key file only while it opens that store's mark, so
+ * another store's file at the same path, even for a moment, spoils nothing.
+ */
+final class ProvenKeys {
+    private static final Logger LOG = LoggerFactory.getLogger(ProvenKeys.class);
+
+    private final KeyFile file;
+    private @Nullable Proof proof;
+    private @Nullable Keys rejected;
+
+    private record Proof(Keys keys, byte[] mark) {}
+
+    ProvenKeys(KeyFile file) {
+        this.file = file;
+    }
+
+    /** Returns the mark's text. Throws if neither the file nor the keys in use open it. */
+    synchronized byte[] prove(byte[] mark) {
+        Keys inUse = current();
+        Keys keys = opens(inUse, mark) ? inUse : file.keys();
+        byte[] text = open(keys, mark);
+        proof = new Proof(keys, mark);
+        return text;
+    }
+
+    /** Until a mark is proved, which is in order to write one, these are the file's. */
+    synchronized Keys current() {
+        Keys latest = file.keys();
+        if (proof == null) {
+            return latest;
+        }
+        if (!latest.equals(proof.keys()) && !latest.equals(rejected)) {
+            // A copy from before a rotation opens the mark, but not what was written since.
+            if (opens(latest, proof.mark())
+                    && latest.cipher(proof.keys().primaryId()).isPresent()) {
+                proof = new Proof(latest, proof.mark());
+            } else {
+                rejected = latest;
+                LOG.warn("{} does not open this store any more, so its earlier keys stay in use", file);
+            }
+        }
+        return proof.keys();
+    }
+
+    StreamingAead cipher(Keys keys, String object, int id) {
+        return keys.cipher(id)
+                .orElseThrow(() -> new Refused("wrong key: stored object " + object + " is encrypted with key "
+                        + Integer.toUnsignedString(id) + ", which is not in " + file + ". Point " + KeyFile.VARIABLE
+                        + " at the latest copy of this store's key file."));
+    }
+
+    private boolean opens(Keys keys, byte[] mark) {
+        try {
+            open(keys, mark);
+            return true;
+        } catch (Refused | Damaged otherKeys) {
+            return false;
+        }
+    }
+
+    private byte[] open(Keys keys, byte[] mark) {
+        Envelope envelope = new Envelope(MarkedStore.MARK, mark);
+        return envelope.openWhole(cipher(keys, MarkedStore.MARK, envelope.keyId()), mark);
+    }
+
+    @Override
+    public String toString() {
+        return file.toString();
+    }
+}
