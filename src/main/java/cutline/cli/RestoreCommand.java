@@ -1,5 +1,7 @@
 package cutline.cli;
 
+import cutline.restore.target.Hosts;
+import cutline.restore.preflight.Preflight;
 import cutline.archive.Archive;
 import cutline.base.ClusterTime;
 import cutline.base.SystemClock;
@@ -111,7 +113,12 @@ final class RestoreCommand implements Callable<Integer> {
                     restores.requireIdle();
                 }
                 Request asked = request(restores, scope, from);
-                return new Checked(asked, restores.check(asked));
+                Blueprint blueprint = restores.check(asked);
+                if (asked.method() != Request.Method.DOCUMENTS) {
+                    Preflight.checkAsClient(
+                            new Hosts(cluster, asked.routers(), () -> {}), asked, blueprint, restores.clock());
+                }
+                return new Checked(asked, blueprint);
             });
             if (yes && !dryRun && method != Method.AUTO) {
                 return run(cluster, checked.request());

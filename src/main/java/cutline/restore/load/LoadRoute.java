@@ -1,5 +1,7 @@
 package cutline.restore.load;
 
+import cutline.restore.steps.UndoPoint;
+import cutline.restore.preflight.Preflight;
 import com.google.common.collect.Maps;
 import cutline.base.ClusterTime;
 import cutline.restore.plan.Name;
@@ -22,6 +24,7 @@ public final class LoadRoute implements Route {
     private final Staging staging;
     private final Guard guard;
     private final Furnishing furnishing;
+    private final Preflight preflight;
 
     public LoadRoute(Assignment job) {
         this.job = job;
@@ -29,6 +32,7 @@ public final class LoadRoute implements Route {
         this.staging = new Staging(job, "fill", job.blueprint().collections());
         this.guard = new Guard(job);
         this.furnishing = new Furnishing(job);
+        this.preflight = new Preflight(job);
     }
 
     /** The block covers the whole cluster, and a partial restore leaves the rest of it live. */
@@ -39,11 +43,15 @@ public final class LoadRoute implements Route {
 
     @Override
     public void prepare(Crew crew) {
+        preflight.atStart(crew);
         staging.build(crew);
+        preflight.oncePrepared(crew);
     }
 
     @Override
     public List<Swap> plan(Crew crew, ClusterTime blockedAt) {
+        new UndoPoint(blockedAt, scope, List.of()).save(job.site().control());
+        preflight.atLastMoment(crew);
         Map<Name, UUID> live = job.target().collections(scope::touches);
         return Swap.replacing(
                 Maps.filterKeys(live, name -> name.ordinary() && scope.covers(name)), staging.built(crew, live));

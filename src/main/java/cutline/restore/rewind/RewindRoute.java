@@ -1,5 +1,7 @@
 package cutline.restore.rewind;
 
+import cutline.restore.steps.UndoPoint;
+import cutline.restore.preflight.Preflight;
 import com.google.common.collect.Maps;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
@@ -44,6 +46,7 @@ public final class RewindRoute implements Route {
     private final ShardWork work;
     private final Guard guard;
     private final Furnishing furnishing;
+    private final Preflight preflight;
     private final List<String> remarks = new ArrayList<>();
 
     public RewindRoute(Assignment job) {
@@ -55,6 +58,7 @@ public final class RewindRoute implements Route {
         this.work = new ShardWork(job, orders, outlook);
         this.guard = new Guard(job);
         this.furnishing = new Furnishing(job);
+        this.preflight = new Preflight(job);
     }
 
     /** A partial rewind leaves the cluster live, unless clients turn out to write to what it restores. */
@@ -65,17 +69,23 @@ public final class RewindRoute implements Route {
 
     @Override
     public void prepare(Crew crew) {
+        preflight.atStart(crew);
         Duration start = job.site().clock().uptime();
         rounds(crew).surveyAndStage(1, this::startTime);
+        rehearseIndexes(crew, 1);
         if (crew.hasStarted(Task.SURVEY.in(2))
                 || job.site().clock().since(start).compareTo(SHORT_ROUND) > 0) {
             rounds(crew).surveyAndStage(2, job.target()::now);
         }
+        preflight.oncePrepared(crew);
     }
 
     @Override
     public List<Swap> plan(Crew crew, ClusterTime blockedAt) {
         rounds(crew).surveyAndStage(Task.FIRST_BLOCKED_ROUND, () -> blockedAt);
+        rehearseIndexes(crew, Task.FIRST_BLOCKED_ROUND);
+        new UndoPoint(blockedAt, scope, List.of()).save(job.site().control());
+        preflight.atLastMoment(crew);
         return swaps(crew, Task.FIRST_BLOCKED_ROUND);
     }
 
@@ -146,6 +156,15 @@ public final class RewindRoute implements Route {
     @Override
     public void close() {
         work.close();
+    }
+
+    private void rehearseIndexes(Crew crew, int round) {
+        for (Kept collection : outlook.kept(new Order(rounds(crew).horizon(round), stagings.keptAfter(round)))) {
+            collection.shards().stream()
+                    .map(shard -> collection.indexChanges(shard).missing())
+                    .filter(missing -> !missing.isEmpty())
+                    .forEach(missing -> preflight.rehearse(collection.wanted(), missing));
+        }
     }
 
     private List<Swap> swaps(Crew crew, int round) {

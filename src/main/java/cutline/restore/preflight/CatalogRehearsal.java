@@ -1,0 +1,102 @@
+package cutline.restore.preflight;
+
+import cutline.base.Parallel;
+import cutline.base.Refused;
+import cutline.bson.Fields;
+import cutline.mongo.Creatable;
+import cutline.mongo.ErrorCodes;
+import cutline.mongo.Release;
+import cutline.past.CollectionAt;
+import cutline.restore.plan.Name;
+import cutline.restore.plan.Planned;
+import cutline.restore.target.Assignment;
+import cutline.restore.target.Catalog;
+import cutline.restore.target.Endpoint;
+import cutline.restore.target.Expiry;
+import cutline.restore.target.Furnishing;
+import cutline.restore.target.Hosts;
+import cutline.restore.target.Indexes;
+import cutline.restore.target.Rejected;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.bson.BsonDocument;
+
+/**
+ * Has the target create, empty and under a staging name, each definition that it would otherwise first see after the
+ * point of no return. So only the server decides what it accepts. Definitions that are alike are tried once.
+ */
+final class CatalogRehearsal {
+    private final Assignment job;
+    private final Hosts hosts;
+    private final Set<Object> tried = ConcurrentHashMap.newKeySet();
+
+    CatalogRehearsal(Assignment job) {
+        this.job = job;
+        this.hosts = job.hosts();
+    }
+
+    /** Each view by itself: {@link ViewGraph} checks how they fit together. */
+    void views(Map<Name, BsonDocument> views) {
+        String nothing = Name.stagingPrefix(job.operation()) + "nothing";
+        views.forEach((view, options) -> {
+            BsonDocument alone = ViewGraph.withSources(Creatable.view(options), _ -> nothing);
+            if (tried.add(alone)) {
+                rehearse(view, alone, _ -> {});
+            }
+        });
+    }
+
+    /** Staging has no expiry times, so a load first sets them on live data. */
+    void expiryTimes() {
+        Parallel.forEach(Hosts.SIDE_BY_SIDE, job.blueprint().collections(), collection -> {
+            CollectionAt source = collection.source();
+            if (!Expiry.rulesOf(source).isEmpty()) {
+                indexes(
+                        collection,
+                        source.indexes().stream()
+                                .filter(spec -> spec.isNumber(Expiry.SECONDS))
+                                .map(spec -> Creatable.index(spec, source.options()))
+                                .toList());
+            }
+        });
+    }
+
+    void indexes(Planned collection, List<BsonDocument> specs) {
+        BsonDocument options = Creatable.options(collection.source().options(), Release.of(hosts.leading().server()));
+        // A cap has no bearing on indexes, and some capped collections can be made only by conversion.
+        options.keySet().removeAll(List.of("capped", "size", "max"));
+        if (tried.add(List.of(options, specs))) {
+            rehearse(collection.name().visible(), options, scratch -> {
+                Name stored = collection.name().holdsBuckets() ? scratch.buckets() : scratch;
+                Endpoint home = hosts.homeOf(scratch.db());
+                UUID uuid = Objects.requireNonNull(Catalog.read(home, scratch.db()::equals).collections().get(stored));
+                new Indexes(home, stored, uuid).build(specs);
+            });
+        }
+    }
+
+    /** What a failure leaves behind goes with the rest of staging. */
+    private void rehearse(Name real, BsonDocument options, Consumer<Name> then) {
+        if (hosts.isSharded() && hosts.primaryShard(real.db()).isEmpty()) {
+            new Furnishing(job).createDatabases();
+        }
+        Name scratch = real.staging(job.operation(), UUID.randomUUID());
+        BsonDocument create = Fields.of("create", scratch.collection());
+        create.putAll(options);
+        Endpoint server = options.containsKey("timeseries") ? hosts.router() : hosts.homeOf(real.db());
+        try {
+            Rejected.unless(() -> server.change(real.db(), create), ErrorCodes.NAMESPACE_EXISTS);
+            then.accept(scratch);
+        } catch (Rejected rejected) {
+            throw new Refused(real + " cannot be defined as it was, for in a trial " + rejected.getMessage());
+        }
+        Rejected.unless(
+                () -> server.change(real.db(), Fields.of("drop", scratch.collection())),
+                ErrorCodes.NAMESPACE_NOT_FOUND);
+    }
+}

@@ -1,0 +1,131 @@
+package cutline.restore.preflight;
+
+import cutline.base.Refused;
+import cutline.base.Units;
+import cutline.bson.Fields;
+import cutline.mongo.Access;
+import cutline.mongo.ErrorCodes;
+import cutline.mongo.Server;
+import cutline.restore.plan.Blueprint;
+import cutline.restore.plan.Name;
+import cutline.restore.plan.Planned;
+import cutline.restore.target.Catalog;
+import cutline.restore.target.Endpoint;
+import cutline.restore.target.Rejected;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.bson.BsonArray;
+import org.bson.BsonDocument;
+import org.bson.BsonValue;
+
+/**
+ * Compares the privileges that this release's roles have for changing a cluster with those that the agents really
+ * have. Roles that an earlier release installed, or that were made by hand, can lack one that only the last step needs.
+ */
+final class Privileges {
+    private static final String VIEWS = "system.views";
+    private static final String BUCKETS = "system_buckets";
+    private static final String COLLECTION = "collection";
+    private static final String RESOURCE = "resource";
+    private static final String ACTIONS = "actions";
+
+    private final Access level;
+    private final List<BsonDocument> needed;
+
+    /** What only views, time series or stored scripts need is asked for only if the restore will meet one. */
+    Privileges(Access level, Blueprint blueprint, Catalog live) {
+        Set<String> met = Stream.of(
+                        blueprint.collections().stream().map(Planned::name),
+                        blueprint.scripts().keySet().stream(),
+                        live.collections().keySet().stream().filter(blueprint.scope()::covers),
+                        Stream.concat(blueprint.views().keySet().stream(), live.views().keySet().stream())
+                                .filter(blueprint.scope()::covers)
+                                .map(view -> new Name(view.db(), VIEWS)))
+                .flatMap(names -> names)
+                .flatMap(name -> name.holdsBuckets() ? Stream.of(BUCKETS, VIEWS) : Stream.of(name.collection()))
+                .collect(Collectors.toSet());
+        this.level = level;
+        this.needed = level.definitions().stream()
+                .skip(Access.BACKUP.definitions().size())
+                .flatMap(role -> role.getArray("privileges").stream().map(BsonValue::asDocument))
+                .filter(privilege -> isNeeded(privilege.getDocument(RESOURCE), met))
+                .toList();
+    }
+
+    /** For an agent: what its own login may do on one group. */
+    void requireOfLogin(Endpoint group, String groupName) {
+        BsonDocument login = group.run(Server.ADMIN, Fields.of("connectionStatus", 1, "showPrivileges", true))
+                .getDocument("authInfo");
+        if (!login.getArray("authenticatedUsers").isEmpty()) {
+            require(login.getArray("authenticatedUserPrivileges"), "the agents' MongoDB user on " + groupName);
+        }
+    }
+
+    /** For a command, which has a login of its own: the installed role, if that login may read it. */
+    void requireOfInstalledRole(Endpoint cluster) {
+        BsonArray roles = new BsonArray();
+        BsonDocument ask = Fields.of("rolesInfo", level.role(), "showPrivileges", true);
+        Rejected.unless(() -> roles.addAll(cluster.run(Server.ADMIN, ask).getArray("roles")), ErrorCodes.UNAUTHORIZED);
+        roles.forEach(role -> require(role.asDocument().getArray("inheritedPrivileges"), "the role " + level.role()));
+    }
+
+    private void require(BsonArray held, String who) {
+        List<String> lacking = new ArrayList<>();
+        for (BsonDocument privilege : needed) {
+            BsonDocument resource = privilege.getDocument(RESOURCE);
+            Set<String> granted = held.stream()
+                    .map(BsonValue::asDocument)
+                    .filter(grant -> covers(grant.getDocument(RESOURCE), resource))
+                    .flatMap(Privileges::actions)
+                    .collect(Collectors.toSet());
+            actions(privilege)
+                    .filter(action -> !granted.contains(action) && !granted.contains("anyAction"))
+                    .forEach(action -> lacking.add(action + " on " + resource.toJson()));
+        }
+        if (!lacking.isEmpty()) {
+            throw new Refused(who + " lacks " + Units.some(lacking) + ", which this restore needs; run this release's"
+                    + " 'cutline roles --level " + level + "' for the agents' user");
+        }
+    }
+
+    private static boolean isNeeded(BsonDocument resource, Set<String> met) {
+        if (resource.containsKey(BUCKETS)) {
+            return met.contains(BUCKETS);
+        }
+        String collection = part(resource, COLLECTION);
+        return !part(resource, "db").isEmpty() || collection.isEmpty() || !collection.startsWith("system.") || met.contains(collection);
+    }
+
+    /** An empty name stands for any, but not for a system collection, nor for the {@code config} or {@code local} database. */
+    private static boolean covers(BsonDocument held, BsonDocument wanted) {
+        if (held.containsKey("anyResource")) {
+            return true;
+        }
+        if (wanted.containsKey("cluster") || wanted.containsKey("anyResource")) {
+            return held.equals(wanted);
+        }
+        String kind = wanted.containsKey(BUCKETS) ? BUCKETS : COLLECTION;
+        if (!held.containsKey(kind)) {
+            return false;
+        }
+        String db = part(wanted, "db");
+        String name = part(wanted, kind);
+        if (!part(held, kind).isEmpty()) {
+            return part(held, kind).equals(name) && List.of("", db).contains(part(held, "db"));
+        }
+        return !name.startsWith("system.")
+                && (part(held, "db").equals(db)
+                        || (part(held, "db").isEmpty() && !Set.of(Server.CONFIG, "local").contains(db)));
+    }
+
+    private static String part(BsonDocument resource, String field) {
+        return resource.isString(field) ? Fields.text(resource, field) : "";
+    }
+
+    private static Stream<String> actions(BsonDocument privilege) {
+        return privilege.getArray(ACTIONS).stream().map(action -> action.asString().getValue());
+    }
+}

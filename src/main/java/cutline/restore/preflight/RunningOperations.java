@@ -1,0 +1,163 @@
+package cutline.restore.preflight;
+
+import cutline.base.Clock;
+import cutline.base.Parallel;
+import cutline.base.Refused;
+import cutline.base.Units;
+import cutline.bson.Fields;
+import cutline.mongo.ErrorCodes;
+import cutline.mongo.Server;
+import cutline.restore.plan.Name;
+import cutline.restore.plan.Request;
+import cutline.restore.plan.Scope;
+import cutline.restore.target.Endpoint;
+import cutline.restore.target.Hosts;
+import cutline.restore.target.Rejected;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.bson.BsonDocument;
+import org.bson.BsonRegularExpression;
+
+/**
+ * Other clients' long commands that a restore would have to wait for with live data half changed, or that would change
+ * what it has restored when they end.
+ *
+ * @param servers a router, or the primary of each group
+ */
+record RunningOperations(Hosts hosts, List<Endpoint> servers, Request request) {
+    private static final Duration POLL = Duration.ofMillis(250);
+    private static final String BUILD_INDEXES = "createIndexes";
+    private static final String RESHARD = "reshardCollection";
+    private static final String COORDINATOR = "Coordinator";
+    /** Each names its collection, and takes as long as reading all of it. */
+    private static final List<String> LONG_COMMANDS = List.of(BUILD_INDEXES, "collMod", "convertToCapped", "compact");
+
+    private static final Map<String, String> HOW_TO_STOP = Map.of(
+            BUILD_INDEXES, "dropIndexes",
+            RESHARD, "abortReshardCollection");
+
+    /**
+     * @param on a database, or {@code DB.COLLECTION}
+     * @param coordinated whether the whole cluster takes part. The write block waits for those, and ends the others
+     */
+    private record Running(String command, String on, boolean coordinated) {
+        String describe() {
+            return command + " on " + (Scope.namesDatabase(on) ? on : Name.parse(on).visible())
+                    + (HOW_TO_STOP.containsKey(command) ? " (" + HOW_TO_STOP.get(command) + " stops it)" : "");
+        }
+    }
+
+    /**
+     * Refuses unless those that are in the way now end within {@code patience}. Any that begin meanwhile are left to the
+     * next call, or a busy cluster could never be restored.
+     */
+    void awaitEnd(Clock clock, Duration patience, Consumer<String> waitingFor) {
+        Duration start = clock.uptime();
+        for (Set<String> left = inTheWay(); !left.isEmpty(); left.retainAll(inTheWay())) {
+            if (clock.since(start).compareTo(patience) > 0) {
+                throw new Refused("the cluster is running " + Units.some(left) + "; let that finish or stop it, and restore again");
+            }
+            waitingFor.accept(Units.some(left));
+            clock.sleep(POLL);
+        }
+    }
+
+    private Set<String> inTheWay() {
+        List<Running> running = new ArrayList<>(reshardings());
+        Parallel.map(Hosts.SIDE_BY_SIDE, servers, this::runningOn).forEach(running::addAll);
+        Set<String> found = new TreeSet<>();
+        running.stream().filter(this::isInTheWay).forEach(operation -> found.add(operation.describe()));
+        return found;
+    }
+
+    private boolean isInTheWay(Running operation) {
+        Scope scope = request.scope();
+        // Any rewind may have to block writes.
+        boolean holdsUpTheBlock =
+                operation.coordinated() && (scope.whole() || request.method() == Request.Method.REWIND);
+        if (Scope.namesDatabase(operation.on())) {
+            return holdsUpTheBlock || scope.touches(operation.on());
+        }
+        Name name = Name.parse(operation.on());
+        return !name.inStaging() && (holdsUpTheBlock || (!scope.whole() && scope.covers(name)));
+    }
+
+    private List<Running> reshardings() {
+        return hosts.config("reshardingOperations", new BsonDocument()).stream()
+                // A finished one stays listed for a while if its client gave it an id.
+                .filter(operation -> !Fields.text(operation, "state").equals("quiesced"))
+                .map(operation -> new Running(RESHARD, Fields.text(operation, "ns"), true))
+                .toList();
+    }
+
+    /** An operator's login may not see other users' commands, but the catalog shows it the indexes being built. */
+    private List<Running> runningOn(Endpoint server) {
+        List<Running> running = new ArrayList<>();
+        if (!Rejected.unless(() -> running.addAll(commands(server)), ErrorCodes.UNAUTHORIZED)) {
+            Rejected.unless(() -> running.addAll(unfinishedIndexes(server)), ErrorCodes.UNAUTHORIZED);
+        }
+        return running;
+    }
+
+    private static List<Running> commands(Endpoint server) {
+        BsonDocument present = Fields.of("$exists", true);
+        List<BsonDocument> kinds = new ArrayList<>();
+        LONG_COMMANDS.forEach(command -> kinds.add(Fields.of("command." + command, Fields.of("$type", "string"))));
+        kinds.add(Fields.of("command.pipeline.$out", present));
+        kinds.add(Fields.of("desc", new BsonRegularExpression("^[A-Z][A-Za-z]+" + COORDINATOR + "$"), "ns", present));
+        return aggregate(
+                        server,
+                        Fields.of("$currentOp", Fields.of("allUsers", true)),
+                        Fields.of("$match", Fields.of("ns", present, "$or", kinds)))
+                .stream()
+                .flatMap(RunningOperations::read)
+                .toList();
+    }
+
+    private static Stream<Running> read(BsonDocument operation) {
+        String namespace = Fields.text(operation, "ns");
+        BsonDocument command = operation.getDocument("command", new BsonDocument());
+        String thread = operation.isString("desc") ? Fields.text(operation, "desc") : "";
+        if (thread.endsWith(COORDINATOR)) {
+            String name = Character.toLowerCase(thread.charAt(0)) + thread.substring(1).replace(COORDINATOR, "");
+            Stream<String> renamedTo = command.isString("to") ? Stream.of(Fields.text(command, "to")) : Stream.of();
+            return Stream.concat(Stream.of(namespace), renamedTo).map(on -> new Running(name, on, true));
+        }
+        String db = Scope.db(namespace);
+        if (command.isArray("pipeline") && command.containsKey("aggregate")) {
+            return Stream.of(new Running("$out", output(db, command), false));
+        }
+        return LONG_COMMANDS.stream()
+                .filter(command::isString)
+                .map(name -> new Running(name, db + "." + Fields.text(command, name), false));
+    }
+
+    /** The collection that an aggregation will replace. */
+    private static String output(String db, BsonDocument aggregate) {
+        BsonDocument stage = aggregate.getArray("pipeline").getLast().asDocument();
+        if (stage.get("$out") instanceof BsonDocument out && out.isString("coll")) {
+            return (out.isString("db") ? Fields.text(out, "db") : db) + "." + Fields.text(out, "coll");
+        }
+        return db + "." + (stage.isString("$out") ? Fields.text(stage, "$out") : "");
+    }
+
+    private static List<Running> unfinishedIndexes(Endpoint server) {
+        return aggregate(
+                        server,
+                        Fields.of("$listCatalog", Fields.of()),
+                        Fields.of("$match", Fields.of("md.indexes.ready", false)))
+                .stream()
+                .map(entry -> new Running(BUILD_INDEXES, Fields.text(entry, "ns"), false))
+                .toList();
+    }
+
+    private static List<BsonDocument> aggregate(Endpoint server, BsonDocument... stages) {
+        return server.all(Server.ADMIN, Fields.of("aggregate", 1, "pipeline", List.of(stages), "cursor", Fields.of()));
+    }
+}

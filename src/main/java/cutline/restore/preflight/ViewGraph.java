@@ -1,0 +1,154 @@
+package cutline.restore.preflight;
+
+import com.google.common.collect.Maps;
+import com.google.common.graph.GraphBuilder;
+import com.google.common.graph.MutableGraph;
+import com.google.common.graph.Traverser;
+import cutline.base.Refused;
+import cutline.bson.Fields;
+import cutline.fold.Definitions;
+import cutline.restore.plan.Blueprint;
+import cutline.restore.plan.Name;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import org.bson.BsonDocument;
+import org.bson.BsonString;
+import org.bson.BsonValue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The views as a restore would leave them: those of the backup within its scope, and the live ones outside it. Each set
+ * was valid by itself, but together they can break the server's rules for views that read from views.
+ */
+final class ViewGraph {
+    private static final int MOST_VIEWS_IN_A_CHAIN = 20;
+    private static final String PIPELINE = "pipeline";
+
+    private final Map<Name, BsonDocument> views;
+    /** From each view to the views that it reads. */
+    private final MutableGraph<Name> reads =
+            GraphBuilder.directed().allowsSelfLoops(true).build();
+
+    private final Map<Name, Integer> depths = new HashMap<>();
+
+    /** {@code views} has each one's options. */
+    ViewGraph(Map<Name, BsonDocument> views) {
+        this.views = views;
+        views.forEach((view, options) -> {
+            reads.addNode(view);
+            withSources(options, source -> {
+                Name read = new Name(view.db(), source);
+                if (views.containsKey(read)) {
+                    reads.putEdge(view, read);
+                }
+                return source;
+            });
+        });
+    }
+
+    /** Refuses a restore that would define a view against the rules, or break a view that it leaves alone. */
+    static void check(Blueprint blueprint, Map<Name, BsonDocument> live) {
+        Map<Name, BsonDocument> restored = new TreeMap<>(changedViews(blueprint, live));
+        blueprint.collections().stream()
+                .filter(collection -> collection.source().isTimeSeries())
+                .forEach(series -> restored.put(series.name().visible(), series.source().options()));
+        Map<Name, BsonDocument> all = new TreeMap<>(Maps.filterKeys(
+                live, name -> !blueprint.scope().covers(name) || blueprint.views().containsKey(name)));
+        all.putAll(restored);
+        new ViewGraph(all).requireValid(restored.keySet());
+    }
+
+    /** The options of the views that the restore must create or redefine. */
+    static Map<Name, BsonDocument> changedViews(Blueprint blueprint, Map<Name, BsonDocument> live) {
+        return Maps.filterEntries(
+                Maps.transformValues(blueprint.views(), view -> view.options()),
+                view -> !Definitions.sameView(view.getValue(), live.getOrDefault(view.getKey(), new BsonDocument())));
+    }
+
+    /** Looks at {@code changed}, and at every view that depends on one of those. */
+    void requireValid(Iterable<Name> changed) {
+        for (Name view : Traverser.<Name>forGraph(reads::predecessors).breadthFirst(changed)) {
+            depth(view, new ArrayList<>());
+            for (Name source : reads.successors(view)) {
+                if (!sameCollation(view, source)) {
+                    throw refusal("the view " + view + " would read from " + source + ", which would have another collation");
+                }
+            }
+        }
+    }
+
+    /** A copy of a view's options, in which each collection or view that it reads has been through {@code rename}. */
+    static BsonDocument withSources(BsonDocument options, UnaryOperator<String> rename) {
+        BsonDocument copy = options.clone();
+        renameIn(copy, "viewOn", rename);
+        renameInPipeline(copy.get(PIPELINE), rename);
+        return copy;
+    }
+
+    private static void renameInPipeline(@Nullable BsonValue pipeline, UnaryOperator<String> rename) {
+        if (pipeline == null || !pipeline.isArray()) {
+            return;
+        }
+        for (BsonValue element : pipeline.asArray()) {
+            BsonDocument stage = element.asDocument();
+            renameIn(stage, "$unionWith", rename);
+            for (String join : List.of("$lookup", "$graphLookup", "$unionWith")) {
+                if (stage.get(join) instanceof BsonDocument settings) {
+                    renameIn(settings, "from", rename);
+                    renameIn(settings, "coll", rename);
+                    renameInPipeline(settings.get(PIPELINE), rename);
+                }
+            }
+            if (stage.get("$facet") instanceof BsonDocument facets) {
+                facets.values().forEach(facet -> renameInPipeline(facet, rename));
+            }
+        }
+    }
+
+    private static void renameIn(BsonDocument document, String field, UnaryOperator<String> rename) {
+        if (document.isString(field)) {
+            document.put(field, new BsonString(rename.apply(Fields.text(document, field))));
+        }
+    }
+
+    /** How many views the longest chain from {@code view} has. {@code path} holds those that led to it. */
+    private int depth(Name view, List<Name> path) {
+        if (path.contains(view)) {
+            throw refusal("these views would read from each other in a cycle: "
+                    + path.subList(path.indexOf(view), path.size()));
+        }
+        int depth = depths.getOrDefault(view, 1);
+        if (path.size() + depth > MOST_VIEWS_IN_A_CHAIN) {
+            throw refusal("the view " + path.getFirst() + " would start a chain of more than " + MOST_VIEWS_IN_A_CHAIN
+                    + " views");
+        }
+        if (!depths.containsKey(view)) {
+            path.add(view);
+            for (Name source : reads.successors(view)) {
+                depth = Math.max(depth, 1 + depth(source, path));
+            }
+            path.removeLast();
+            depths.put(view, depth);
+        }
+        return depth;
+    }
+
+    private boolean sameCollation(Name one, Name other) {
+        return Definitions.sameView(collationOnly(one), collationOnly(other));
+    }
+
+    private BsonDocument collationOnly(Name view) {
+        BsonDocument options = new BsonDocument();
+        options.putAll(Maps.filterKeys(Objects.requireNonNull(views.get(view)), "collation"::equals));
+        return options;
+    }
+
+    private static Refused refusal(String problem) {
+        return new Refused(problem + "; restore them together, or drop the live view first");
+    }
+}

@@ -1,0 +1,5 @@
+/** Finds out, before any live data changes, what would make a restore fail or hang afterwards. */
+@NullMarked
+package cutline.restore.preflight;
+
+import org.jspecify.annotations.NullMarked;
