@@ -115,8 +115,7 @@ final class RestoreCommand implements Callable<Integer> {
                 Request asked = request(restores, scope, from);
                 Blueprint blueprint = restores.check(asked);
                 if (asked.method() != Request.Method.DOCUMENTS) {
-                    Preflight.checkAsClient(
-                            new Hosts(cluster, asked.routers(), () -> {}), asked, blueprint, restores.clock());
+                    Preflight.checkAsClient(hosts(restores, asked), asked, blueprint, restores.clock());
                 }
                 return new Checked(asked, blueprint);
             });
@@ -143,7 +142,10 @@ final class RestoreCommand implements Callable<Integer> {
         if (asked.method() == Request.Method.DOCUMENTS) {
             return new RestorePlan(asked, preview.ofDocuments(asked.ids().size()));
         }
-        Forecast forecast = method == Method.AUTO ? preview.best() : preview.of(asked.method());
+        Forecast forecast = method == Method.AUTO
+                ? preview.best(() -> Preflight.requireNoneRunning(
+                        hosts(restores, asked), asked.by(Request.Method.REWIND), restores.clock()))
+                : preview.of(asked.method());
         return new RestorePlan(asked.by(forecast.method()), forecast);
     }
 
@@ -163,6 +165,10 @@ final class RestoreCommand implements Callable<Integer> {
                 keepTtlPaused,
                 !noUndo,
                 restores.cluster().connector().hosts());
+    }
+
+    private static Hosts hosts(Restores restores, Request request) {
+        return new Hosts(restores.cluster(), request.routers(), () -> {});
     }
 
     private ClusterTime time(Archive source) {

@@ -146,6 +146,26 @@ final class PreflightIT {
         }
     }
 
+    @Test
+    void aRoleThatLacksWhatOnlyTheLastStepNeedsIsRefusedFirst() {
+        Rewinding db = Rewinding.in(sandbox, "roles");
+        db.insert("orders", 3, _ -> "{}");
+        Snapshot good = db.remember();
+        db.run("{create: 'look', viewOn: 'orders', pipeline: []}");
+        Snapshot live = db.remember();
+        String change = "{%s: 'cutlineRestore', privileges: [{resource: {db: '', collection: 'system.views'},"
+                + " actions: ['remove']}]}";
+
+        Menagerie.run(shard(), "admin", change.formatted("revokePrivilegesFromRole"));
+        try {
+            assertRefused(restore(good, "--only", "roles"), "shard0", "remove on", "system.views", "cutline roles");
+            db.restoring().assertHolds(live);
+            restore(good, "--only", "roles.orders").succeeded();
+        } finally {
+            Menagerie.run(shard(), "admin", change.formatted("grantPrivilegesToRole"));
+        }
+    }
+
     /** A client's command, which waits at one of the server's fail points until this is closed. */
     private record Held(MongoClient server, String point, CompletableFuture<Void> command) implements AutoCloseable {
         static Held at(MongoClient server, String point, Runnable command) {

@@ -65,10 +65,11 @@ public final class Preview {
                 Method.DOCUMENTS, "--id changes only those named", List.of(line), 0, 0, new Workload().total(), null);
     }
 
-    /** The faster of the routes that are safe. */
-    public Forecast best() {
+    /** The faster of the routes that are safe. {@code checkRewind} may refuse a rewind, as {@code present} may. */
+    public Forecast best(Runnable checkRewind) {
         Rewind rewind;
         try {
+            checkRewind.run();
             rewind = rewind();
         } catch (Refused refused) {
             return load().because(String.valueOf(refused.getMessage()));
