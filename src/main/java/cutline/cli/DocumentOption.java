@@ -1,5 +1,10 @@
 package cutline.cli;
 
+import cutline.bson.SortKey;
+import java.nio.ByteBuffer;
+import cutline.restore.plan.Scope;
+import java.util.function.Supplier;
+import java.util.Set;
 import com.mongodb.MongoNamespace;
 import cutline.cli.input.WrongUsage;
 import cutline.inspect.TypedId;
@@ -28,8 +33,16 @@ final class DocumentOption {
             description = "Its _id: an ObjectId's hex, a UUID, a number, a string or Extended JSON.")
     String id;
 
-    MongoNamespace name() {
-        String text = namespace.strip();
+    DocumentOption() {}
+
+    DocumentOption(String namespace, String id) {
+        this.namespace = namespace;
+        this.id = id;
+    }
+
+    /** Finds what is wrong with the name itself, which needs no store. */
+    void validate() {
+        String text = namespace.stripLeading();
         int dot = text.indexOf('.');
         if (dot <= 0 || dot == text.length() - 1) {
             throw new WrongUsage("'" + namespace + "' is not DB.COLL; write it like tollmere.shipments");
@@ -38,10 +51,19 @@ final class DocumentOption {
             throw new WrongUsage("the admin, config and local databases are not kept as data");
         }
         try {
-            return new MongoNamespace(text);
+            MongoNamespace.checkDatabaseNameValidity(text.substring(0, dot));
         } catch (IllegalArgumentException wrong) {
             throw new WrongUsage("'" + text.substring(0, dot) + "' cannot be the name of a database");
         }
+    }
+
+    /** See {@link TypedName#among} for {@code known}. */
+    MongoNamespace name(Supplier<Set<String>> known) {
+        String name = new TypedName("the name", namespace).among(known);
+        if (Scope.namesDatabase(name) || name.equals(Scope.db(name) + ".")) {
+            throw new WrongUsage("'" + namespace + "' is not DB.COLL; write it like tollmere.shipments");
+        }
+        return new MongoNamespace(name);
     }
 
     TypedId id() {
@@ -54,7 +76,7 @@ final class DocumentOption {
 
     /** Refuses if documents were found under more than one reading of the id. */
     void requireOneMeaning(Collection<BsonValue> idsFound) {
-        if (idsFound.stream().map(BsonValue::isString).distinct().count() > 1) {
+        if (idsFound.stream().map(found -> ByteBuffer.wrap(SortKey.of(found))).distinct().count() > 1) {
             throw new WrongUsage(id + " is ambiguous, as " + namespace + " has both; give " + spell(idsFound));
         }
     }

@@ -1,5 +1,6 @@
 package cutline.cli;
 
+import java.util.stream.Stream;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.base.ClusterTime;
@@ -63,18 +64,16 @@ final class ExportCommand implements Runnable {
             if (time != null) {
                 Past.awaitIfRecent(new Archive(opened), time);
             }
-            export(new Archive(opened)
-                    .view()
-                    .about(only.stream()
-                            .map(scope -> RestoreScope.name("--only", scope))
-                            .toList()));
+            export(new Archive(opened).view());
         }
     }
 
     private void export(ArchiveView view) {
-        ClusterAt cluster = ClusterAt.of(
-                view,
-                backup != null ? Past.timeOfBackup(view.ledger(), backup) : time != null ? time : Past.newest(view));
+        ClusterTime given = backup != null ? Past.timeOfBackup(view.ledger(), backup) : time;
+        only.replaceAll(typed -> new TypedName("--only", typed)
+                .among(() -> TypedName.namesAt(view, Stream.ofNullable(given).toList())));
+        ArchiveView narrowed = view.about(only);
+        ClusterAt cluster = ClusterAt.of(narrowed, given != null ? given : Past.newest(narrowed));
         List<CollectionAt> collections = cluster.collections().stream()
                 .filter(collection -> isWanted(collection.db(), collection.visibleName()))
                 .toList();
@@ -129,6 +128,6 @@ final class ExportCommand implements Runnable {
     }
 
     private static boolean covers(String scope, String db, String name) {
-        return Scope.matches(RestoreScope.name("--only", scope), new Name(db, name));
+        return Scope.matches(scope, new Name(db, name));
     }
 }

@@ -53,13 +53,16 @@ final class GetCommand implements Runnable {
 
     @Override
     public void run() {
-        MongoNamespace name = document.name();
+        document.validate();
         TypedId id = document.id();
         try (ObjectStore opened = store.open()) {
             if (time != null) {
                 Past.awaitIfRecent(new Archive(opened), time);
             }
-            BsonDocument found = Past.read(opened, view -> find(view.about(List.of(name.getFullName())), name, id));
+            BsonDocument found = Past.read(opened, view -> {
+                MongoNamespace name = document.name(() -> TypedName.namesAt(view, Stream.ofNullable(time).toList()));
+                return find(view.about(List.of(name.getFullName())), name, id);
+            });
             output.result(found.toJson(DocumentOption.CANONICAL), found.toJson(READABLE));
         }
     }

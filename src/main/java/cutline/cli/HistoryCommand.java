@@ -80,14 +80,27 @@ final class HistoryCommand implements Runnable {
 
     @Override
     public void run() {
-        MongoNamespace name = document.name();
+        document.validate();
         TypedId id = document.id();
         if (limit < 1 || since.isAfter(until)) {
             throw new WrongUsage(limit < 1 ? "--limit must be at least 1" : "--since is after --until");
         }
         try (ObjectStore opened = store.open()) {
-            print(Past.read(opened, view -> find(view.about(List.of(name.getFullName())), name, id)));
+            print(Past.read(opened, view -> {
+                MongoNamespace name = document.name(() -> knownNames(view, id));
+                return find(view.about(List.of(name.getFullName())), name, id);
+            }));
         }
+    }
+
+    /** The collection may have come and gone within the window, and then only its history shows that it was there. */
+    private Set<String> knownNames(ArchiveView view, TypedId id) {
+        Set<String> names = TypedName.namesAt(view, List.of(since, until));
+        MongoNamespace asTyped = new MongoNamespace(document.namespace.stripLeading());
+        if (replay(view.ignoringWithdrawals(), asTyped, id.readings()).total > 0) {
+            names.add(asTyped.getFullName());
+        }
+        return names;
     }
 
     private Shown find(ArchiveView view, MongoNamespace name, TypedId id) {

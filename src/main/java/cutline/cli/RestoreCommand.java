@@ -1,5 +1,9 @@
 package cutline.cli;
 
+import cutline.restore.target.Catalog;
+import cutline.restore.steps.UndoPoint;
+import java.util.Optional;
+import java.util.Set;
 import cutline.restore.target.Hosts;
 import cutline.restore.preflight.Preflight;
 import cutline.archive.Archive;
@@ -99,7 +103,7 @@ final class RestoreCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        Scope scope = part.scope();
+        part.validate();
         if (!part.ids.isEmpty() && (users || keepTtlPaused)) {
             throw new WrongUsage(
                     "--id changes only those documents, so --users and --keep-ttl-paused do not go with it");
@@ -112,10 +116,11 @@ final class RestoreCommand implements Callable<Integer> {
                 if (!dryRun) {
                     restores.requireIdle();
                 }
-                Request asked = request(restores, scope, from);
+                Request asked = request(restores, from);
                 Blueprint blueprint = restores.check(asked);
+                RestoreScope.requireExisted(blueprint, undoPoint(restores, from, asked.time()));
                 if (asked.method() != Request.Method.DOCUMENTS) {
-                    Preflight.checkAsClient(hosts(restores, asked), asked, blueprint, restores.clock());
+                    Preflight.checkAsClient(hosts(restores), asked, blueprint, restores.clock());
                 }
                 return new Checked(asked, blueprint);
             });
@@ -144,16 +149,17 @@ final class RestoreCommand implements Callable<Integer> {
         }
         Forecast forecast = method == Method.AUTO
                 ? preview.best(() -> Preflight.requireNoneRunning(
-                        hosts(restores, asked), asked.by(Request.Method.REWIND), restores.clock()))
+                        hosts(restores), asked.by(Request.Method.REWIND), restores.clock()))
                 : preview.of(asked.method());
         return new RestorePlan(asked.by(forecast.method()), forecast);
     }
 
-    private Request request(Restores restores, Scope scope, @Nullable StoreAddress from) {
+    private Request request(Restores restores, @Nullable StoreAddress from) {
         Archive source = restores.source(from);
         ClusterTime time = time(source);
         Past.awaitIfRecent(source, time);
-        List<BsonDocument> ids = part.ids(source, time);
+        Scope scope = part.scope(() -> knownNames(restores, source, time));
+        List<BsonDocument> ids = part.ids(source, time, scope, undoPoint(restores, from, time));
         Request.Method route = method == Method.REWIND ? Request.Method.REWIND : Request.Method.LOAD;
         return new Request(
                 time,
@@ -167,8 +173,20 @@ final class RestoreCommand implements Callable<Integer> {
                 restores.cluster().connector().hosts());
     }
 
-    private static Hosts hosts(Restores restores, Request request) {
-        return new Hosts(restores.cluster(), request.routers(), () -> {});
+    private static Set<String> knownNames(Restores restores, Archive source, ClusterTime time) {
+        Set<String> names = TypedName.namesAt(source.view(), List.of(time));
+        Catalog live = Catalog.read(hosts(restores), _ -> true);
+        TypedName.add(names, live.collections().keySet());
+        TypedName.add(names, live.views().keySet());
+        return names;
+    }
+
+    private static Optional<UndoPoint> undoPoint(Restores restores, @Nullable StoreAddress from, ClusterTime time) {
+        return from == null ? UndoPoint.at(restores.cluster().control(), time) : Optional.empty();
+    }
+
+    private static Hosts hosts(Restores restores) {
+        return new Hosts(restores.cluster(), restores.cluster().connector().hosts(), () -> {});
     }
 
     private ClusterTime time(Archive source) {

@@ -1,6 +1,18 @@
 package cutline.cli;
 
-import com.mongodb.MongoNamespace;
+import cutline.restore.steps.UndoPoint;
+import cutline.restore.plan.Planned;
+import cutline.restore.plan.Blueprint;
+import cutline.restore.documents.DocumentsRoute;
+import cutline.restore.documents.DocumentKey;
+import cutline.fold.Definitions;
+import cutline.base.Lossless;
+import com.google.common.collect.Lists;
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
+import java.util.Optional;
+import java.util.HashSet;
+import java.util.Set;
 import cutline.archive.Archive;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
@@ -20,6 +32,11 @@ import picocli.CommandLine.Option;
 
 /** The options that choose part of the cluster to restore. */
 final class RestoreScope {
+    private static final String ID = "_id";
+    private static final int LONGEST_DATABASE_BYTES = 63;
+    private static final String ONE_COLLECTION =
+            "--id needs exactly one --only DB.COLL, and no --as; 'cutline get' prints a document";
+
     @Option(
             names = "--only",
             paramLabel = "DB[.COLL]",
@@ -30,53 +47,116 @@ final class RestoreScope {
     @Nullable
     String as;
 
-    @Option(names = "--id", paramLabel = "JSON", description = "Only the document with this _id. May be repeated.")
+    @Option(names = "--id", paramLabel = "JSON", description = "Only the document with this _id, or with this {_id: ID, SHARD_KEY: VALUE}. May be repeated.")
     List<String> ids = new ArrayList<>();
 
-    /** The ids as they are stored, each as {@code {_id: value}}. Every one must have had a document. */
-    List<BsonDocument> ids(Archive source, ClusterTime time) {
+    /** Finds what is wrong with the options themselves, which needs no cluster. */
+    void validate() {
+        List<String> entries = only.stream()
+                .map(entry -> new TypedName("--only", entry).tidy())
+                .distinct()
+                .toList();
+        if (!ids.isEmpty() && (entries.size() != 1 || !only.getFirst().contains(".") || as != null)) {
+            throw new WrongUsage(ONE_COLLECTION);
+        }
+        if (as != null) {
+            String target = newName(as);
+            // What DB.* stands for is known only later.
+            if (!only.stream().allMatch(entry -> entry.strip().endsWith(".*")) || entries.size() != 1) {
+                requireSameForm(entries, target);
+            }
+        }
+    }
+
+    /** See {@link TypedName#among} for {@code known}. */
+    Scope scope(Supplier<Set<String>> known) {
+        Supplier<Set<String>> once = Suppliers.memoize(known::get);
+        List<String> entries = only.stream()
+                .map(entry -> new TypedName("--only", entry).among(once))
+                .distinct()
+                .toList();
+        if (!ids.isEmpty() && (entries.size() != 1 || Scope.namesDatabase(entries.getFirst()))) {
+            throw new WrongUsage(ONE_COLLECTION);
+        }
+        if (as == null) {
+            return new Scope(entries, null);
+        }
+        requireSameForm(entries, newName(as));
+        return new Scope(entries, newName(as));
+    }
+
+    /** A mistyped name or time must not be taken for an order to drop something. An undo may mean just that. */
+    static void requireExisted(Blueprint blueprint, Optional<UndoPoint> undo) {
+        Scope scope = blueprint.scope();
+        Set<String> names = new HashSet<>();
+        TypedName.add(names, Lists.transform(blueprint.collections(), Planned::name));
+        TypedName.add(names, blueprint.views().keySet());
+        TypedName.add(names, blueprint.scripts().keySet());
+        for (int i = 0; i < scope.only().size(); i++) {
+            String name = scope.only().get(i);
+            boolean undone = scope.as() == null
+                    && undo.filter(point -> point.ids().isEmpty() && point.scope().includes(new Scope(List.of(name), null)))
+                            .isPresent();
+            if (!undone && !names.contains(scope.replaced().get(i))) {
+                throw new Refused(name + " did not exist at " + blueprint.past().time().describe()
+                        + (name.contains(",") ? "; for several names, repeat --only" : ""));
+            }
+        }
+    }
+
+    /** Each as a {@link DocumentKey}'s fields. Every one must have had a document, unless it undoes a restore. */
+    List<BsonDocument> ids(Archive source, ClusterTime time, Scope scope, Optional<UndoPoint> undo) {
         if (ids.isEmpty()) {
             return List.of();
         }
-        ClusterAt past = ClusterAt.of(source.view().about(scope().only()), time);
-        Name name = Name.parse(scope().only().getFirst());
+        ClusterAt past = ClusterAt.of(source.view().about(scope.only()), time);
+        Name name = Name.parse(scope.only().getFirst());
         Lookup lookup = new Lookup(
                 past,
                 past.collection(name.db(), name.collection())
                         .orElseThrow(() -> new Refused(name + " was not a collection at " + time.describe())));
+        List<BsonDocument> restored = undo.filter(point -> point.scope().equals(scope))
+                .map(UndoPoint::ids)
+                .orElse(List.of());
         return ids.stream()
-                .map(typed -> storedId(lookup, name, typed))
+                .flatMap(typed -> keys(lookup, new DocumentOption(name.toString(), typed), restored).stream())
                 .distinct()
                 .toList();
     }
 
-    private static BsonDocument storedId(Lookup lookup, Name name, String typed) {
-        DocumentOption document = new DocumentOption();
-        document.namespace = name.toString();
-        document.id = typed;
-        List<BsonValue> found =
-                lookup.find(document.id().readings()).stream().map(Found::id).toList();
-        if (found.isEmpty()) {
+    /** {@code restored} is what the restore that began at this very time has changed, if one did. */
+    private static List<BsonDocument> keys(Lookup lookup, DocumentOption document, List<BsonDocument> restored) {
+        List<BsonValue> readings = document.id().readings();
+        List<BsonDocument> undone = restored.stream()
+                .filter(key -> readings.stream().anyMatch(reading -> names(reading, new DocumentKey(key).id())))
+                .toList();
+        if (!undone.isEmpty()) {
+            return undone;
+        }
+        List<BsonValue> found = lookup.find(readings).stream().map(Found::id).toList();
+        document.requireOneMeaning(found);
+        BsonDocument key = found.isEmpty() ? withShardKey(readings.getFirst()) : new BsonDocument(ID, found.getFirst());
+        if (key == null || !DocumentsRoute.existed(lookup.cluster(), lookup.collection(), new DocumentKey(key))) {
             throw document.missing(
                     "at " + lookup.cluster().time().describe(),
                     lookup.find(document.id().nearMisses()).stream()
                             .map(Found::id)
                             .toList());
         }
-        document.requireOneMeaning(found);
-        return new BsonDocument("_id", found.getFirst());
+        return List.of(key);
     }
 
-    Scope scope() {
-        List<String> entries =
-                only.stream().map(entry -> name("--only", entry)).distinct().toList();
-        if (!ids.isEmpty() && (entries.size() != 1 || Scope.namesDatabase(entries.getFirst()) || as != null)) {
-            throw new WrongUsage("--id needs exactly one --only DB.COLL, and no --as; 'cutline get' prints a document");
-        }
-        if (as == null) {
-            return new Scope(entries, null);
-        }
-        String target = name("--as", as);
+    private static boolean names(BsonValue reading, BsonValue id) {
+        BsonDocument key = withShardKey(reading);
+        return Definitions.sameValue(reading, id) || (key != null && Definitions.sameValue(new DocumentKey(key).id(), id));
+    }
+
+    /** Where no document has it as its id, {@code {_id: 7, tenant: "a"}} chooses among those with the id 7. */
+    private static @Nullable BsonDocument withShardKey(BsonValue reading) {
+        return reading instanceof BsonDocument key && key.containsKey(ID) && key.size() > 1 ? key : null;
+    }
+
+    private static void requireSameForm(List<String> entries, String target) {
         if (entries.size() != 1) {
             throw new WrongUsage("--as needs exactly one --only");
         }
@@ -87,27 +167,24 @@ final class RestoreScope {
                                     + target
                             : "--only names a database, so --as must name one too");
         }
-        if (!Scope.namesDatabase(target) && !Name.parse(target).ordinary()) {
-            throw new WrongUsage("--as cannot be " + target + ", a name that MongoDB or Cutline keeps for itself");
-        }
-        return new Scope(entries, target.equals(entries.getFirst()) ? null : target);
     }
 
-    /** {@code DB.*} is how other tools spell a whole database. */
-    static String name(String option, String typed) {
-        String entry = typed.strip().replaceFirst("^([^.]*)\\.\\*$", "$1");
-        String db = Scope.db(entry);
-        try {
-            MongoNamespace.checkDatabaseNameValidity(db);
-        } catch (IllegalArgumentException wrong) {
-            throw new WrongUsage(option + " '" + typed + "' is not DB or DB.COLLECTION");
+    /** The server first sees this name in the restore's last step, so its rules for new names are applied here. */
+    private static String newName(String typed) {
+        String target = new TypedName("--as", typed).tidy();
+        if (Lossless.bytes(Scope.db(target)).length > LONGEST_DATABASE_BYTES) {
+            throw new WrongUsage("--as names a database of more than " + LONGEST_DATABASE_BYTES + " bytes");
         }
-        if (entry.endsWith(".") || entry.contains("$")) {
-            throw new WrongUsage(option + " '" + typed + "' is not DB or DB.COLLECTION");
+        if (Scope.namesDatabase(target)) {
+            return target;
         }
-        if (!Namespaces.isUserDatabase(db)) {
-            throw new WrongUsage("the " + db + " database is not restored as data; for users and roles give --users");
+        Name name = Name.parse(target);
+        if (name.collection().isEmpty() || name.collection().startsWith(".")) {
+            throw new WrongUsage("--as cannot be " + target + ", as a collection's name cannot be empty or start with a dot");
         }
-        return Scope.namesDatabase(entry) ? entry : Name.parse(entry).visible().toString();
+        if (!name.ordinary() || name.holdsBuckets() || !Namespaces.isUserCollection(name.db(), name.collection())) {
+            throw new WrongUsage("--as cannot be " + target + ", a name that MongoDB or Cutline keeps for itself");
+        }
+        return target;
     }
 }

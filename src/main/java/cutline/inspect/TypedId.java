@@ -30,6 +30,17 @@ public record TypedId(List<BsonValue> readings, List<BsonValue> nearMisses) {
     /** Throws {@link IllegalArgumentException} with a message for the person. */
     public static TypedId parse(String typed) {
         String text = typed.strip();
+        TypedId stripped = parseStripped(text);
+        if (text.equals(typed) || !stripped.readings().contains(new BsonString(text))) {
+            return stripped;
+        }
+        // The spaces may be part of a string.
+        List<BsonValue> readings = new ArrayList<>(stripped.readings());
+        readings.add(new BsonString(typed));
+        return new TypedId(readings, stripped.nearMisses());
+    }
+
+    private static TypedId parseStripped(String text) {
         BsonString asString = new BsonString(text);
         if (text.isEmpty()) {
             throw new IllegalArgumentException("the id is empty; for the empty string write '\"\"'");

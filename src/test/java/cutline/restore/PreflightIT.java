@@ -1,8 +1,8 @@
 package cutline.restore;
 
+import static cutline.restore.Attempts.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.ObjectArrays;
 import com.mongodb.client.MongoClient;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
@@ -49,7 +49,7 @@ final class PreflightIT {
         db.run("{create: 'plain', viewOn: 'french', pipeline: []}");
         Snapshot live = db.remember();
 
-        assertRefused(restore(good, "--only", "views.orders_v2"), "cycle", "views.orders,");
+        assertRefused(restore(good, "--only", "views.orders_v2"), "cycle", "views.orders]");
         assertRefused(restore(good, "--only", "views.joined", "--method", "rewind"), "cycle", "views.other");
         assertRefused(restore(good, "--only", "views.french", "--dry-run"), "views.plain", "collation");
         assertRefused(restore(good, "--only", "views.french", "--as", "views.base"), "cycle");
@@ -192,13 +192,6 @@ final class PreflightIT {
     }
 
     private static Cli.Result restore(Snapshot to, String... options) {
-        return sandbox.cli()
-                .limitedTo(Duration.ofSeconds(90))
-                .run(ObjectArrays.concat(Rewinding.restore(to, "--yes", "--json"), options, String.class));
-    }
-
-    private static void assertRefused(Cli.Result result, String... reasons) {
-        assertThat(result.status()).as(result.toString()).isEqualTo(3);
-        assertThat(result.json().getString("reason")).contains(reasons);
+        return Attempts.restore(sandbox, to, options);
     }
 }

@@ -1,5 +1,9 @@
 package cutline.restore.documents;
 
+import cutline.past.CollectionAt;
+import cutline.past.ClusterAt;
+import cutline.restore.steps.UndoPoint;
+import org.jspecify.annotations.Nullable;
 import com.mongodb.client.ClientSession;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
@@ -25,7 +29,6 @@ import cutline.restore.target.Rejected;
 import java.util.List;
 import java.util.UUID;
 import org.bson.BsonDocument;
-import org.bson.BsonValue;
 import org.bson.RawBsonDocument;
 
 /**
@@ -39,6 +42,7 @@ public final class DocumentsRoute implements Route {
 
     private final Assignment job;
     private final Planned collection;
+    private @Nullable Exchange exchange;
 
     public DocumentsRoute(Assignment job) {
         this.job = job;
@@ -54,6 +58,11 @@ public final class DocumentsRoute implements Route {
                     + " back one by one; restore all of it");
         }
         liveUuid(hosts, blueprint.collections().getFirst().name());
+    }
+
+    /** Whether {@code key} stood for a document. It is refused, with the keys to choose from, if it stood for several. */
+    public static boolean existed(ClusterAt past, CollectionAt collection, DocumentKey key) {
+        return Exchange.stored(past, collection, key).isPresent();
     }
 
     @Override
@@ -73,6 +82,8 @@ public final class DocumentsRoute implements Route {
 
     @Override
     public List<Swap> plan(Crew crew, ClusterTime blockedAt) {
+        new UndoPoint(blockedAt, job.request().scope(), exchange(blockedAt).undo())
+                .save(job.site().control());
         return List.of(Swap.keep(collection.name(), liveUuid(job.hosts(), collection.name())));
     }
 
@@ -80,12 +91,8 @@ public final class DocumentsRoute implements Route {
     public void change(Crew crew, ClusterTime blockedAt) {
         Endpoint router = job.hosts().router();
         try {
-            List<BsonValue> ids =
-                    job.request().ids().stream().map(id -> id.get("_id")).toList();
-            List<RawBsonDocument> documents = job.blueprint().past().find(collection.source(), ids).stream()
-                    .map(document -> new RawBsonDocument(document.bytes()))
-                    .toList();
-            job.hold().waiting(() -> router.server().inSession(session -> replace(router, session, ids, documents)));
+            Exchange due = exchange(blockedAt);
+            job.hold().waiting(() -> router.server().inSession(session -> replace(router, session, due)));
         } catch (Failure failure) {
             if (!wasTicketUsed()) {
                 throw failure;
@@ -109,18 +116,34 @@ public final class DocumentsRoute implements Route {
         throw new IllegalStateException("this route gives out no task");
     }
 
+    private Exchange exchange(ClusterTime now) {
+        if (exchange == null) {
+            exchange = new Exchange(
+                    job.hosts(),
+                    job.blueprint().past(),
+                    collection.source(),
+                    job.request().ids(),
+                    () -> job.history().awaitLogged(job.operation(), now, job.hold()));
+        }
+        return exchange;
+    }
+
     /** A delete and an insert, as a replacement could neither change the shard key nor keep every odd field name. */
-    private boolean replace(
-            Endpoint router, ClientSession session, List<BsonValue> ids, List<RawBsonDocument> documents) {
+    private boolean replace(Endpoint router, ClientSession session, Exchange due) {
         Name name = collection.name();
         Endpoint.startTransaction(session);
         if (router.writeIn(session, Server.ADMIN, takeTicket(USED)) == 0) {
             session.abortTransaction();
             throw new Failure("an earlier leader could not put the documents back");
         }
-        BsonDocument matching = Fields.of("q", Fields.of("_id", Fields.of("$in", ids)), "limit", 0);
-        router.writeIn(session, name.db(), Fields.of("delete", name.collection(), "deletes", List.of(matching)));
-        for (RawBsonDocument document : documents) {
+        for (DocumentKey key : due.outgoing()) {
+            List<BsonDocument> one = List.of(Fields.of("q", key.filter(), "limit", 0));
+            if (router.writeIn(session, name.db(), Fields.of("delete", name.collection(), "deletes", one)) != 1) {
+                session.abortTransaction();
+                throw new Failure("a client has just deleted one of the documents, or changed its shard key");
+            }
+        }
+        for (RawBsonDocument document : due.incoming()) {
             BsonDocument insert = Fields.of("insert", name.collection(), "documents", List.of(document));
             insert.putAll(InsertOptions.asTheyWere(collection.source()));
             router.writeIn(session, name.db(), insert);

@@ -28,10 +28,21 @@ final class Remarks {
 
     /** Undoing a partial restore with a whole one would lose every other write since. */
     private static String howToUndo(Request request, ClusterTime blockedAt) {
-        if (request.scope().as() != null) {
+        if (request.scope().as() != null && !request.users()) {
             return "To undo it, drop " + request.scope() + ".";
         }
-        String part = request.ids().isEmpty() ? " with the same --only" : " with the same --only and --id";
-        return "To undo it, restore to " + blockedAt + (request.scope().whole() ? "" : part) + ".";
+        List<String> options = new ArrayList<>();
+        if (!request.scope().whole()) {
+            options.add(request.scope().as() == null ? "the same --only" : "--only " + request.scope());
+        }
+        if (!request.ids().isEmpty()) {
+            options.add("--id");
+        }
+        if (request.users()) {
+            options.add("--users");
+        }
+        return "To undo it, restore to " + blockedAt
+                + (options.isEmpty() ? "" : " with " + String.join(" and ", options))
+                + (request.from() == null ? "." : ", without --from.");
     }
 }

@@ -1,6 +1,6 @@
 package cutline.restore.target;
 
-import com.google.common.base.Utf8;
+import cutline.base.Lossless;
 import cutline.base.Refused;
 import cutline.bson.Fields;
 import cutline.mongo.Release;
@@ -33,8 +33,11 @@ public record Fit(Hosts hosts, Request request, ClusterAt past) {
             dirty.requireRepairedBy(request);
         }
         Blueprint blueprint = Blueprint.of(past, request.scope(), placement(), hosts.isSharded());
-        requireNamesExisted(blueprint);
         blueprint.collections().forEach(this::requireRestorable);
+        if (request.scope().as() != null) {
+            Stream.concat(blueprint.collections().stream().map(Planned::name), blueprint.views().keySet().stream())
+                    .forEach(Fit::requireShortName);
+        }
         if (!features.createsTtlIndexOnCapped() && request.ids().isEmpty()) {
             blueprint.collections().forEach(Fit::requireNoCappedTtlIndex);
         }
@@ -81,21 +84,9 @@ public record Fit(Hosts hosts, Request request, ClusterAt past) {
         }
     }
 
-    /** A mistyped name must not be taken for something to drop. */
-    private void requireNamesExisted(Blueprint blueprint) {
-        Scope scope = request.scope();
-        for (int i = 0; i < scope.only().size(); i++) {
-            String replaced = scope.replaced().get(i);
-            Stream<Name> names = Stream.of(
-                            blueprint.collections().stream().map(Planned::name),
-                            blueprint.views().keySet().stream(),
-                            blueprint.scripts().keySet().stream())
-                    .flatMap(some -> some);
-            if (names.noneMatch(name -> Scope.matches(replaced, name))) {
-                throw new Refused(scope.only().get(i) + " did not exist at "
-                        + request.time().describe()
-                        + (replaced.contains(",") ? "; for several names, repeat --only" : ""));
-            }
+    private static void requireShortName(Name name) {
+        if (Lossless.bytes(name.toString()).length > LONGEST_NEW_NAME_BYTES) {
+            throw new Refused(name + " is longer than " + LONGEST_NEW_NAME_BYTES + " bytes; choose a shorter --as");
         }
     }
 
@@ -103,9 +94,6 @@ public record Fit(Hosts hosts, Request request, ClusterAt past) {
         Name name = collection.name();
         if (!name.ordinary()) {
             throw new Refused(name + " is a system collection that cannot be restored; choose the rest with --only");
-        }
-        if (request.scope().as() != null && Utf8.encodedLength(name.toString()) > LONGEST_NEW_NAME_BYTES) {
-            throw new Refused(name + " is longer than " + LONGEST_NEW_NAME_BYTES + " bytes; choose a shorter --as");
         }
         if (collection.source().options().containsKey("encryptedFields")) {
             throw new Refused(name + " uses Queryable Encryption, and the server cannot rename such a collection into"

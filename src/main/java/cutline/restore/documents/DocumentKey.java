@@ -1,0 +1,70 @@
+package cutline.restore.documents;
+
+import com.google.common.base.Splitter;
+import cutline.bson.Fields;
+import cutline.fold.Definitions;
+import cutline.inspect.TypedId;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import org.bson.BsonDocument;
+import org.bson.BsonNull;
+import org.bson.BsonValue;
+
+/**
+ * An {@code _id}, and perhaps the values of other fields by their dotted names. Shards do not compare ids, so it can take
+ * the shard key to tell two documents apart. No collation applies.
+ */
+public record DocumentKey(BsonDocument fields) {
+    static final String ID = "_id";
+
+    public static DocumentKey of(BsonDocument document, Collection<String> paths) {
+        BsonDocument fields = new BsonDocument(ID, valueAt(document, ID));
+        paths.forEach(path -> fields.put(path, valueAt(document, path)));
+        return new DocumentKey(fields);
+    }
+
+    public BsonValue id() {
+        return valueAt(fields, ID);
+    }
+
+    /** Whether it says no more than the {@code _id}. */
+    public boolean isPlain() {
+        return fields.size() == 1;
+    }
+
+    public boolean matches(BsonDocument document) {
+        return fields.entrySet().stream()
+                .allMatch(field -> Definitions.sameValue(field.getValue(), valueAt(document, field.getKey())));
+    }
+
+    /** Only a filter under the collection's collation can use its index. A hash then sets aside what is merely alike. */
+    BsonDocument filter() {
+        BsonDocument filter = new BsonDocument();
+        List<BsonDocument> exact = new ArrayList<>();
+        fields.forEach((path, value) -> {
+            filter.put(path, Fields.of("$eq", value));
+            exact.add(Fields.of("$eq", List.of(hash("$" + path), hash(Fields.of("$literal", value)))));
+        });
+        return filter.append("$expr", Fields.of("$and", exact));
+    }
+
+    private static BsonDocument hash(Object expression) {
+        return Fields.of("$toHashedIndexKey", expression);
+    }
+
+    /** As in a shard key, a missing field counts as null. */
+    private static BsonValue valueAt(BsonDocument document, String path) {
+        BsonValue value = document;
+        for (String name : Splitter.on('.').split(path)) {
+            value = value.isDocument() ? value.asDocument().get(name, BsonNull.VALUE) : BsonNull.VALUE;
+        }
+        return value;
+    }
+
+    /** As it is typed after {@code --id}. */
+    @Override
+    public String toString() {
+        return TypedId.show(isPlain() ? id() : fields);
+    }
+}
