@@ -1,15 +1,15 @@
 package cutline.cli;
 
-import cutline.bson.SortKey;
-import java.nio.ByteBuffer;
-import cutline.restore.plan.Scope;
-import java.util.function.Supplier;
-import java.util.Set;
 import com.mongodb.MongoNamespace;
+import cutline.bson.SortKey;
 import cutline.cli.input.WrongUsage;
 import cutline.inspect.TypedId;
 import cutline.oplog.Namespaces;
+import cutline.restore.plan.Scope;
+import java.nio.ByteBuffer;
 import java.util.Collection;
+import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.bson.BsonValue;
 import org.bson.json.JsonMode;
@@ -76,7 +76,11 @@ final class DocumentOption {
 
     /** Refuses if documents were found under more than one reading of the id. */
     void requireOneMeaning(Collection<BsonValue> idsFound) {
-        if (idsFound.stream().map(found -> ByteBuffer.wrap(SortKey.of(found))).distinct().count() > 1) {
+        if (idsFound.stream()
+                        .map(found -> ByteBuffer.wrap(SortKey.of(found)))
+                        .distinct()
+                        .count()
+                > 1) {
             throw new WrongUsage(id + " is ambiguous, as " + namespace + " has both; give " + spell(idsFound));
         }
     }

@@ -1,6 +1,5 @@
 package cutline.cli;
 
-import java.util.stream.Stream;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.base.ClusterTime;
@@ -71,7 +70,7 @@ final class ExportCommand implements Runnable {
     private void export(ArchiveView view) {
         ClusterTime given = backup != null ? Past.timeOfBackup(view.ledger(), backup) : time;
         only.replaceAll(typed -> new TypedName("--only", typed)
-                .among(() -> TypedName.namesAt(view, Stream.ofNullable(given).toList())));
+                .among(() -> TypedName.namesAt(view, given == null ? List.of() : List.of(given))));
         ArchiveView narrowed = view.about(only);
         ClusterAt cluster = ClusterAt.of(narrowed, given != null ? given : Past.newest(narrowed));
         List<CollectionAt> collections = cluster.collections().stream()

@@ -60,7 +60,8 @@ final class GetCommand implements Runnable {
                 Past.awaitIfRecent(new Archive(opened), time);
             }
             BsonDocument found = Past.read(opened, view -> {
-                MongoNamespace name = document.name(() -> TypedName.namesAt(view, Stream.ofNullable(time).toList()));
+                MongoNamespace name =
+                        document.name(() -> TypedName.namesAt(view, time == null ? List.of() : List.of(time)));
                 return find(view.about(List.of(name.getFullName())), name, id);
             });
             output.result(found.toJson(DocumentOption.CANONICAL), found.toJson(READABLE));

@@ -1,30 +1,30 @@
 package cutline.cli;
 
-import cutline.restore.steps.UndoPoint;
-import cutline.restore.plan.Planned;
-import cutline.restore.plan.Blueprint;
-import cutline.restore.documents.DocumentsRoute;
-import cutline.restore.documents.DocumentKey;
-import cutline.fold.Definitions;
-import cutline.base.Lossless;
-import com.google.common.collect.Lists;
 import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
-import java.util.Optional;
-import java.util.HashSet;
-import java.util.Set;
+import com.google.common.collect.Lists;
 import cutline.archive.Archive;
 import cutline.base.ClusterTime;
+import cutline.base.Lossless;
 import cutline.base.Refused;
 import cutline.cli.input.WrongUsage;
+import cutline.fold.Definitions;
 import cutline.inspect.Lookup;
 import cutline.inspect.Lookup.Found;
 import cutline.oplog.Namespaces;
 import cutline.past.ClusterAt;
+import cutline.restore.documents.DocumentKey;
+import cutline.restore.documents.DocumentsRoute;
+import cutline.restore.plan.Blueprint;
 import cutline.restore.plan.Name;
+import cutline.restore.plan.Planned;
 import cutline.restore.plan.Scope;
+import cutline.restore.steps.UndoPoint;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +47,10 @@ final class RestoreScope {
     @Nullable
     String as;
 
-    @Option(names = "--id", paramLabel = "JSON", description = "Only the document with this _id, or with this {_id: ID, SHARD_KEY: VALUE}. May be repeated.")
+    @Option(
+            names = "--id",
+            paramLabel = "JSON",
+            description = "Only the document with this _id, or with this {_id: ID, SHARD_KEY: VALUE}. May be repeated.")
     List<String> ids = new ArrayList<>();
 
     /** Finds what is wrong with the options themselves, which needs no cluster. */
@@ -95,11 +98,13 @@ final class RestoreScope {
         for (int i = 0; i < scope.only().size(); i++) {
             String name = scope.only().get(i);
             boolean undone = scope.as() == null
-                    && undo.filter(point -> point.ids().isEmpty() && point.scope().includes(new Scope(List.of(name), null)))
+                    && undo.filter(point ->
+                                    point.ids().isEmpty() && point.scope().includes(new Scope(List.of(name), null)))
                             .isPresent();
             if (!undone && !names.contains(scope.replaced().get(i))) {
-                throw new Refused(name + " did not exist at " + blueprint.past().time().describe()
-                        + (name.contains(",") ? "; for several names, repeat --only" : ""));
+                throw new Refused(
+                        name + " did not exist at " + blueprint.past().time().describe()
+                                + (name.contains(",") ? "; for several names, repeat --only" : ""));
             }
         }
     }
@@ -148,7 +153,8 @@ final class RestoreScope {
 
     private static boolean names(BsonValue reading, BsonValue id) {
         BsonDocument key = withShardKey(reading);
-        return Definitions.sameValue(reading, id) || (key != null && Definitions.sameValue(new DocumentKey(key).id(), id));
+        return Definitions.sameValue(reading, id)
+                || (key != null && Definitions.sameValue(new DocumentKey(key).id(), id));
     }
 
     /** Where no document has it as its id, {@code {_id: 7, tenant: "a"}} chooses among those with the id 7. */
@@ -180,7 +186,8 @@ final class RestoreScope {
         }
         Name name = Name.parse(target);
         if (name.collection().isEmpty() || name.collection().startsWith(".")) {
-            throw new WrongUsage("--as cannot be " + target + ", as a collection's name cannot be empty or start with a dot");
+            throw new WrongUsage(
+                    "--as cannot be " + target + ", as a collection's name cannot be empty or start with a dot");
         }
         if (!name.ordinary() || name.holdsBuckets() || !Namespaces.isUserCollection(name.db(), name.collection())) {
             throw new WrongUsage("--as cannot be " + target + ", a name that MongoDB or Cutline keeps for itself");

@@ -56,7 +56,7 @@ final class WithdrawCommand implements Runnable {
 
     @Override
     public void run() {
-        String scope = only == null ? null : RestoreScope.name("--only", only);
+        TypedName typed = only == null ? null : new TypedName("--only", only);
         try (ObjectStore opened = store.openToChange()) {
             Archive archive = new Archive(opened);
             if (until != null) {
@@ -64,6 +64,7 @@ final class WithdrawCommand implements Runnable {
             }
             ArchiveView stored = archive.view().ignoringWithdrawals();
             ClusterTime last = until != null ? until : Past.newest(stored);
+            String scope = typed == null ? null : typed.among(() -> TypedName.namesAt(stored, List.of(since, last)));
             if (!last.isAfter(since)) {
                 throw new WrongUsage("--since must be before " + (until == null ? last.describe() : "--until"));
             }

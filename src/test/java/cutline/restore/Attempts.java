@@ -24,6 +24,7 @@ final class Attempts {
     /** Restores to the time that {@code result} gives for undoing it. */
     static void undo(Sandbox sandbox, Document result, String... options) {
         String time = result.getString("reason").replaceFirst(".*To undo it, restore to (\\d+,\\d+).*", "$1");
-        sandbox.cli().json(ObjectArrays.concat(new String[] {"restore", "--yes", "--time", time}, options, String.class));
+        sandbox.cli()
+                .json(ObjectArrays.concat(new String[] {"restore", "--yes", "--time", time}, options, String.class));
     }
 }

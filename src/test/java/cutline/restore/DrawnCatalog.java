@@ -1,6 +1,5 @@
 package cutline.restore;
 
-
 import com.mongodb.MongoServerException;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.model.Filters;
@@ -132,7 +131,8 @@ final class DrawnCatalog {
     private void shard(String name) {
         String key = any(List.of("{k: 1}", "{k: 1}", "{k: 'hashed'}", "{_id: 'hashed'}"));
         if (!shards.isEmpty()
-                && admin("{shardCollection: '%s.%s', key: %s, collation: {locale: 'simple'}}".formatted(db, name, key))) {
+                && admin("{shardCollection: '%s.%s', key: %s, collation: {locale: 'simple'}}"
+                        .formatted(db, name, key))) {
             moveRange(name);
             changeZone(name);
         }
@@ -168,7 +168,8 @@ final class DrawnCatalog {
             case 0 -> run("{dropIndexes: '%s', index: '%s'}".formatted(name, index));
             case 1 ->
                 run("{collMod: '%s', index: {name: '%s', hidden: %b}}".formatted(name, index, random.nextInt(3) > 0));
-            case 2 -> run("{collMod: '%s', index: {name: '%s', expireAfterSeconds: %d}}".formatted(name, index, YEARS + 1));
+            case 2 ->
+                run("{collMod: '%s', index: {name: '%s', expireAfterSeconds: %d}}".formatted(name, index, YEARS + 1));
             case 3 -> {
                 if (isSharded(name)) {
                     moveRange(name);

@@ -3,13 +3,13 @@ package cutline.restore;
 import static cutline.restore.Attempts.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.mongodb.client.ClientSession;
 import cutline.base.ClusterTime;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Sandbox;
-import com.mongodb.client.ClientSession;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,9 +56,13 @@ final class OnlyWhatIsNamedIT {
         db.delete("orders", "{_id: 8, k: 1}");
         Snapshot damaged = db.remember();
 
-        Document first = restore(good, "--only", "tenants.orders", "--id", "7").succeeded().json();
+        Document first = restore(good, "--only", "tenants.orders", "--id", "7")
+                .succeeded()
+                .json();
         Cli.Result unsure = restore(good, "--only", "tenants.orders", "--id", "8");
-        Document second = restore(good, "--only", "tenants.orders", "--id", "{_id: 8, k: 1}").succeeded().json();
+        Document second = restore(good, "--only", "tenants.orders", "--id", "{_id: 8, k: 1}")
+                .succeeded()
+                .json();
 
         assertRefused(unsure, "--id '{\"_id\": 8, \"k\": 1}'");
         assertHolds(db, "orders", "{_id: 7, k: 1}", "{_id: 8, k: 1}", "{_id: 7, k: 11}", "{_id: 8, k: 11}");
@@ -86,14 +90,17 @@ final class OnlyWhatIsNamedIT {
         insert(db, "orders", "{_id: 7, k: 1}", "{_id: 8, k: 1}");
         Snapshot good = db.remember();
         try (ClientSession session = db.restoring().client().startSession()) {
-            for (List<String> update :
-                    List.of(List.of("{_id: 7, k: 1}", "{$set: {k: 11}}"), List.of("{_id: 8, k: 1}", "{$set: {k: 2}}"))) {
+            for (List<String> update : List.of(
+                    List.of("{_id: 7, k: 1}", "{$set: {k: 11}}"), List.of("{_id: 8, k: 1}", "{$set: {k: 2}}"))) {
                 db.collection("orders")
-                        .updateOne(session, BsonDocument.parse(update.getFirst()), BsonDocument.parse(update.getLast()));
+                        .updateOne(
+                                session, BsonDocument.parse(update.getFirst()), BsonDocument.parse(update.getLast()));
             }
         }
 
-        Document done = restore(good, "--only", "moved.orders", "--id", "7", "--id", "8").succeeded().json();
+        Document done = restore(good, "--only", "moved.orders", "--id", "7", "--id", "8")
+                .succeeded()
+                .json();
 
         db.restoring().assertHolds(good);
         undo(done, "--only", "moved.orders", "--id", "7", "--id", "8");
@@ -113,13 +120,18 @@ final class OnlyWhatIsNamedIT {
 
         restore(good, "--only", "odd.orders ", "--only", "odd.*").succeeded();
 
-        assertThat(names).filteredOn(name -> db.collection(name).countDocuments() == 1).containsExactly("orders ", "*");
+        assertThat(names)
+                .filteredOn(name -> db.collection(name).countDocuments() == 1)
+                .containsExactly("orders ", "*");
         assertRefused(restore(good, "--only", "odd.dotted. "), "did not exist");
         assertRefused(restore(good, "--only", "odd.orders", "--as", "odd.orders "), "never overwrites");
         assertThat(restore(good, "--only", "odd.orders \r").status()).isEqualTo(2);
-        assertThat(restore(good, "--only", " odd.dotted.\r", "--dry-run").status()).isEqualTo(2);
-        assertThat(sandbox.cli().json("get", "odd.orders ", "--id", "1", "--time", time)).containsEntry("of", "orders ");
-        assertThat(sandbox.cli().run("history", "odd.orders ", "--id", "1").out()).contains("\"orders \"");
+        assertThat(restore(good, "--only", " odd.dotted.\r", "--dry-run").status())
+                .isEqualTo(2);
+        assertThat(sandbox.cli().json("get", "odd.orders ", "--id", "1", "--time", time))
+                .containsEntry("of", "orders ");
+        assertThat(sandbox.cli().run("history", "odd.orders ", "--id", "1").out())
+                .contains("\"orders \"");
         assertThat(sandbox.cli().json("export", "--only", "odd.*", "--time", time, "--out", out.toString()))
                 .containsEntry("collections", 1);
     }
@@ -131,7 +143,8 @@ final class OnlyWhatIsNamedIT {
         Snapshot good = db.remember();
         db.delete("orders", "{}");
 
-        assertThat(restore(good, "--only", "tidy.orders", "--id", "b ").status()).isEqualTo(2);
+        assertThat(restore(good, "--only", "tidy.orders", "--id", "b ").status())
+                .isEqualTo(2);
         restore(good, "--only", " tidy.orders\r", "--id", "a\r").succeeded();
         assertHolds(db, "orders", "{_id: 'a'}");
         restore(good, "--only", "tidy.*").succeeded();
@@ -147,7 +160,9 @@ final class OnlyWhatIsNamedIT {
         Snapshot good = db.remember();
 
         for (String name : List.of("slip..before", "é".repeat(32) + ".orders", "slip.tmp.agg_out.x")) {
-            assertThat(restore(good, "--only", "slip.orders", "--as", name).status()).as(name).isEqualTo(2);
+            assertThat(restore(good, "--only", "slip.orders", "--as", name).status())
+                    .as(name)
+                    .isEqualTo(2);
         }
         assertRefused(restore(good, "--only", "slip.look", "--as", "slip." + "x".repeat(300)), "shorter --as");
     }

@@ -28,8 +28,8 @@ final class PreflightIT {
 
     @BeforeAll
     static void start() {
-        sandbox = Rewinding.backedUp(
-                LAB.sandbox(ClusterSpec.sharded(2).members(1).testCommands()));
+        sandbox =
+                Rewinding.backedUp(LAB.sandbox(ClusterSpec.sharded(2).members(1).testCommands()));
     }
 
     @Test
@@ -122,7 +122,9 @@ final class PreflightIT {
         Snapshot good = db.remember();
         CompletableFuture<Void> resharding = CompletableFuture.runAsync(
                 () -> db.admin("{reshardCollection: 'resharding.orders', key: {j: 1}, numInitialChunks: 1}"));
-        Await.until("the resharding", () -> !db.restoring().config("reshardingOperations").isEmpty());
+        Await.until(
+                "the resharding",
+                () -> !db.restoring().config("reshardingOperations").isEmpty());
 
         try {
             assertRefused(restore(good), "reshardCollection on resharding.orders", "abortReshardCollection");
@@ -140,8 +142,8 @@ final class PreflightIT {
         db.insert("orders", 3, _ -> "{}");
         Snapshot good = db.remember();
 
-        try (Held _ = Held.at(
-                shard(), "hangBeforeCloningData", () -> db.admin("{movePrimary: 'moving', to: 'shard1'}"))) {
+        try (Held _ =
+                Held.at(shard(), "hangBeforeCloningData", () -> db.admin("{movePrimary: 'moving', to: 'shard1'}"))) {
             assertRefused(restore(good, "--only", "moving.orders", "--method", "load"), "movePrimary on moving");
         }
     }

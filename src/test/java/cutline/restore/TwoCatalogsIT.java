@@ -1,13 +1,12 @@
 package cutline.restore;
 
-import com.google.common.collect.Iterables;
-import java.util.Collections;
-import com.google.common.hash.Hashing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.collect.Sets;
+import com.google.common.hash.Hashing;
 import cutline.kit.Lab;
 import cutline.lab.judge.Contents;
 import cutline.lab.judge.Snapshot;
@@ -16,6 +15,7 @@ import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.ReplicaSet;
 import cutline.lab.sandbox.Sandbox;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,20 +57,28 @@ final class TwoCatalogsIT {
     /** {@code as} is a new name for the one entry of {@code only}. */
     private record Part(List<String> only, @Nullable String as) {
         boolean covers(String namespace) {
-            return only.isEmpty() || (as == null ? only : List.of(as)).stream().anyMatch(entry -> isIn(entry, namespace));
+            return only.isEmpty()
+                    || (as == null ? only : List.of(as)).stream().anyMatch(entry -> isIn(entry, namespace));
         }
 
         String[] options() {
-            return Stream.concat(only.stream().map("--only="::concat), Stream.ofNullable(as).map("--as="::concat))
+            return Stream.concat(
+                            only.stream().map("--only="::concat),
+                            Stream.ofNullable(as).map("--as="::concat))
                     .toArray(String[]::new);
         }
 
         /** What {@code live} should be once this part of {@code source} is back. */
         Snapshot restored(Snapshot live, Snapshot source) {
-            Map<String, Contents> all = new HashMap<>(live.only(name -> !covers(name)).namespaces());
+            Map<String, Contents> all =
+                    new HashMap<>(live.only(name -> !covers(name)).namespaces());
             source.namespaces().forEach((name, contents) -> {
                 if (as == null ? covers(name) : isIn(only.getFirst(), name)) {
-                    all.put(as == null ? name : as + name.substring(only.getFirst().length()), contents);
+                    all.put(
+                            as == null
+                                    ? name
+                                    : as + name.substring(only.getFirst().length()),
+                            contents);
                 }
             });
             return new Snapshot(live.time(), all);
@@ -145,7 +153,8 @@ final class TwoCatalogsIT {
     private List<String> someNames(Snapshot source, int count) {
         List<String> names = DATABASES.stream()
                 .flatMap(db -> DrawnCatalog.NAMES.stream().map(name -> db + "." + name))
-                .filter(name -> source.namespaces().containsKey(name) || (!name.matches(".*[ *]") && random.nextInt(8) == 0))
+                .filter(name ->
+                        source.namespaces().containsKey(name) || (!name.matches(".*[ *]") && random.nextInt(8) == 0))
                 .collect(Collectors.toCollection(ArrayList::new));
         Collections.shuffle(names, random);
         return names.subList(0, count);
@@ -183,21 +192,30 @@ final class TwoCatalogsIT {
 
     private static void assertPlanWasTrue(Document plan, Part part, Snapshot before, Snapshot after) {
         List<Document> lines = plan.getList("collections", Document.class);
-        Set<String> changed = Sets.union(before.namespaces().keySet(), after.namespaces().keySet()).stream()
-                .filter(name -> !before.only(name::equals).differencesTo(after.only(name::equals)).isEmpty())
+        Set<String> changed = Sets.union(
+                        before.namespaces().keySet(), after.namespaces().keySet())
+                .stream()
+                .filter(name -> !before.only(name::equals)
+                        .differencesTo(after.only(name::equals))
+                        .isEmpty())
                 .map(TwoCatalogsIT::visible)
                 .collect(Collectors.toSet());
-        assertThat(lines).as(plan.toJson()).map(line -> line.getString("name")).containsAll(changed).allMatch(part::covers);
+        assertThat(lines)
+                .as(plan.toJson())
+                .map(line -> line.getString("name"))
+                .containsAll(changed)
+                .allMatch(part::covers);
 
         // A collection that is renamed back loses its name too.
-        Set<String> gone = new TreeSet<>(Sets.difference(before.namespaces().keySet(), after.namespaces().keySet()));
+        Set<String> gone = new TreeSet<>(
+                Sets.difference(before.namespaces().keySet(), after.namespaces().keySet()));
         gone.removeIf(name -> name.contains(BUCKETS));
         assertThat(lines)
                 .as(plan.toJson())
                 .filteredOn(line -> List.of("drop", "rename").contains(line.getString("action")))
                 .map(line -> line.getString("name"))
                 .containsAll(gone)
-.isSubsetOf(changed);
+                .isSubsetOf(changed);
     }
 
     /** The server lists a view that is in a cycle, or among other collations, and fails only when it is read. */
@@ -205,7 +223,9 @@ final class TwoCatalogsIT {
         listed().forEach((name, entry) -> {
             if (entry.getString("type").getValue().equals("view")) {
                 int dot = name.indexOf('.');
-                Menagerie.collection(cluster.client(), name.substring(0, dot), name.substring(dot + 1)).find().first();
+                Menagerie.collection(cluster.client(), name.substring(0, dot), name.substring(dot + 1))
+                        .find()
+                        .first();
             }
         });
     }
@@ -222,7 +242,8 @@ final class TwoCatalogsIT {
             cluster.client()
                     .getDatabase(db)
                     .listCollections(BsonDocument.class)
-                    .forEach(entry -> entries.put(db + "." + entry.getString("name").getValue(), entry));
+                    .forEach(entry ->
+                            entries.put(db + "." + entry.getString("name").getValue(), entry));
         }
         return entries;
     }

@@ -1,9 +1,5 @@
 package cutline.restore.documents;
 
-import cutline.past.CollectionAt;
-import cutline.past.ClusterAt;
-import cutline.restore.steps.UndoPoint;
-import org.jspecify.annotations.Nullable;
 import com.mongodb.client.ClientSession;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
@@ -11,6 +7,8 @@ import cutline.base.Refused;
 import cutline.bson.Fields;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Server;
+import cutline.past.ClusterAt;
+import cutline.past.CollectionAt;
 import cutline.restore.plan.Blueprint;
 import cutline.restore.plan.Name;
 import cutline.restore.plan.Planned;
@@ -19,6 +17,7 @@ import cutline.restore.steps.Crew;
 import cutline.restore.steps.Route;
 import cutline.restore.steps.Shift;
 import cutline.restore.steps.Swap;
+import cutline.restore.steps.UndoPoint;
 import cutline.restore.target.Assignment;
 import cutline.restore.target.Endpoint;
 import cutline.restore.target.Expiry;
@@ -30,6 +29,7 @@ import java.util.List;
 import java.util.UUID;
 import org.bson.BsonDocument;
 import org.bson.RawBsonDocument;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces a few documents in one transaction, so the cluster is never in a mixed state. The transaction also uses up

@@ -40,7 +40,12 @@ final class Exchange {
     private final Set<BsonDocument> undo = new LinkedHashSet<>();
 
     /** {@code log} waits for the cluster's own store to reach the present, if it ever will. */
-    Exchange(Hosts hosts, ClusterAt past, CollectionAt collection, List<BsonDocument> asked, Supplier<Optional<ArchiveView>> log) {
+    Exchange(
+            Hosts hosts,
+            ClusterAt past,
+            CollectionAt collection,
+            List<BsonDocument> asked,
+            Supplier<Optional<ArchiveView>> log) {
         this.past = past;
         this.collection = collection;
         this.log = log;
@@ -101,7 +106,8 @@ final class Exchange {
             undo.add(key.fields());
         } else {
             own.forEach(document -> undo.add(DocumentKey.of(document, eitherKey).fields()));
-            wanted.ifPresent(document -> undo.add(DocumentKey.of(decode(document), eitherKey).fields()));
+            wanted.ifPresent(document ->
+                    undo.add(DocumentKey.of(decode(document), eitherKey).fields()));
         }
     }
 

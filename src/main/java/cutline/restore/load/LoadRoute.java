@@ -1,15 +1,15 @@
 package cutline.restore.load;
 
-import cutline.restore.steps.UndoPoint;
-import cutline.restore.preflight.Preflight;
 import com.google.common.collect.Maps;
 import cutline.base.ClusterTime;
 import cutline.restore.plan.Name;
 import cutline.restore.plan.Scope;
+import cutline.restore.preflight.Preflight;
 import cutline.restore.steps.Crew;
 import cutline.restore.steps.Route;
 import cutline.restore.steps.Shift;
 import cutline.restore.steps.Swap;
+import cutline.restore.steps.UndoPoint;
 import cutline.restore.target.Assignment;
 import cutline.restore.target.FinalCheck;
 import cutline.restore.target.Furnishing;

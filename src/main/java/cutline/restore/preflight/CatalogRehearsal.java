@@ -67,14 +67,16 @@ final class CatalogRehearsal {
     }
 
     void indexes(Planned collection, List<BsonDocument> specs) {
-        BsonDocument options = Creatable.options(collection.source().options(), Release.of(hosts.leading().server()));
+        BsonDocument options = Creatable.options(
+                collection.source().options(), Release.of(hosts.leading().server()));
         // A cap has no bearing on indexes, and some capped collections can be made only by conversion.
         options.keySet().removeAll(List.of("capped", "size", "max"));
         if (tried.add(List.of(options, specs))) {
             rehearse(collection.name().visible(), options, scratch -> {
                 Name stored = collection.name().holdsBuckets() ? scratch.buckets() : scratch;
                 Endpoint home = hosts.homeOf(scratch.db());
-                UUID uuid = Objects.requireNonNull(Catalog.read(home, scratch.db()::equals).collections().get(stored));
+                UUID uuid = Objects.requireNonNull(
+                        Catalog.read(home, scratch.db()::equals).collections().get(stored));
                 new Indexes(home, stored, uuid).build(specs);
             });
         }

@@ -1,5 +1,6 @@
 package cutline.restore.preflight;
 
+import cutline.base.Clock;
 import cutline.base.Parallel;
 import cutline.mongo.Access;
 import cutline.restore.plan.Blueprint;
@@ -9,7 +10,6 @@ import cutline.restore.steps.Crew;
 import cutline.restore.target.Assignment;
 import cutline.restore.target.Catalog;
 import cutline.restore.target.Hosts;
-import cutline.base.Clock;
 import java.time.Duration;
 import java.util.List;
 import org.bson.BsonDocument;
@@ -87,10 +87,11 @@ public final class Preflight {
     }
 
     private void awaitRunning(Crew crew, Duration patience) {
-        new RunningOperations(hosts, hosts.dataGroups(), job.request()).awaitEnd(job.site().clock(), patience, running -> {
-            job.hold().note("waiting for " + running);
-            crew.check();
-        });
+        new RunningOperations(hosts, hosts.dataGroups(), job.request())
+                .awaitEnd(job.site().clock(), patience, running -> {
+                    job.hold().note("waiting for " + running);
+                    crew.check();
+                });
     }
 
     private static Access level(Request request) {

@@ -96,7 +96,10 @@ final class Privileges {
             return met.contains(BUCKETS);
         }
         String collection = part(resource, COLLECTION);
-        return !part(resource, "db").isEmpty() || collection.isEmpty() || !collection.startsWith("system.") || met.contains(collection);
+        return !part(resource, "db").isEmpty()
+                || collection.isEmpty()
+                || !collection.startsWith("system.")
+                || met.contains(collection);
     }
 
     /** An empty name stands for any, but not for a system collection, nor for the {@code config} or {@code local} database. */
@@ -118,7 +121,8 @@ final class Privileges {
         }
         return !name.startsWith("system.")
                 && (part(held, "db").equals(db)
-                        || (part(held, "db").isEmpty() && !Set.of(Server.CONFIG, "local").contains(db)));
+                        || (part(held, "db").isEmpty()
+                                && !Set.of(Server.CONFIG, "local").contains(db)));
     }
 
     private static String part(BsonDocument resource, String field) {
@@ -126,6 +130,7 @@ final class Privileges {
     }
 
     private static Stream<String> actions(BsonDocument privilege) {
-        return privilege.getArray(ACTIONS).stream().map(action -> action.asString().getValue());
+        return privilege.getArray(ACTIONS).stream()
+                .map(action -> action.asString().getValue());
     }
 }

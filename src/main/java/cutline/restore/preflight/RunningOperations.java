@@ -48,7 +48,8 @@ record RunningOperations(Hosts hosts, List<Endpoint> servers, Request request) {
      */
     private record Running(String command, String on, boolean coordinated) {
         String describe() {
-            return command + " on " + (Scope.namesDatabase(on) ? on : Name.parse(on).visible())
+            return command + " on "
+                    + (Scope.namesDatabase(on) ? on : Name.parse(on).visible())
                     + (HOW_TO_STOP.containsKey(command) ? " (" + HOW_TO_STOP.get(command) + " stops it)" : "");
         }
     }
@@ -61,7 +62,8 @@ record RunningOperations(Hosts hosts, List<Endpoint> servers, Request request) {
         Duration start = clock.uptime();
         for (Set<String> left = inTheWay(); !left.isEmpty(); left.retainAll(inTheWay())) {
             if (clock.since(start).compareTo(patience) > 0) {
-                throw new Refused("the cluster is running " + Units.some(left) + "; let that finish or stop it, and restore again");
+                throw new Refused("the cluster is running " + Units.some(left)
+                        + "; let that finish or stop it, and restore again");
             }
             waitingFor.accept(Units.some(left));
             clock.sleep(POLL);
@@ -125,7 +127,8 @@ record RunningOperations(Hosts hosts, List<Endpoint> servers, Request request) {
         BsonDocument command = operation.getDocument("command", new BsonDocument());
         String thread = operation.isString("desc") ? Fields.text(operation, "desc") : "";
         if (thread.endsWith(COORDINATOR)) {
-            String name = Character.toLowerCase(thread.charAt(0)) + thread.substring(1).replace(COORDINATOR, "");
+            String name = Character.toLowerCase(thread.charAt(0))
+                    + thread.substring(1).replace(COORDINATOR, "");
             Stream<String> renamedTo = command.isString("to") ? Stream.of(Fields.text(command, "to")) : Stream.of();
             return Stream.concat(Stream.of(namespace), renamedTo).map(on -> new Running(name, on, true));
         }

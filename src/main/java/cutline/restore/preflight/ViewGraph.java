@@ -56,9 +56,11 @@ final class ViewGraph {
         Map<Name, BsonDocument> restored = new TreeMap<>(changedViews(blueprint, live));
         blueprint.collections().stream()
                 .filter(collection -> collection.source().isTimeSeries())
-                .forEach(series -> restored.put(series.name().visible(), series.source().options()));
+                .forEach(series ->
+                        restored.put(series.name().visible(), series.source().options()));
         Map<Name, BsonDocument> all = new TreeMap<>(Maps.filterKeys(
-                live, name -> !blueprint.scope().covers(name) || blueprint.views().containsKey(name)));
+                live,
+                name -> !blueprint.scope().covers(name) || blueprint.views().containsKey(name)));
         all.putAll(restored);
         new ViewGraph(all).requireValid(restored.keySet());
     }
@@ -76,7 +78,8 @@ final class ViewGraph {
             depth(view, new ArrayList<>());
             for (Name source : reads.successors(view)) {
                 if (!sameCollation(view, source)) {
-                    throw refusal("the view " + view + " would read from " + source + ", which would have another collation");
+                    throw refusal(
+                            "the view " + view + " would read from " + source + ", which would have another collation");
                 }
             }
         }

@@ -1,7 +1,5 @@
 package cutline.restore.rewind;
 
-import cutline.restore.steps.UndoPoint;
-import cutline.restore.preflight.Preflight;
 import com.google.common.collect.Maps;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
@@ -10,6 +8,7 @@ import cutline.control.Operation;
 import cutline.restore.load.Guard;
 import cutline.restore.plan.Name;
 import cutline.restore.plan.Scope;
+import cutline.restore.preflight.Preflight;
 import cutline.restore.steps.Crew;
 import cutline.restore.steps.Orders;
 import cutline.restore.steps.Orders.Order;
@@ -17,6 +16,7 @@ import cutline.restore.steps.Route;
 import cutline.restore.steps.Shift;
 import cutline.restore.steps.Swap;
 import cutline.restore.steps.Switch;
+import cutline.restore.steps.UndoPoint;
 import cutline.restore.target.Assignment;
 import cutline.restore.target.FinalCheck;
 import cutline.restore.target.Furnishing;

@@ -30,7 +30,8 @@ public record UndoPoint(ClusterTime time, Scope scope, List<BsonDocument> ids) {
         Rows<UndoPoint> rows = rows(control);
         rows.put(time.toString(), this);
         rows.list().stream()
-                .sorted(Comparator.comparing((Row<UndoPoint> row) -> row.value().time()).reversed())
+                .sorted(Comparator.comparing((Row<UndoPoint> row) -> row.value().time())
+                        .reversed())
                 .skip(MOST_KEPT)
                 .forEach(rows.table()::delete);
     }
