@@ -1,5 +1,9 @@
 package cutline.agent;
 
+import org.bson.BsonDocument;
+import cutline.job.Faults;
+import cutline.mongo.Server;
+import cutline.base.TemporaryFolder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoCommandException;
@@ -31,26 +35,39 @@ public final class Agent implements AutoCloseable {
     private static final Duration RETRY = Duration.ofMillis(500);
     private static final Duration TIME_TO_HAND_OVER = Duration.ofSeconds(8);
 
-    private final ConnectionString node;
-    private final Path stateDir;
-    private final String version;
+    /** What the agent was started with. */
+    record Setup(ConnectionString node, Path stateDir, String version) {
+        String address() {
+            return node.getHosts().getFirst();
+        }
+
+        /** On a connection of its own. */
+        void logIn() {
+            if (node.getCredential() != null) {
+                try (Connector fresh = new Connector(node)) {
+                    fresh.direct(address()).run(Server.ADMIN, Server.command("ping"));
+                }
+            }
+        }
+    }
+
+    private final Setup setup;
     private final Clock clock = new SystemClock();
     private final Map<StoreAddress, Archive> archives = new ConcurrentHashMap<>();
     private final CountDownLatch stopped = new CountDownLatch(1);
     private volatile @Nullable Thread thread;
     private volatile @Nullable Posting posting;
-    private String waitingFor = "";
+    private volatile String waitingFor = "its member";
 
     public Agent(ConnectionString node, Path stateDir, String version) {
-        this.node = node;
-        this.stateDir = stateDir;
-        this.version = version;
+        this.setup = new Setup(node, stateDir, version);
     }
 
     /** Returns once {@link #close} is called. */
     public void run() {
         thread = Thread.currentThread();
-        try (Connector connector = new Connector(node)) {
+        TemporaryFolder.prefer(setup.stateDir().resolve("tmp"));
+        try (Connector connector = new Connector(setup.node())) {
             while (true) {
                 Optional<Posting> found = findGroup(connector);
                 if (found.isPresent()) {
@@ -70,6 +87,11 @@ public final class Agent implements AutoCloseable {
         return Optional.ofNullable(posting).map(Posting::state);
     }
 
+    /** Why {@link #state} is empty. */
+    public String whyNoGroup() {
+        return "the agent is waiting for " + waitingFor;
+    }
+
     /** Releases every lease, so that peers take over at once. */
     @Override
     public void close() {
@@ -85,7 +107,7 @@ public final class Agent implements AutoCloseable {
     private void serve(Posting found) throws InterruptedException {
         posting = found;
         try (found) {
-            found.serve(version);
+            found.serve();
         } finally {
             posting = null;
         }
@@ -93,7 +115,11 @@ public final class Agent implements AutoCloseable {
 
     private Optional<Posting> findGroup(Connector connector) {
         try {
-            Member member = Member.at(connector, node.getHosts().getFirst());
+            BsonDocument hello = connector.direct(setup.address()).run(Server.ADMIN, Server.command("hello"));
+            if (hello.containsKey("arbiterOnly")) {
+                throw new Refused(setup.address() + " is an arbiter, which holds no data and needs no agent");
+            }
+            Member member = Member.at(connector, setup.address());
             Optional<Member.Place> place = member.locate();
             if (place.isEmpty()) {
                 waitFor("this shard to be added to a cluster");
@@ -101,16 +127,16 @@ public final class Agent implements AutoCloseable {
             return place.map(found -> {
                 LOG.info(
                         "standing beside {} in {}", member.host(), found.group().name());
-                return new Posting(member, found, this::archive, stateDir, clock);
+                return new Posting(member, found, this::archive, setup, clock);
             });
         } catch (MongoException e) {
             if (e.getCode() == ErrorCodes.COMMAND_NOT_FOUND
                     || e.getCode() == ErrorCodes.NO_REPLICATION_ENABLED
                     || isFromRouter(e)) {
-                throw new Refused(node.getHosts().getFirst() + " is not a replica set member; an agent stands beside"
+                throw new Refused(setup.address() + " is not a replica set member; an agent stands beside"
                         + " each mongod of a shard or of the config group, and not beside a mongos");
             }
-            waitFor("the member: " + e.getMessage());
+            waitFor("its member: " + Faults.describe(e));
             return Optional.empty();
         }
     }

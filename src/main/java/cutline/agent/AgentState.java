@@ -1,5 +1,6 @@
 package cutline.agent;
 
+import cutline.control.AgentInfo;
 import cutline.control.Board;
 import cutline.control.Lease;
 import cutline.job.Site;
@@ -11,14 +12,13 @@ import org.jspecify.annotations.Nullable;
  * What an agent knows of itself. Taking it asks no server.
  *
  * @param member null if the member does not answer
- * @param standingBack why the agent takes no work, if it does not
  * @param inContact whether its last read of the control tables succeeded
  * @param held the leases that it holds, as it last wrote them
  */
 public record AgentState(
         Site site,
         @Nullable MemberStatus member,
-        @Nullable String standingBack,
+        AgentInfo.Abilities abilities,
         boolean inContact,
         Board board,
         List<Lease> held) {}

@@ -1,5 +1,6 @@
 package cutline.agent;
 
+import com.google.common.collect.Comparators;
 import cutline.backup.Reimage;
 import cutline.backup.Ticks;
 import cutline.control.AgentInfo;
@@ -21,43 +22,43 @@ import org.slf4j.LoggerFactory;
 
 /** The periodic work that needs no lease, because any number of agents may do it at once. */
 final class Chores implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(Chores.class);
-    private static final int THREADS = 4;
+    /** Enough that the chores which wait for a dead store leave threads for the heartbeat and the write block. */
+    private static final int THREADS = 8;
     private static final Duration OFTEN = Duration.ofMillis(500);
     private static final Duration SOMETIMES = Duration.ofSeconds(5);
     private static final Duration RARELY = Duration.ofHours(1);
 
     private final Site site;
-    private final Fitness fitness;
+    private final Lapses lapses;
     private final Seats seats;
     private final StateFolder state;
     private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(
             THREADS, Thread.ofPlatform().daemon().name("chore-", 0).factory());
     private @Nullable StoreAddress remembered;
-    private @Nullable Row<AgentInfo> lastBeat;
 
-    Chores(Site site, Fitness fitness, Seats seats, StateFolder state) {
+    Chores(Site site, Lapses lapses, Seats seats, StateFolder state) {
         this.site = site;
-        this.fitness = fitness;
+        this.lapses = lapses;
         this.seats = seats;
         this.state = state;
     }
 
-    void start(BoardReader reader, Enrolment enrolment, String version) {
+    void start(BoardReader reader, Enrolment enrolment, Readiness readiness, Heartbeat heartbeat) {
         Reimage reimage = new Reimage(site.group(), site.control(), site.clock());
-        every(AgentInfo.HEARTBEAT, () -> heartbeat(version));
-        every(OFTEN, enrolment::checkIfDue);
-        every(OFTEN, this::meetStore);
-        every(SOMETIMES, new Lookout(site, reader, state)::look);
-        every(SOMETIMES, this::deleteEndedLeases);
-        every(SOMETIMES, () -> reimage(reimage));
+        every(OFTEN, "send its heartbeat", heartbeat::sendIfDue);
+        every(OFTEN, "check itself", readiness::proveIfDue);
+        every(OFTEN, "look up its shard", enrolment::checkIfDue);
+        every(OFTEN, "use its state folder", this::rememberStore);
+        every(SOMETIMES, "watch the running backup", new Lookout(site, reader, state)::look);
+        every(SOMETIMES, "delete ended leases", this::deleteEndedLeases);
+        every(SOMETIMES, "start a new image", () -> reimage(reimage));
         if (site.group().leads()) {
             Ticks ticks = new Ticks(site.control(), site.member().host());
-            every(OFTEN, () -> tick(ticks));
+            every(OFTEN, "start scheduled backups", () -> tick(ticks));
             Restores restores = new Restores(site.cluster(), site.archives(), site.clock());
-            every(SOMETIMES, restores::repair);
-            every(RARELY, restores::unpinEnded);
-            every(RARELY, site.control().operations()::forgetOldResults);
+            every(SOMETIMES, "tidy up after a restore", restores::repair);
+            every(RARELY, "free what restores kept", restores::unpinEnded);
+            every(RARELY, "forget old results", site.control().operations()::forgetOldResults);
         }
     }
 
@@ -66,28 +67,10 @@ final class Chores implements AutoCloseable {
         timer.shutdownNow();
     }
 
-    private void heartbeat(String version) {
-        Optional<MemberStatus> status = fitness.status();
-        String host = site.member().host();
-        lastBeat = site.control()
-                .agents()
-                .put(
-                        host,
-                        new AgentInfo(
-                                host,
-                                site.group(),
-                                status.map(MemberStatus::state).orElse("UNREACHABLE"),
-                                status.map(MemberStatus::lag).orElse(Duration.ZERO),
-                                version),
-                        lastBeat);
-    }
-
-    /** The first request through the SDK takes a second, which the first job should not have to wait for. */
-    private void meetStore() {
+    private void rememberStore() {
         site.board().get().store().filter(store -> !store.equals(remembered)).ifPresent(store -> {
             state.remember(store);
             remembered = store;
-            site.archive(store).ledger().read();
         });
     }
 
@@ -112,18 +95,17 @@ final class Chores implements AutoCloseable {
                 .forEach(site.control().leases()::delete);
     }
 
+    /** {@code task} completes the words "cannot ...". */
+    private void every(Duration period, String task, Runnable chore) {
+        schedule(Duration.ZERO, period, task, chore);
+    }
+
     @SuppressWarnings("FutureReturnValueIgnored") // The task catches its own errors.
-    private void every(Duration period, Runnable chore) {
-        timer.scheduleWithFixedDelay(
-                () -> {
-                    try {
-                        chore.run();
-                    } catch (RuntimeException e) {
-                        LOG.debug("a chore will be tried again", e);
-                    }
-                },
-                0,
-                period.toMillis(),
-                TimeUnit.MILLISECONDS);
+    private void schedule(Duration delay, Duration period, String task, Runnable chore) {
+        Runnable once = () -> {
+            Duration next = lapses.attempt(task, chore) ? period : Comparators.min(period, SOMETIMES);
+            schedule(next, period, task, chore);
+        };
+        timer.schedule(once, delay.toMillis(), TimeUnit.MILLISECONDS);
     }
 }

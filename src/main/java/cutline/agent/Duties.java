@@ -1,5 +1,12 @@
 package cutline.agent;
 
+import java.util.Arrays;
+import cutline.backup.BackupRequest;
+import java.util.List;
+import cutline.control.LiveAgents;
+import cutline.base.NewerRelease;
+import cutline.restore.plan.Request;
+import java.util.stream.Stream;
 import cutline.archive.Archive;
 import cutline.archive.Group;
 import cutline.backup.BackupJob;
@@ -21,7 +28,12 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The jobs that a group should be running, given what the control tables say. */
-record Duties(Site site, BooleanSupplier inCluster) {
+public record Duties(Site site, BooleanSupplier inCluster) {
+    /** What the heartbeat advertises. A command checks it before it starts an operation. */
+    static final List<String> SUPPORTED = Stream.concat(
+                    Stream.of("backup"), Arrays.stream(Request.Method.values()).map(Duties::feature))
+            .toList();
+
     /**
      * @param store a standing job starts afresh when this changes
      */
@@ -47,7 +59,7 @@ record Duties(Site site, BooleanSupplier inCluster) {
                     () -> new CompactionJob(site, settings));
         }
         Operation operation = board.operation();
-        if (operation == null || !inCluster.getAsBoolean()) {
+        if (operation == null || !inCluster.getAsBoolean() || !understands(operation)) {
             return duties;
         }
         if (operation.kind() == Operation.Kind.BACKUP && settings != null) {
@@ -58,6 +70,25 @@ record Duties(Site site, BooleanSupplier inCluster) {
             duties.put(new Duty(operation.id(), null, needs), () -> new RestoreJob(site, operation));
         }
         return duties;
+    }
+
+    /** Throws {@link NewerRelease} for an operation that this release cannot do. */
+    public static void requireUnderstood(Operation operation) {
+        Class<? extends Record> request = operation.kind() == Operation.Kind.BACKUP ? BackupRequest.class : Request.class;
+        operation.requestAs(request);
+    }
+
+    private static String feature(Request.Method method) {
+        return LiveAgents.restoreBy(method.name());
+    }
+
+    private static boolean understands(Operation operation) {
+        try {
+            requireUnderstood(operation);
+            return true;
+        } catch (NewerRelease leftToNewerAgents) {
+            return false;
+        }
     }
 
     private Job backup(Operation operation, Archive archive) {

@@ -1,5 +1,7 @@
 package cutline.agent;
 
+import cutline.job.Faults;
+import com.mongodb.MongoSecurityException;
 import com.mongodb.MongoException;
 import cutline.base.Clock;
 import cutline.mongo.Member;
@@ -18,9 +20,12 @@ final class Fitness {
     private static final Duration SECOND_CHOICE_WAITS = Duration.ofMillis(400);
     private static final Duration WAIT_PER_SECOND_BEHIND = Duration.ofMillis(100);
 
+    private static final String NO_ANSWER = "its member does not answer";
+
     private final Member member;
     private final Clock clock;
     private volatile @Nullable MemberStatus status;
+    private volatile String silence = NO_ANSWER;
     private Duration lastFit;
 
     Fitness(Member member, Clock clock) {
@@ -35,6 +40,7 @@ final class Fitness {
         try {
             status = member.status();
         } catch (MongoException e) {
+            silence = e instanceof MongoSecurityException ? Faults.describe(e) : NO_ANSWER;
             status = null;
         }
         if (problem().isEmpty()) {
@@ -48,15 +54,25 @@ final class Fitness {
     }
 
     Optional<String> problem() {
+        return setting().or(this::trouble);
+    }
+
+    /** The setting for which the member never gets work. */
+    Optional<String> setting() {
+        return status().flatMap(now -> now.unlikeItsGroup(now.host())).map(why -> "its member " + why);
+    }
+
+    /** What keeps work from a member that could have it. */
+    Optional<String> trouble() {
         MemberStatus now = status;
         if (now == null) {
-            return Optional.of("its member does not answer");
+            return Optional.of(silence);
         }
         if (!now.isReadable()) {
             return Optional.of("its member is in state " + now.state());
         }
         if (now.majorityApplied() == null) {
-            return Optional.of("its member cannot reach a majority of its group");
+            return Optional.of("its member cannot reach a majority of its group that holds data");
         }
         return now.behindMajority().compareTo(TOO_FAR_BEHIND) >= 0
                 ? Optional.of("its member is " + now.behindMajority().toSeconds() + " s behind its peers")

@@ -1,5 +1,7 @@
 package cutline.agent;
 
+import cutline.control.LiveAgents;
+import cutline.mongo.MemberStatus;
 import com.mongodb.MongoException;
 import cutline.archive.Archive;
 import cutline.archive.Group;
@@ -81,25 +83,21 @@ final class Lookout {
 
     private Optional<String> trouble(Server primary, Predicate<Group> group) {
         return missingPrimary(primary)
-                .or(() -> missingAgents(site.control().agents().list(), group));
+.or(() -> LiveAgents.of(site.control()).in(group).whyNoneWorks());
     }
 
+    /** An arbiter's vote keeps a primary that can commit nothing. */
     private static Optional<String> missingPrimary(Server group) {
         try {
-            if (group.run(Server.ADMIN, Server.command("hello"), PROBE)
-                    .getBoolean("isWritablePrimary")
-                    .getValue()) {
-                return Optional.empty();
+            MemberStatus status = MemberStatus.of(group, PROBE);
+            if (!status.isPrimary()) {
+                return Optional.of("has no primary");
             }
+            return status.majorityApplied() == null
+                    ? Optional.of("has no primary that reaches a majority of members with data")
+                    : Optional.empty();
         } catch (MongoException e) {
             return Optional.of("has no primary that answers");
         }
-        return Optional.of("has no primary");
-    }
-
-    private static Optional<String> missingAgents(List<Row<AgentInfo>> agents, Predicate<Group> group) {
-        boolean alive = agents.stream()
-                .anyMatch(row -> group.test(row.value().group()) && row.age().compareTo(AgentInfo.MISSING_AFTER) < 0);
-        return alive ? Optional.empty() : Optional.of("has no running agent");
     }
 }

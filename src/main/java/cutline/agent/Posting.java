@@ -1,5 +1,7 @@
 package cutline.agent;
 
+import cutline.control.Operation;
+import java.util.Optional;
 import com.mongodb.MongoException;
 import cutline.archive.Archive;
 import cutline.base.Clock;
@@ -28,42 +30,55 @@ final class Posting implements AutoCloseable {
     private final Fitness fitness;
     private final Seats seats;
     private final Enrolment enrolment;
+    private final Readiness readiness;
+    private final Lapses lapses;
+    private final Heartbeat heartbeat;
     private final Chores chores;
     private final Thread doorbell;
     private boolean identityInDoubt;
+    private boolean moved;
+    private boolean claiming;
 
-    Posting(Member member, Member.Place place, Function<StoreAddress, Archive> archives, Path stateDir, Clock clock) {
+    Posting(Member member, Member.Place place, Function<StoreAddress, Archive> archives, Agent.Setup setup, Clock clock) {
         this.reader = new BoardReader(place.cluster().control(), place.group(), clock);
         this.site = new Site(member, place, archives, reader::board, clock);
         this.fitness = new Fitness(member, clock);
-        this.seats = new Seats(site, fitness, reader, rings::release);
+        this.readiness = new Readiness(site, setup::logIn, rings::release);
+        this.lapses = new Lapses(clock);
+        this.heartbeat = new Heartbeat(site, fitness, readiness, lapses, setup.version());
+        this.seats = new Seats(site, fitness, readiness::obstacleTo, reader, this::turnEnded);
         this.enrolment = new Enrolment(site, rings::release);
         this.chores = new Chores(
-                site, fitness, seats, new StateFolder(stateDir, place.group().id()));
+                site, lapses, seats, new StateFolder(setup.stateDir(), place.group().id()));
         this.doorbell = Thread.ofPlatform().daemon().name("doorbell").unstarted(this::listen);
     }
 
-    void serve(String version) throws InterruptedException {
+    void serve() throws InterruptedException {
         fitness.probe();
-        chores.start(reader, enrolment, version);
+        chores.start(reader, enrolment, readiness, heartbeat);
         doorbell.start();
         Duties duties = new Duties(site, enrolment);
         while (true) {
-            boolean claiming = false;
-            try {
-                identityInDoubt |= fitness.probe();
-                if (identityInDoubt && fitness.problem().isEmpty() && hasMoved()) {
-                    return;
-                }
-                reader.readIfDue();
-                claiming = enrolment.isKnown() && seats.fill(duties.on(reader.board()));
-            } catch (MongoException e) {
-                LOG.debug("the agent's step will be tried again", e);
+            claiming = false;
+            lapses.attempt("take work", () -> step(duties));
+            if (moved) {
+                return;
             }
+            Operation operation = reader.board().operation();
+            lapses.attempt("take part", () -> Optional.ofNullable(operation).ifPresent(Duties::requireUnderstood));
             if (rings.tryAcquire((claiming ? CLAIMING_STEP : IDLE_STEP).toMillis(), TimeUnit.MILLISECONDS)) {
                 rings.drainPermits();
                 reader.markStale();
             }
+        }
+    }
+
+    private void step(Duties duties) {
+        identityInDoubt |= fitness.probe();
+        moved = identityInDoubt && fitness.problem().isEmpty() && hasMoved();
+        if (!moved) {
+            reader.readIfDue();
+            claiming = enrolment.isKnown() && seats.fill(duties.on(reader.board()));
         }
     }
 
@@ -72,7 +87,7 @@ final class Posting implements AutoCloseable {
         return new AgentState(
                 site,
                 fitness.status().orElse(null),
-                fitness.problem().orElse(null),
+                heartbeat.abilities(),
                 reader.isInContact(),
                 board,
                 seats.leases());
@@ -83,6 +98,12 @@ final class Posting implements AutoCloseable {
         doorbell.interrupt();
         chores.close();
         seats.handOver("the agent is stopping");
+    }
+
+    /** What ended the turn may be a fault of this agent's own. */
+    private void turnEnded() {
+        readiness.doubt();
+        rings.release();
     }
 
     private boolean hasMoved() {

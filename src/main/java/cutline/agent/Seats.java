@@ -1,5 +1,8 @@
 package cutline.agent;
 
+import java.util.function.Function;
+import cutline.job.NoProgress;
+import cutline.control.Operation;
 import cutline.agent.Duties.Duty;
 import cutline.agent.Duties.Needs;
 import cutline.base.Parallel;
@@ -28,17 +31,21 @@ final class Seats {
     /** The log must keep up, so other work goes beside another member. That is the same one each time, and so is warm. */
     private static final Duration WAIT_FOR_HOLDING_LOG = Duration.ofMillis(200);
 
+    private static final Duration DESERTED_AFTER = Duration.ofSeconds(45);
     private static final int RUN_ID_DIGITS = 8;
 
     private final Site site;
     private final Fitness fitness;
+    private final Function<Duty, Optional<String>> obstacles;
     private final BoardReader reader;
     private final Runnable wake;
     private final Map<Duty, Seat> seats = new ConcurrentHashMap<>();
 
-    Seats(Site site, Fitness fitness, BoardReader reader, Runnable wake) {
+    /** {@code obstacles} says why the agent itself cannot do a duty. {@code wake} runs whenever a turn ends. */
+    Seats(Site site, Fitness fitness, Function<Duty, Optional<String>> obstacles, BoardReader reader, Runnable wake) {
         this.site = site;
         this.fitness = fitness;
+        this.obstacles = obstacles;
         this.reader = reader;
         this.wake = wake;
     }
@@ -89,11 +96,29 @@ final class Seats {
             seat.noteTaken();
             return false;
         }
+        Optional<String> obstacle = obstacles.apply(duty);
+        if (obstacle.isPresent()) {
+            failIfDeserted(duty, seat, job, obstacle.get());
+            return false;
+        }
         if (!seat.isItsTurn(fitness.waitBeforeClaiming(duty.needs() == Needs.NEARBY_PRIMARY, waitForBeingBusy()))) {
             return true;
         }
         claim(duty, seat, job.get());
         return false;
+    }
+
+    /** A restore may be blocking writes, so if no peer takes the part, an agent that cannot do it takes it to fail it. */
+    private void failIfDeserted(Duty duty, Seat seat, Supplier<Job> job, String obstacle) {
+        Operation operation = reader.board().operation();
+        if (operation == null || operation.kind() != Operation.Kind.RESTORE || !operation.id().equals(duty.job())) {
+            seat.noteTaken();
+        } else if (seat.isItsTurn(DESERTED_AFTER)) {
+            Job restore = job.get();
+            NoProgress failure = new NoProgress("no agent of " + site.group().name() + " can do its part; "
+                    + site.member().host() + ": " + obstacle);
+            claim(duty, seat, hold -> restore.fail(hold, failure));
+        }
     }
 
     private Duration waitForBeingBusy() {

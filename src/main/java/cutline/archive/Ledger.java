@@ -33,7 +33,7 @@ public final class Ledger {
         while (true) {
             Optional<Sequence.Numbered<LedgerState>> last = versions.last();
             LedgerState before = last.map(Sequence.Numbered::value).orElse(LedgerState.EMPTY);
-            LedgerState after = change.apply(before);
+            LedgerState after = change.apply(before.requireWritable());
             long next = last.map(version -> version.index() + 1).orElse(0L);
             if (after.equals(before) || versions.create(next, after)) {
                 return after;

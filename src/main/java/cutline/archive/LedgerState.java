@@ -1,5 +1,7 @@
 package cutline.archive;
 
+import cutline.base.NewerRelease;
+import org.jspecify.annotations.Nullable;
 import cutline.base.ClusterTime;
 import java.util.List;
 import java.util.Optional;
@@ -12,6 +14,7 @@ import java.util.stream.Stream;
  * @param groups every group that has a log; the one that leads identifies the cluster
  * @param floor nothing earlier is restorable; it rises before anything is deleted
  * @param undecided backups that have begun, and whose outcome is not yet copied into {@code backups}
+ * @param leastWriter a release with a lower {@link NewerRelease#WRITER_VERSION} only reads the store
  */
 public record LedgerState(
         List<Group> groups,
@@ -19,9 +22,16 @@ public record LedgerState(
         List<Pin> pins,
         List<String> undecided,
         List<Outcome> backups,
-        List<DirtySpan> dirty) {
+        List<DirtySpan> dirty,
+        @Nullable Integer leastWriter) {
     public static final LedgerState EMPTY =
-            new LedgerState(List.of(), ClusterTime.MIN, List.of(), List.of(), List.of(), List.of());
+            new LedgerState(List.of(), ClusterTime.MIN, List.of(), List.of(), List.of(), List.of(), null);
+
+    /** Refuses a store in which this release would strip fields, or take objects for garbage. */
+    public LedgerState requireWritable() {
+        NewerRelease.requireWritable("the store", leastWriter);
+        return this;
+    }
 
     public Optional<Group> leadingGroup() {
         return groups.stream().filter(Group::leads).findAny();
@@ -41,27 +51,27 @@ public record LedgerState(
     }
 
     public LedgerState withGroups(List<Group> value) {
-        return new LedgerState(value, floor, pins, undecided, backups, dirty);
+        return new LedgerState(value, floor, pins, undecided, backups, dirty, leastWriter);
     }
 
     public LedgerState withFloor(ClusterTime value) {
-        return new LedgerState(groups, value, pins, undecided, backups, dirty);
+        return new LedgerState(groups, value, pins, undecided, backups, dirty, leastWriter);
     }
 
     public LedgerState withPins(List<Pin> value) {
-        return new LedgerState(groups, floor, value, undecided, backups, dirty);
+        return new LedgerState(groups, floor, value, undecided, backups, dirty, leastWriter);
     }
 
     public LedgerState withUndecided(List<String> value) {
-        return new LedgerState(groups, floor, pins, value, backups, dirty);
+        return new LedgerState(groups, floor, pins, value, backups, dirty, leastWriter);
     }
 
     public LedgerState withBackups(List<Outcome> value) {
-        return new LedgerState(groups, floor, pins, undecided, value, dirty);
+        return new LedgerState(groups, floor, pins, undecided, value, dirty, leastWriter);
     }
 
     public LedgerState withDirty(List<DirtySpan> value) {
-        return new LedgerState(groups, floor, pins, undecided, backups, value);
+        return new LedgerState(groups, floor, pins, undecided, backups, value, leastWriter);
     }
 
     /** Moves a backup from the undecided to the ended. One that has moved before may have expired since, so it stays out. */

@@ -1,5 +1,6 @@
 package cutline.backup;
 
+import cutline.store.StoreUnavailable;
 import cutline.archive.Archive;
 import cutline.archive.Group;
 import cutline.archive.Outcome;
@@ -42,6 +43,16 @@ public final class MajorityWatch {
 
     /** Call it every few seconds. A group is probed only while its chain stands still. */
     public void look(List<Watched> groups) {
+        try {
+            probe(groups);
+        } catch (StoreUnavailable e) {
+            // No chain could move meanwhile, and no agent work.
+            sightings.clear();
+            throw e;
+        }
+    }
+
+    private void probe(List<Watched> groups) {
         List<Group> known = archive.ledger().read().groups();
         // The time is taken before the chains are read, so that a pause here cannot count as stillness.
         Duration now = clock.uptime();

@@ -1,5 +1,8 @@
 package cutline.cli;
 
+import cutline.agent.Duties;
+import cutline.base.NewerRelease;
+import cutline.monitor.Topology;
 import cutline.backup.Backups;
 import cutline.base.Refused;
 import cutline.base.SystemClock;
@@ -53,6 +56,11 @@ final class CancelCommand implements Runnable {
 
     private static Result cancel(Operation operation, Cluster connected, OpenStores stores) {
         Control control = connected.control();
+        try {
+            Duties.requireUnderstood(operation);
+        } catch (NewerRelease unknown) {
+            return cancelUnbegun(operation, connected, unknown);
+        }
         return switch (operation.kind()) {
             case BACKUP ->
                 Backups.cancel(
@@ -62,6 +70,17 @@ final class CancelCommand implements Runnable {
                         User.name(),
                         Instant.now());
             case RESTORE -> new Restores(connected, stores, new SystemClock()).cancel(operation, User.name());
+            case UNKNOWN -> throw new IllegalStateException("no release understands " + operation.describe());
         };
+    }
+
+    /** Only its leader changes anything, so until it has one there is nothing to undo. */
+    private static Result cancelUnbegun(Operation operation, Cluster connected, NewerRelease unknown) {
+        Control control = connected.control();
+        if (!control.leases().forestall(operation.id(), Topology.leadingGroup(connected))) {
+            throw new Refused("a newer agent has begun it, so only that release can cancel it: " + unknown.getMessage());
+        }
+        return control.operations()
+                .finish(new Result(operation.id(), operation.kind(), false, null, "cancelled by " + User.name(), 0, 0));
     }
 }

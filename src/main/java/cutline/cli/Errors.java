@@ -78,6 +78,10 @@ final class Errors {
             case MongoTimeoutException _ ->
                 "MongoDB did not answer in time (" + serversTried(String.valueOf(thrown.getMessage()))
                         + "). Check the address, and that the config group has a primary. 'cutline list --from' needs no cluster.";
+            case OutOfMemoryError _
+            when says(thrown, "native thread") ->
+                "cannot start a thread. Raise this user's limit on processes: ulimit -u, or the service's TasksMax.";
+            case LinkageError _ -> "cannot load a library: " + Throwables.getRootCause(thrown) + ". Install Cutline again.";
             case OutOfMemoryError _ -> "out of memory. Give the command more, with CUTLINE_JAVA_OPTS=-Xmx4g.";
             case MongoException mongo
             when Failovers.isUnauthorized(mongo) ->

@@ -35,6 +35,8 @@ public final class CompactionJob implements Job {
 
     @Override
     public void run(Hold hold) {
+        // A newer release raises the least writer before it claims, so a later claim sees that here.
+        archive.ledger().read().requireWritable();
         String group = site.group().id();
         LayersWriter writer = new LayersWriter(hold.takeOver(archive.layers(group)), hold::progressed);
         LayerMerger merger = new LayerMerger(archive, group, writer, PIECE_BYTES);

@@ -1,16 +1,53 @@
 package cutline.control;
 
-import cutline.archive.Group;
 import java.time.Duration;
-
+import cutline.archive.Group;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
 /**
  * An agent's heartbeat. Its row's age says whether the agent is alive.
  *
  * @param memberState PRIMARY, SECONDARY and so on, or UNREACHABLE
  * @param lag how far its member is behind the group's newest write
  * @param version of Cutline
+ * @param abilities null from release 0.1.0
  */
-public record AgentInfo(String host, Group group, String memberState, Duration lag, String version) {
+public record AgentInfo(
+        String host, Group group, String memberState, Duration lag, String version, @Nullable Abilities abilities) {
     public static final Duration HEARTBEAT = Duration.ofSeconds(15);
     public static final Duration MISSING_AFTER = Duration.ofSeconds(40);
+
+    /**
+     * What the agent can do, and why it takes no work if it does not.
+     *
+     * @param supports such as {@code backup} and {@code restore/load}
+     * @param fault what it lacks itself: its login, the store, the key, a temporary folder or a library
+     * @param memberTrouble what ails its member for now
+     * @param memberSetting the setting for which its member is never read, such as being delayed
+     * @param warnings what it leaves undone although it works
+     * @param temporaryBytes free in its temporary folder
+     */
+    public record Abilities(
+            List<String> supports,
+            @Nullable String fault,
+            @Nullable String memberTrouble,
+            @Nullable String memberSetting,
+            List<String> warnings,
+            long temporaryBytes) {
+        public Optional<String> whyIdle() {
+            return Stream.of(memberSetting, fault, memberTrouble).filter(Objects::nonNull).findFirst();
+        }
+    }
+
+    public boolean supports(String feature) {
+        return abilities != null && abilities.supports().contains(feature);
+    }
+
+    /** Empty if it would take work. */
+    public Optional<String> whyIdle() {
+        return Optional.ofNullable(abilities).flatMap(Abilities::whyIdle);
+    }
 }

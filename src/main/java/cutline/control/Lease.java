@@ -1,5 +1,6 @@
 package cutline.control;
 
+import java.time.Instant;
 import cutline.archive.Group;
 import cutline.base.Records;
 import java.util.Optional;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param active the last holder that finished taking over, which is the one to show
  * @param stalls how many holders in a row were replaced for making no progress
  * @param saved what a holder left for its successor or for the leader; it must stay small
+ * @param failed null if no attempt has failed
  */
 public record Lease(
         String job,
@@ -23,7 +25,8 @@ public record Lease(
         @Nullable Holder active,
         int stalls,
         Progress progress,
-        @Nullable BsonDocument saved) {
+        @Nullable BsonDocument saved,
+        @Nullable FailedAttempts failed) {
     public static final String LOG = "log";
     public static final String COMPACTION = "compaction";
 
@@ -48,26 +51,44 @@ public record Lease(
     }
 
     public Lease in(State newState) {
-        return new Lease(job, group, newState, claimed, active, stalls, progress, saved);
+        return new Lease(job, group, newState, claimed, active, stalls, progress, saved, failed);
     }
 
     public Lease claimedBy(Holder holder) {
-        return new Lease(job, group, state, holder, active, stalls, progress, saved);
+        return new Lease(job, group, state, holder, active, stalls, progress, saved, failed);
     }
 
     public Lease activated() {
-        return new Lease(job, group, state, claimed, claimed, stalls, progress, saved);
+        return new Lease(job, group, state, claimed, claimed, stalls, progress, saved, failed);
     }
 
     public Lease withStalls(int count) {
-        return new Lease(job, group, state, claimed, active, count, progress, saved);
+        return new Lease(job, group, state, claimed, active, count, progress, saved, failed);
     }
 
     public Lease with(Progress newProgress) {
-        return new Lease(job, group, state, claimed, active, stalls, newProgress, saved);
+        return new Lease(job, group, state, claimed, active, stalls, newProgress, saved, failed == null ? null : failed.after(newProgress));
+    }
+
+    public FailedAttempts failedAttempts() {
+        return failed == null ? FailedAttempts.NONE : failed;
+    }
+
+    /** {@code now} is from the database's clock. */
+    public Lease failedWith(String cause, Instant now) {
+        return withFailed(failedAttempts().plus(cause, now, progress.bytesDone()));
+    }
+
+    /** Forgets the failed attempts. */
+    public Lease advanced() {
+        return withFailed(null);
+    }
+
+    private Lease withFailed(@Nullable FailedAttempts attempts) {
+        return new Lease(job, group, state, claimed, active, stalls, progress, saved, attempts);
     }
 
     public Lease saving(Record value) {
-        return new Lease(job, group, state, claimed, active, stalls, progress, Records.toDocument(value));
+        return new Lease(job, group, state, claimed, active, stalls, progress, Records.toDocument(value), failed);
     }
 }

@@ -51,11 +51,15 @@ public final class Leases {
         if (current.isEmpty()) {
             Holder first = new Holder(host, run, 1);
             return rows.insert(
-                    name(job, group), new Lease(job, group, Lease.State.HELD, first, null, 0, Progress.NONE, null));
+                    name(job, group), new Lease(job, group, Lease.State.HELD, first, null, 0, Progress.NONE, null, null));
         }
         return current.filter(Leases::isFree).flatMap(row -> {
             Holder next = new Holder(host, run, row.value().claimed().token() + 1);
-            return rows.replace(row, row.value().claimedBy(next).in(Lease.State.HELD));
+            Lease last = row.value();
+            Lease counted = last.isHeld()
+                    ? last.failedWith("the agent of " + last.claimed().host() + " died or lost contact", row.readAt())
+                    : last;
+            return rows.replace(row, counted.claimedBy(next).in(Lease.State.HELD));
         });
     }
 
@@ -83,7 +87,14 @@ public final class Leases {
     }
 
     public void delete(Row<Lease> row) {
-        rows.table().delete(row);
+        rows.delete(row);
+    }
+
+    /** Makes sure that no agent of {@code group} ever begins the job. False if one has claimed it already. */
+    public boolean forestall(String job, Group group) {
+        Holder nobody = new Holder("", "", 0);
+        rows.insert(name(job, group), new Lease(job, group, Lease.State.DONE, nobody, null, 0, Progress.NONE, null, null));
+        return get(job, group).filter(row -> row.value().claimed().equals(nobody)).isPresent();
     }
 
     Rows<Lease> rows() {

@@ -1,6 +1,9 @@
 package cutline.control;
 
+import org.bson.BsonString;
+import cutline.base.NewerRelease;
 import cutline.base.ClusterTime;
+import com.google.common.base.Enums;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -28,10 +31,18 @@ public record Operation(
 
     public enum Kind {
         BACKUP,
-        RESTORE;
+        RESTORE,
+        /** Any that a later release adds. */
+        UNKNOWN;
+
+        static BsonDocument knownIn(BsonDocument record) {
+            return Enums.getIfPresent(Kind.class, record.getString("kind").getValue()).isPresent()
+                    ? record
+                    : record.clone().append("kind", new BsonString(UNKNOWN.name()));
+        }
 
         public String label() {
-            return name().toLowerCase(Locale.ROOT);
+            return this == UNKNOWN ? "operation" : name().toLowerCase(Locale.ROOT);
         }
     }
 
@@ -41,6 +52,16 @@ public record Operation(
 
     public static String id(Instant time, String suffix) {
         return ID_TIME.format(time) + "-" + suffix;
+    }
+
+    /** Throws {@link NewerRelease} unless this release can do exactly what was asked for. */
+    public <T extends Record> T requestAs(Class<T> type) {
+        String what = kind.label() + " " + id;
+        if (kind == Kind.UNKNOWN) {
+            throw new NewerRelease(what, "it is neither a backup nor a restore");
+        }
+        NewerRelease.requireWritable(what, Rows.leastWriter(request));
+        return Rows.decode(what, request, type);
     }
 
     public Operation withCut(@Nullable ClusterTime time) {

@@ -1,5 +1,9 @@
 package cutline.control;
 
+import org.bson.BsonInt32;
+import org.bson.codecs.configuration.CodecConfigurationException;
+import cutline.base.NewerRelease;
+import com.google.common.base.Throwables;
 import cutline.base.Records;
 import java.util.List;
 import java.util.Optional;
@@ -38,7 +42,7 @@ public record Rows<T extends Record>(Table table, String prefix, Class<T> type) 
     }
 
     public Optional<Row<T>> replace(Row<T> expected, T value) {
-        return table.replace(expected, Records.toDocument(value)).map(row -> row.with(value));
+        return table.replace(expected.requireWritable(), Records.toDocument(value)).map(row -> row.with(value));
     }
 
     /** Inserts or replaces, going by {@code seen}. Empty if the row is no longer as it was then. */
@@ -74,10 +78,15 @@ public record Rows<T extends Record>(Table table, String prefix, Class<T> type) 
         }
     }
 
+    /** False if the row has changed or gone since it was read. */
+    public boolean delete(Row<T> expected) {
+        return table.delete(expected.requireWritable());
+    }
+
     public void deleteIf(String name, Predicate<T> condition) {
         while (true) {
             Optional<Row<T>> current = get(name).filter(row -> condition.test(row.value()));
-            if (current.isEmpty() || table.delete(current.get())) {
+            if (current.isEmpty() || delete(current.get())) {
                 return;
             }
         }
@@ -85,14 +94,33 @@ public record Rows<T extends Record>(Table table, String prefix, Class<T> type) 
 
     /** One try for each: a row that changes meanwhile stays. */
     public void deleteAll(Predicate<Row<T>> condition) {
-        list().stream().filter(condition).forEach(table::delete);
+        list().stream().filter(condition).forEach(this::delete);
     }
 
     public void deleteAll() {
         deleteAll(_ -> true);
     }
 
+    /** Decodes what any release may have written. {@code what} names it, should this release not understand it. */
+    static <T extends Record> T decode(String what, BsonDocument document, Class<T> type) {
+        try {
+            return Records.fromDocument(document, type);
+        } catch (BSONException | CodecConfigurationException | IllegalArgumentException e) {
+            throw new NewerRelease(what, String.valueOf(Throwables.getRootCause(e).getMessage()));
+        }
+    }
+
+    static int leastWriter(BsonDocument document) {
+        return document.getNumber("leastWriter", new BsonInt32(0)).intValue();
+    }
+
     private Row<T> decode(Row<BsonDocument> row) {
-        return row.with(Records.fromDocument(row.value(), type));
+        T value = decode("the control row '" + row.id() + "'", withKnownKind(row.value()), type);
+        return new Row<>(row.id(), row.version(), row.writtenAt(), row.readAt(), value, leastWriter(row.value()));
+    }
+
+    /** The lock and the results must stay readable whatever kind of operation a later release adds. */
+    private BsonDocument withKnownKind(BsonDocument value) {
+        return type == Operation.class || type == Result.class ? Operation.Kind.knownIn(value) : value;
     }
 }

@@ -8,7 +8,8 @@ public interface Job {
     /**
      * Continues from whatever earlier holders saved, and returns when the part is finished. After {@link Fenced} the
      * agent just stops. After {@link Failure} it calls {@link #fail}. After anything else it releases the lease, and a
-     * successor starts here again.
+     * successor starts here again. Once there are too many {@linkplain cutline.control.FailedAttempts failed attempts},
+     * the next holder calls {@link #fail} with {@link NoProgress} instead.
      */
     void run(Hold hold);
 

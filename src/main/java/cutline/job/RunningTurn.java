@@ -102,7 +102,8 @@ public final class RunningTurn {
         while (!endsWithin(RENEW_EVERY.minus(clock.since(lastTry)))) {
             lastTry = clock.uptime();
             if (hold().sinceProgress().compareTo(limit) > 0) {
-                stop("no progress for " + limit.toSeconds() + " s", lease -> lease.withStalls(lease.stalls() + 1));
+                String cause = "no progress for " + limit.toSeconds() + " s";
+                stop(cause, lease -> lease.withStalls(lease.stalls() + 1).failedWith(cause, hold().databaseTime()));
             } else {
                 renew(age().compareTo(limit.multipliedBy(LIMITS_UNTIL_FORGIVEN)) > 0);
             }
@@ -111,7 +112,7 @@ public final class RunningTurn {
 
     private void renew(boolean forgiveStalls) {
         try {
-            hold().write(lease -> forgiveStalls ? lease.withStalls(0) : lease);
+            hold().write(lease -> forgiveStalls ? forgiven(lease) : lease);
         } catch (Fenced fenced) {
             if (hold().lease().isHeld()) {
                 stop(String.valueOf(fenced.getMessage()));
@@ -120,6 +121,11 @@ public final class RunningTurn {
             // The job carries on while the config group is away: its fence is not the lease.
             LOG.debug("the lease was not renewed", e);
         }
+    }
+
+    /** A standing job has no end to get nearer to, so lasting is its progress. */
+    private static Lease forgiven(Lease lease) {
+        return (lease.isStanding() ? lease.advanced() : lease).withStalls(0);
     }
 
     private boolean endsWithin(Duration wait) {

@@ -1,5 +1,6 @@
 package cutline.job;
 
+import cutline.control.FailedAttempts;
 import com.google.common.base.Throwables;
 import cutline.base.Failure;
 import cutline.base.Fenced;
@@ -22,9 +23,11 @@ public record Turn(Job job, Hold hold) {
             return true;
         } catch (Fenced fenced) {
             giveUp(String.valueOf(fenced.getMessage()), lease -> atLeast(lease, fenced.token()));
-        } catch (RuntimeException e) {
-            LOG.debug("a turn ended", e);
-            giveUp(describe(e), UnaryOperator.identity());
+        } catch (RuntimeException | Error e) {
+            String cause = Faults.describe(e);
+            if (giveUp(cause, lease -> lease.failedWith(cause, hold.databaseTime())) && !Faults.isExpected(e)) {
+                LOG.error("{} met an unexpected error", hold.lease().job(), e);
+            }
         }
         return false;
     }
@@ -45,6 +48,10 @@ public record Turn(Job job, Hold hold) {
 
     private void runOrFail() {
         try {
+            FailedAttempts earlier = hold.lease().failedAttempts();
+            if (!hold.lease().isStanding() && earlier.areTooMany(hold.databaseTime())) {
+                throw new NoProgress(earlier.describe());
+            }
             job.run(hold);
         } catch (Failure failure) {
             // A holder that was told to stop may fail only because of that.
@@ -59,9 +66,5 @@ public record Turn(Job job, Hold hold) {
         return token == Chain.CLOSED || token <= holder.token()
                 ? lease
                 : lease.claimedBy(new Holder(holder.host(), holder.run(), token));
-    }
-
-    private static String describe(RuntimeException e) {
-        return e.getMessage() == null ? Throwables.getRootCause(e).toString() : e.getMessage();
     }
 }

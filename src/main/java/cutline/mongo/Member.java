@@ -42,7 +42,7 @@ public record Member(Connector connector, String address, String host) {
     }
 
     public MemberStatus status() {
-        return MemberStatus.parse(server().run(Server.ADMIN, Server.command("replSetGetStatus"), PROBE));
+        return MemberStatus.of(server(), PROBE);
     }
 
     /** Empty for a shard that has not been added to a cluster. */

@@ -1,5 +1,9 @@
 package cutline.mongo;
 
+import java.util.Collections;
+import java.util.stream.Collectors;
+import java.util.Map;
+import java.util.Optional;
 import cutline.base.ClusterTime;
 import java.time.Duration;
 import java.util.Comparator;
@@ -15,8 +19,9 @@ import org.jspecify.annotations.Nullable;
  * @param applied its newest write
  * @param committed the newest write that it knows a majority to hold
  * @param newest the newest write on any member that it can reach
- * @param majorityApplied the newest write on a majority of the members; null if it cannot reach that many
+ * @param majorityApplied the newest write on a majority of the members that acknowledge writes; null if it cannot reach that many
  * @param peers the other members that hold data
+ * @param settings of every member
  */
 public record MemberStatus(
         String host,
@@ -25,8 +30,20 @@ public record MemberStatus(
         ClusterTime committed,
         ClusterTime newest,
         @Nullable ClusterTime majorityApplied,
-        List<String> peers) {
+        List<String> peers,
+        List<MemberSettings> settings) {
+    /** Asks {@code server}. Only the members that acknowledge writes count towards its majority. */
+    public static MemberStatus of(Server server, Duration limit) {
+        List<MemberSettings> settings = MemberSettings.of(server, limit);
+        return parse(server.run(Server.ADMIN, Server.command("replSetGetStatus"), limit), settings);
+    }
+
+    /** From a reply to {@code replSetGetStatus} alone, which does not tell who makes a majority. */
     public static MemberStatus parse(BsonDocument status) {
+        return parse(status, List.of());
+    }
+
+    private static MemberStatus parse(BsonDocument status, List<MemberSettings> settings) {
         List<BsonDocument> members =
                 status.getArray("members").stream().map(BsonValue::asDocument).toList();
         BsonDocument self = members.stream()
@@ -34,24 +51,36 @@ public record MemberStatus(
                 .findAny()
                 .orElseThrow();
         BsonDocument optimes = status.getDocument("optimes");
-        List<ClusterTime> reachable = members.stream()
+        Map<String, ClusterTime> applied = members.stream()
                 .filter(member -> member.getNumber("health").intValue() == 1)
-                .map(member -> timeOf(member, "optime"))
+                .collect(Collectors.toMap(member -> member.getString("name").getValue(), member -> timeOf(member, "optime")));
+        List<ClusterTime> reachable = settings.stream()
+                .filter(member -> member.acknowledgesWrites() && applied.containsKey(member.host()))
+                .map(member -> applied.getOrDefault(member.host(), ClusterTime.MIN))
                 .sorted(Comparator.reverseOrder())
                 .toList();
-        int majority = status.getNumber("majorityVoteCount").intValue();
+        int majority = status.getNumber("writeMajorityCount").intValue();
         return new MemberStatus(
                 self.getString("name").getValue(),
                 self.getString("stateStr").getValue(),
                 timeOf(optimes, "appliedOpTime"),
                 timeOf(optimes, "lastCommittedOpTime"),
-                reachable.getFirst(),
+                Collections.max(applied.values()),
                 reachable.size() < majority ? null : reachable.get(majority - 1),
                 members.stream()
                         .filter(member -> !member.containsKey("self")
                                 && !member.getString("stateStr").getValue().equals("ARBITER"))
                         .map(member -> member.getString("name").getValue())
-                        .toList());
+                        .toList(),
+                settings);
+    }
+
+    /** See {@link MemberSettings#unlikeItsGroup}. {@code member} is this one or a peer. */
+    public Optional<String> unlikeItsGroup(String member) {
+        return settings.stream()
+                .filter(one -> one.host().equals(member))
+                .findAny()
+                .flatMap(MemberSettings::unlikeItsGroup);
     }
 
     public boolean isPrimary() {

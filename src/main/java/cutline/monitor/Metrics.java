@@ -43,7 +43,7 @@ public final class Metrics {
             return Optional.of(NO_GROUP);
         }
         return state.get().inContact()
-                ? Optional.ofNullable(state.get().standingBack())
+                ? state.get().abilities().whyIdle().filter(_ -> state.get().abilities().memberSetting() == null)
                 : Optional.of("the agent cannot read the control tables in the config group");
     }
 

@@ -1,5 +1,6 @@
 package cutline.monitor;
 
+import cutline.control.LiveAgents;
 import com.google.common.base.Throwables;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
@@ -45,7 +46,7 @@ public record StatusReader(Cluster cluster, Function<StoreAddress, Archive> arch
         Optional<Row<Settings>> settings = control.settings().get(Rows.ONLY);
         Reading store = settings.map(row -> readStore(row.value().store())).orElse(Reading.nothing(null));
         List<Seeds> sets = Topology.of(cluster);
-        List<AgentInfo> agents = liveAgents(control);
+        List<AgentInfo> agents = LiveAgents.of(control).all();
         Optional<Operation> operation = control.operations().running();
         List<Row<Lease>> leases = control.leases().all();
         Instant at = settings.map(Row::readAt).orElseGet(clock::now);
@@ -82,12 +83,6 @@ public record StatusReader(Cluster cluster, Function<StoreAddress, Archive> arch
         }
     }
 
-    private static List<AgentInfo> liveAgents(Control control) {
-        return control.agents().list().stream()
-                .filter(row -> row.age().compareTo(AgentInfo.MISSING_AFTER) <= 0)
-                .map(Row::value)
-                .toList();
-    }
 
     private static GroupStatus group(
             Seeds set, List<AgentInfo> allAgents, List<Row<Lease>> leases, List<GroupView> stored) {

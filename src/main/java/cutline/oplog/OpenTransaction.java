@@ -1,5 +1,6 @@
 package cutline.oplog;
 
+import cutline.base.TemporaryFolder;
 import cutline.base.ClusterTime;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -100,7 +101,7 @@ final class OpenTransaction implements AutoCloseable {
         try {
             if (file == null) {
                 file = FileChannel.open(
-                        Files.createTempFile("cutline-transaction", null),
+                        TemporaryFolder.newFile("cutline-transaction"),
                         StandardOpenOption.READ,
                         StandardOpenOption.WRITE,
                         StandardOpenOption.DELETE_ON_CLOSE);

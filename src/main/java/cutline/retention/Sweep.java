@@ -69,7 +69,7 @@ public final class Sweep {
 
         // Outcomes before the ledger, so that a backup that ends in between is seen as running.
         chains.addAll(endedImages(images, unnamed));
-        LedgerState ledger = contents.get();
+        LedgerState ledger = contents.get().requireWritable();
         GroupView view = archive.group(group, ledger);
         dropNamed(unnamed, view, layers.apply(view), ledger);
         for (String folder : chains) {

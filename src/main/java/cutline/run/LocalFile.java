@@ -1,5 +1,6 @@
 package cutline.run;
 
+import cutline.base.TemporaryFolder;
 import cutline.base.Parallel;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -20,7 +21,7 @@ public final class LocalFile implements AutoCloseable {
 
     public LocalFile() {
         try {
-            Path path = Files.createTempFile("cutline-", ".spill");
+            Path path = TemporaryFolder.newFile("cutline-spill");
             file = new RandomAccessFile(path.toFile(), "rw");
             Files.delete(path);
         } catch (IOException e) {
@@ -75,6 +76,6 @@ public final class LocalFile implements AutoCloseable {
 
     public static UncheckedIOException failed(IOException cause) {
         return new UncheckedIOException(
-                "cannot use a temporary file in " + System.getProperty("java.io.tmpdir") + ": " + cause, cause);
+                "cannot use a temporary file in " + TemporaryFolder.path() + ": " + cause, cause);
     }
 }

@@ -1,5 +1,6 @@
 package cutline.agent;
 
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -66,7 +67,7 @@ class SeatsIT {
         leases.all().forEach(leases::delete);
         Fitness fitness = new Fitness(member, clock);
         fitness.probe();
-        seats = new Seats(site, fitness, reader, turnEnded::countDown);
+        seats = new Seats(site, fitness, _ -> Optional.empty(), reader, turnEnded::countDown);
         step();
 
         refuseWrites("alwaysOn");

@@ -1,5 +1,6 @@
 package cutline.agent;
 
+import java.util.Optional;
 import com.mongodb.MongoException;
 import cutline.agent.Duties.Duty;
 import cutline.agent.Duties.Needs;
@@ -53,7 +54,7 @@ final class StandInAgent implements AutoCloseable {
                 reader::board,
                 clock);
         fitness = new Fitness(member, clock);
-        seats = new Seats(site, fitness, reader, rings::release);
+        seats = new Seats(site, fitness, _ -> Optional.empty(), reader, rings::release);
         Doorbell doorbell = new Doorbell(place.cluster().config(), clock);
         threads = List.of(
                 repeat(Duration.ZERO, this::step),
@@ -108,7 +109,7 @@ final class StandInAgent implements AutoCloseable {
         String host = site.member().host();
         lastBeat = site.control()
                 .agents()
-                .put(host, new AgentInfo(host, site.group(), "SECONDARY", Duration.ZERO, "stand-in"), lastBeat);
+                .put(host, new AgentInfo(host, site.group(), "SECONDARY", Duration.ZERO, "stand-in", null), lastBeat);
     }
 
     private Thread repeat(Duration pause, Runnable task) {

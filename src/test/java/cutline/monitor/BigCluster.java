@@ -129,7 +129,7 @@ public final class BigCluster {
                 .toList();
         List<AgentInfo> alive = members.stream()
                 .limit(agents)
-                .map(host -> new AgentInfo(host, group, "SECONDARY", Duration.ZERO, "1.0"))
+                .map(host -> new AgentInfo(host, group, "SECONDARY", Duration.ZERO, "1.0", null))
                 .toList();
         return new GroupStatus(
                 name,

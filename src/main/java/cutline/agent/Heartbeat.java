@@ -1,0 +1,66 @@
+package cutline.agent;
+
+import cutline.control.AgentInfo;
+import java.time.Duration;
+import cutline.mongo.MemberStatus;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Optional;
+import cutline.control.Row;
+import cutline.job.Site;
+/** Tells the cluster that the agent is alive and what it can do: regularly, and soon after that changes. */
+final class Heartbeat {
+    private static final Duration AT_SOONEST = Duration.ofSeconds(2);
+
+    private final Site site;
+    private final Fitness fitness;
+    private final Readiness readiness;
+    private final Lapses lapses;
+    private final String version;
+    private @Nullable Row<AgentInfo> last;
+    private Duration sentAt = Duration.ZERO;
+
+    Heartbeat(Site site, Fitness fitness, Readiness readiness, Lapses lapses, String version) {
+        this.site = site;
+        this.fitness = fitness;
+        this.readiness = readiness;
+        this.lapses = lapses;
+        this.version = version;
+    }
+
+    AgentInfo.Abilities abilities() {
+        return new AgentInfo.Abilities(
+                Duties.SUPPORTED,
+                readiness.fault().orElse(null),
+                fitness.trouble().orElse(null),
+                fitness.setting().orElse(null),
+                lapses.lasting(),
+                Readiness.temporaryBytes());
+    }
+
+    void sendIfDue() {
+        AgentInfo.Abilities abilities = abilities();
+        AgentInfo.Abilities sent = last == null ? null : last.value().abilities();
+        if (sent != null
+                && site.clock().since(sentAt).compareTo(isNews(sent, abilities) ? AT_SOONEST : AgentInfo.HEARTBEAT) < 0) {
+            return;
+        }
+        Optional<MemberStatus> status = fitness.status();
+        AgentInfo info = new AgentInfo(
+                site.member().host(),
+                site.group(),
+                status.map(MemberStatus::state).orElse("UNREACHABLE"),
+                status.map(MemberStatus::lag).orElse(Duration.ZERO),
+                version,
+                abilities);
+        last = site.control().agents().put(info.host(), info, last);
+        sentAt = site.clock().uptime();
+    }
+
+    /** The wording of a trouble may change every second, which is no news. */
+    private static boolean isNews(AgentInfo.Abilities sent, AgentInfo.Abilities now) {
+        return sent.whyIdle().isPresent() != now.whyIdle().isPresent()
+                || !Objects.equals(sent.fault(), now.fault())
+                || sent.warnings().size() != now.warnings().size();
+    }
+}

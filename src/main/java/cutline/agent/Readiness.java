@@ -1,0 +1,141 @@
+package cutline.agent;
+
+import cutline.archive.Archive;
+import cutline.control.Board;
+import java.time.Duration;
+import cutline.job.Faults;
+import cutline.run.LocalFile;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import com.mongodb.MongoException;
+import com.mongodb.MongoSecurityException;
+import org.jspecify.annotations.Nullable;
+import cutline.control.Operation;
+import java.util.Optional;
+import cutline.restore.plan.Request;
+import cutline.job.Site;
+import cutline.store.StoreAddress;
+import cutline.base.TemporaryFolder;
+import com.github.luben.zstd.Zstd;
+import cutline.agent.Duties.Duty;
+
+/** Proves that the agent has what its jobs need by trying each thing: at start, every minute, and after a job has failed. */
+final class Readiness {
+    private static final Logger LOG = LoggerFactory.getLogger(Readiness.class);
+    private static final Duration WHILE_WELL = Duration.ofMinutes(1);
+    private static final Duration WHILE_FAULTY = Duration.ofSeconds(2);
+    private static final int TRIAL_FILE_BYTES = 1 << 20;
+    /** All agents share it, so that one which dies during its trial leaves nothing behind for long. */
+    private static final String TRIAL_KEY = "probe/agents";
+
+    /** Each fault is empty if its trial passed. {@code store} is the one that was tried. */
+    private record Proof(
+            Optional<StoreAddress> store, Optional<String> local, Optional<String> reading, Optional<String> writing) {
+        Optional<String> fault() {
+            return local.or(() -> reading).or(() -> writing);
+        }
+    }
+
+    private final Site site;
+    private final Runnable logIn;
+    private final Runnable wake;
+    private volatile @Nullable Proof proof;
+    private volatile boolean inDoubt;
+    private Duration provedAt = Duration.ZERO;
+
+    /** {@code logIn} opens a new connection to the member, since those that are open outlive a changed password. */
+    Readiness(Site site, Runnable logIn, Runnable wake) {
+        this.site = site;
+        this.logIn = logIn;
+        this.wake = wake;
+    }
+
+    /** Empty also before the first proof. */
+    Optional<String> fault() {
+        return Optional.ofNullable(proof).flatMap(Proof::fault);
+    }
+
+    /** Why the agent should leave {@code duty} to its peers. A restore must not need more of the store than it reads. */
+    Optional<String> obstacleTo(Duty duty) {
+        Proof last = proof;
+        Board board = site.board().get();
+        Operation operation = board.operation();
+        boolean restores = operation != null
+                && operation.kind() == Operation.Kind.RESTORE
+                && operation.id().equals(duty.job());
+        if (last == null || (!restores && !last.store().equals(board.store()))) {
+            return Optional.of("it has yet to try the store");
+        }
+        if (operation == null || !restores) {
+            return last.fault();
+        }
+        return operation.requestAs(Request.class).from() == null ? last.local().or(last::reading) : last.local();
+    }
+
+    void doubt() {
+        inDoubt = true;
+    }
+
+    static long temporaryBytes() {
+        return TemporaryFolder.path().toFile().getUsableSpace();
+    }
+
+    void proveIfDue() {
+        Optional<StoreAddress> store = site.board().get().store();
+        Proof last = proof;
+        Duration interval = inDoubt || fault().isPresent() ? WHILE_FAULTY : WHILE_WELL;
+        if (last != null && last.store().equals(store) && site.clock().since(provedAt).compareTo(interval) < 0) {
+            return;
+        }
+        inDoubt = false;
+        Optional<String> before = fault();
+        Optional<String> local = faultOf("", Readiness::useTemporaryFolder)
+                .or(() -> faultOf("cannot load the zstd library: ", () -> Zstd.compress(new byte[1])))
+                .or(this::failedLogin);
+        // A restore from another store need not wait for one that does not answer.
+        proof = last == null
+                ? new Proof(Optional.empty(), local, Optional.empty(), Optional.empty())
+                : new Proof(last.store(), local, last.reading(), last.writing());
+        Optional<String> reading = store.flatMap(address -> faultOf("", () -> site.archive(address).ledger().read()));
+        Optional<String> writing = store.filter(_ -> reading.isEmpty() && local.isEmpty())
+                .flatMap(address -> faultOf("", () -> write(site.archive(address))));
+        proof = new Proof(store, local, reading, writing);
+        provedAt = site.clock().uptime();
+        if (!fault().equals(before)) {
+            fault().ifPresentOrElse(fault -> LOG.warn("takes no work: {}", fault), () -> LOG.info("can work again"));
+        }
+        wake.run();
+    }
+
+    private Optional<String> failedLogin() {
+        try {
+            logIn.run();
+        } catch (MongoSecurityException e) {
+            return Optional.of(Faults.describe(e));
+        } catch (MongoException memberIsDown) {
+            LOG.debug("could not try the login", memberIsDown);
+        }
+        return Optional.empty();
+    }
+
+    private static void useTemporaryFolder() {
+        try (LocalFile file = new LocalFile()) {
+            file.append(new byte[TRIAL_FILE_BYTES]);
+        }
+    }
+
+    private static void write(Archive archive) {
+        archive.ledger().read().requireWritable();
+        archive.store().putIfAbsent(TRIAL_KEY, new byte[1]);
+        archive.store().delete(TRIAL_KEY);
+    }
+
+    private static Optional<String> faultOf(String prefix, Runnable trial) {
+        try {
+            trial.run();
+            return Optional.empty();
+        } catch (RuntimeException | LinkageError e) {
+            return Optional.of(prefix + Faults.describe(e));
+        }
+    }
+}

@@ -1,0 +1,44 @@
+package cutline.control;
+
+import com.google.common.base.Ascii;
+import java.time.Duration;
+import java.time.Instant;
+import cutline.base.Units;
+/**
+ * The attempts at one job that have ended in an error, a stall or a crash since it last made progress.
+ *
+ * @param since when the first of them ended, on the database's clock
+ * @param cause of the last
+ * @param bytesDone the furthest that any of them got, so that work which is only redone is no progress
+ */
+public record FailedAttempts(int count, Instant since, String cause, long bytesDone) {
+    public static final FailedAttempts NONE = new FailedAttempts(0, Instant.EPOCH, "", 0);
+    /** An operation is given up after this many attempts, if they have also taken {@link #PATIENCE}. */
+    public static final int MOST = 5;
+
+    public static final Duration PATIENCE = Duration.ofMinutes(2);
+
+    private static final int LONGEST_CAUSE = 1_000;
+
+    public boolean areTooMany(Instant now) {
+        return count >= MOST && !now.isBefore(since.plus(PATIENCE));
+    }
+
+    public String describe() {
+        return Units.count(count, "attempt") + " in a row made no progress; the last ended with: " + cause;
+    }
+
+    public FailedAttempts plus(String newCause, Instant now, long done) {
+        return new FailedAttempts(
+                count + 1,
+                count == 0 ? now : since,
+                Ascii.truncate(newCause, LONGEST_CAUSE, "..."),
+                Math.max(bytesDone, done));
+    }
+
+    FailedAttempts after(Progress progress) {
+        return count > 0 && progress.bytesDone() > bytesDone
+                ? new FailedAttempts(0, Instant.EPOCH, "", progress.bytesDone())
+                : this;
+    }
+}

@@ -1,0 +1,54 @@
+package cutline.control;
+
+import com.google.common.base.Ascii;
+import cutline.archive.Group;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import cutline.base.Refused;
+import cutline.base.Units;
+import static cutline.base.Units.some;
+
+/** The agents whose heartbeat is recent. */
+public record LiveAgents(List<AgentInfo> all) {
+    public static LiveAgents of(Control control) {
+        return new LiveAgents(control.agents().list().stream()
+                .filter(row -> row.age().compareTo(AgentInfo.MISSING_AFTER) <= 0)
+                .map(Row::value)
+                .toList());
+    }
+
+    /** The feature under which agents advertise a restore method. */
+    public static String restoreBy(String method) {
+        return "restore/" + Ascii.toLowerCase(method);
+    }
+
+    public LiveAgents in(Predicate<Group> group) {
+        return new LiveAgents(all.stream().filter(agent -> group.test(agent.group())).toList());
+    }
+
+    /** Any of them may come to hold a part of an operation, so every one must be able to do it. */
+    public void requireSupport(String feature) {
+        List<String> lacking = all.stream()
+                .filter(agent -> !agent.supports(feature))
+                .map(agent -> agent.host() + " (" + agent.version() + ")")
+                .toList();
+        if (!lacking.isEmpty()) {
+            throw new Refused("the agents beside " + some(lacking) + " are too old for " + feature
+                    + "; upgrade them, or stop them and wait " + Units.span(AgentInfo.MISSING_AFTER));
+        }
+    }
+
+    /** Empty if at least one would take work. Otherwise it completes the sentence "The group ...". */
+    public Optional<String> whyNoneWorks() {
+        if (all.isEmpty()) {
+            return Optional.of("has no running agent");
+        }
+        List<String> reasons = all.stream()
+                .flatMap(agent -> agent.whyIdle().map(why -> agent.host() + ": " + why).stream())
+                .toList();
+        return reasons.size() < all.size()
+                ? Optional.empty()
+                : Optional.of("has no agent that can work (" + String.join("; ", reasons) + ")");
+    }
+}

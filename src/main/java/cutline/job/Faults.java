@@ -1,0 +1,33 @@
+package cutline.job;
+
+import java.util.concurrent.CancellationException;
+import cutline.base.Failure;
+import cutline.store.MissingObject;
+import com.mongodb.MongoException;
+import com.mongodb.MongoSecurityException;
+import cutline.store.StoreUnavailable;
+import com.google.common.base.Throwables;
+import java.io.UncheckedIOException;
+/** Tells what a server, a store or a disk did from what can only be a fault of the program or of its installation. */
+public final class Faults {
+    private Faults() {}
+
+    /** The message of such an error says all. Any other is logged with its stack trace. */
+    public static boolean isExpected(Throwable thrown) {
+        return thrown instanceof Failure
+                || thrown instanceof StoreUnavailable
+                || thrown instanceof MissingObject
+                || thrown instanceof MongoException
+                || thrown instanceof UncheckedIOException
+                || thrown instanceof CancellationException;
+    }
+
+    public static String describe(Throwable thrown) {
+        if (thrown instanceof MongoSecurityException) {
+            return "failed login: MongoDB refused the agent's user name and password, or its certificate";
+        }
+        return thrown instanceof Error || thrown.getMessage() == null
+                ? Throwables.getRootCause(thrown).toString()
+                : thrown.getMessage();
+    }
+}

@@ -1,0 +1,42 @@
+package cutline.mongo;
+
+import org.bson.BsonDocument;
+import org.bson.BsonInt32;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+/** One member's entry in its group's configuration. Being hidden, or of low priority, makes no difference to any job. */
+public record MemberSettings(String host, boolean arbiter, long delaySeconds, boolean buildsIndexes, boolean votes) {
+    /** Of every member of the group of {@code server}. */
+    public static List<MemberSettings> of(Server server, Duration limit) {
+        BsonDocument config = server.run(Server.ADMIN, Server.command("replSetGetConfig"), limit).getDocument("config");
+        return config.getArray("members").stream()
+                .map(member -> parse(member.asDocument()))
+                .toList();
+    }
+
+    private static MemberSettings parse(BsonDocument member) {
+        return new MemberSettings(
+                member.getString("host").getValue(),
+                member.getBoolean("arbiterOnly").getValue(),
+                member.getNumber("secondaryDelaySecs", new BsonInt32(0)).longValue(),
+                member.getBoolean("buildIndexes").getValue(),
+                member.getNumber("votes").intValue() > 0);
+    }
+
+    /** Why what this member holds is not what its group holds, so that it gets no job and is never copied or compared. */
+    public Optional<String> unlikeItsGroup() {
+        if (arbiter) {
+            return Optional.of("is an arbiter");
+        }
+        if (!buildsIndexes) {
+            return Optional.of("builds no indexes");
+        }
+        return delaySeconds > 0 ? Optional.of("is delayed by " + delaySeconds + " s") : Optional.empty();
+    }
+
+    /** Whether it counts towards the majority that a write waits for. */
+    public boolean acknowledgesWrites() {
+        return votes && !arbiter;
+    }
+}
