@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>cutline</groupId>
   <artifactId>cutline</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <name>Cutline</name>
   <description>Backs up a sharded MongoDB cluster and restores it to any second, with no coordinator.</description>
 
@@ -14,6 +14,8 @@
     <aws.version>2.59.7</aws.version>
     <mongodb.version>5.15.0</mongodb.version>
     <argLine>--enable-native-access=ALL-UNNAMED -Xmx3g</argLine>
+    <!-- The scripts set it, so that two builds of one release differ in their version. -->
+    <build.commit>unknown</build.commit>
     <it.forks>1</it.forks>
     <test.tags>!soak</test.tags>
   </properties>
@@ -153,6 +155,15 @@
 
   <build>
     <finalName>cutline</finalName>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <directory>src/main/filtered-resources</directory>
+        <filtering>true</filtering>
+      </resource>
+    </resources>
     <plugins>
       <plugin>
         <artifactId>maven-resources-plugin</artifactId>
@@ -192,6 +203,20 @@
             <configuration>
               <includeScope>runtime</includeScope>
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
+            </configuration>
+          </execution>
+          <!-- bin/cutline loads it from here. Otherwise it is unpacked at each start, into a folder that may be noexec. -->
+          <execution>
+            <id>native-libraries</id>
+            <phase>package</phase>
+            <goals>
+              <goal>unpack-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeArtifactIds>zstd-jni</includeArtifactIds>
+              <includes>linux/amd64/*,linux/aarch64/*</includes>
+              <outputDirectory>${project.build.directory}/lib</outputDirectory>
+              <markersDirectory>${project.build.directory}/lib/linux</markersDirectory>
             </configuration>
           </execution>
         </executions>

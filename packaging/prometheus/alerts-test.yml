@@ -9,6 +9,9 @@ tests:
       - {series: 'cutline_backup_overdue_seconds{instance="a",group="s0"}', values: 0x40}
       - {series: 'cutline_log_token{instance="a",group="s0"}', values: 3x20 4x20}
       - {series: 'cutline_operation_token{instance="a",group="s0"}', values: 3x20 1x20}
+      - {series: 'cutline_log_held{instance="a",group="s0"}', values: 1x20 0x1 1x20}
+      # Its first image takes hours.
+      - {series: 'cutline_log_restorable{instance="a",group="s0"}', values: 0x40}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 35m, exp_samples: []}
 
@@ -24,6 +27,11 @@ tests:
       - {series: 'cutline_last_backup_failed{instance="a",group="s0"}', values: 1x400}
       - {series: 'cutline_dirty{instance="a",group="s0"}', values: 1x400}
       - {series: 'cutline_log_token{instance="a",group="s0"}', values: 1+1x400}
+      - {series: 'cutline_failed_attempts{instance="a",group="s0"}', values: 3x400}
+      - {series: 'cutline_store_configured{instance="e",group="s2"}', values: 0x400}
+      - {series: 'cutline_log_held{instance="a",group="s0"}', values: 1x400}
+      - {series: 'cutline_log_restorable{instance="a",group="s0"}', values: 0x400}
+      - {series: 'cutline_agent_warnings{instance="a",group="s0"}', values: 1x400}
       - {series: 'cutline_store_up{instance="a",group="s0"}', values: 0x400}
       - {series: 'up{instance="d",job="cutline"}', values: 0x400}
     promql_expr_test:
@@ -37,5 +45,9 @@ tests:
           - {labels: '{alertname="CutlineLastBackupFailed"}', value: 1}
           - {labels: '{alertname="CutlineRestoreUnfinished"}', value: 1}
           - {labels: '{alertname="CutlineFrequentTakeovers"}', value: 1}
+          - {labels: '{alertname="CutlineJobKeepsFailing"}', value: 1}
+          - {labels: '{alertname="CutlineNoStore"}', value: 1}
+          - {labels: '{alertname="CutlineNoLog"}', value: 1}
+          - {labels: '{alertname="CutlineAgentTaskFails"}', value: 1}
           - {labels: '{alertname="CutlineStoreUnreachable"}', value: 1}
           - {labels: '{alertname="CutlineAgentDown"}', value: 1}

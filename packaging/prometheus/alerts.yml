@@ -58,6 +58,41 @@ groups:
           summary: "Work on {{ $labels.group }} keeps changing hands."
           action: "'cutline events' says why each holder stopped."
 
+      - alert: CutlineJobKeepsFailing
+        expr: max without (instance) (cutline_failed_attempts) > 2
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Attempt after attempt at a job of {{ $labels.group }} fails."
+          action: "'cutline status' gives the cause."
+
+      - alert: CutlineNoStore
+        expr: max without (instance) (cutline_store_configured) == 0
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "The cluster of {{ $labels.group }} has no store, so nothing is backed up."
+          action: "Run 'cutline init'."
+
+      - alert: CutlineNoLog
+        expr: >
+          max without (instance) (cutline_log_held) == 0
+          or max without (instance) (cutline_log_restorable) == 0
+          unless max without (instance) (cutline_operation_token)
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "New writes to {{ $labels.group }} are not being made restorable."
+          action: "Run 'cutline status'."
+
+      - alert: CutlineAgentTaskFails
+        expr: cutline_agent_warnings > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The agent at {{ $labels.instance }} keeps failing at a periodic task."
+          action: "'cutline status' names it."
+
       - alert: CutlineStoreUnreachable
         expr: cutline_store_up == 0
         for: 5m

@@ -60,8 +60,11 @@ need_libfaketime() {
 maven() {
   need_java
   need_program mvn maven
+  local commit
+  commit=$(git -C "$root" describe --always --dirty=.modified --exclude '*' 2>/dev/null) || commit=unknown
   # Some Mavens print a colour reset even in batch mode.
-  (cd "$root" && MAVEN_OPTS="-Djansi.noreset=true ${MAVEN_OPTS:-}" mvn --batch-mode --no-transfer-progress "$@")
+  (cd "$root" && MAVEN_OPTS="-Djansi.noreset=true ${MAVEN_OPTS:-}" mvn --batch-mode --no-transfer-progress \
+    "-Dbuild.commit=$commit" "$@")
 }
 
 build() {

@@ -3,27 +3,22 @@ package cutline.agent;
 import com.google.common.collect.Comparators;
 import cutline.backup.Reimage;
 import cutline.backup.Ticks;
-import cutline.control.AgentInfo;
 import cutline.control.Board;
 import cutline.control.Lease;
-import cutline.control.Row;
 import cutline.job.Site;
-import cutline.mongo.MemberStatus;
 import cutline.restore.Restores;
 import cutline.store.StoreAddress;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The periodic work that needs no lease, because any number of agents may do it at once. */
 final class Chores implements AutoCloseable {
     /** Enough that the chores which wait for a dead store leave threads for the heartbeat and the write block. */
     private static final int THREADS = 8;
+
     private static final Duration OFTEN = Duration.ofMillis(500);
     private static final Duration SOMETIMES = Duration.ofSeconds(5);
     private static final Duration RARELY = Duration.ofHours(1);

@@ -1,30 +1,30 @@
 package cutline.agent;
 
-import java.util.Arrays;
-import cutline.backup.BackupRequest;
-import java.util.List;
-import cutline.control.LiveAgents;
-import cutline.base.NewerRelease;
-import cutline.restore.plan.Request;
-import java.util.stream.Stream;
 import cutline.archive.Archive;
 import cutline.archive.Group;
 import cutline.backup.BackupJob;
+import cutline.backup.BackupRequest;
 import cutline.backup.MongoSource;
+import cutline.base.NewerRelease;
 import cutline.compaction.CompactionJob;
 import cutline.control.Board;
 import cutline.control.Lease;
+import cutline.control.LiveAgents;
 import cutline.control.Operation;
 import cutline.control.Settings;
 import cutline.job.Job;
 import cutline.job.Site;
 import cutline.log.LogJob;
 import cutline.restore.RestoreJob;
+import cutline.restore.plan.Request;
 import cutline.store.StoreAddress;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The jobs that a group should be running, given what the control tables say. */
@@ -74,7 +74,8 @@ public record Duties(Site site, BooleanSupplier inCluster) {
 
     /** Throws {@link NewerRelease} for an operation that this release cannot do. */
     public static void requireUnderstood(Operation operation) {
-        Class<? extends Record> request = operation.kind() == Operation.Kind.BACKUP ? BackupRequest.class : Request.class;
+        Class<? extends Record> request =
+                operation.kind() == Operation.Kind.BACKUP ? BackupRequest.class : Request.class;
         operation.requestAs(request);
     }
 

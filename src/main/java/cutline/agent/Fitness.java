@@ -1,9 +1,9 @@
 package cutline.agent;
 
-import cutline.job.Faults;
-import com.mongodb.MongoSecurityException;
 import com.mongodb.MongoException;
+import com.mongodb.MongoSecurityException;
 import cutline.base.Clock;
+import cutline.job.Faults;
 import cutline.mongo.Member;
 import cutline.mongo.MemberStatus;
 import java.time.Duration;

@@ -1,13 +1,14 @@
 package cutline.agent;
 
 import cutline.control.AgentInfo;
-import java.time.Duration;
-import cutline.mongo.MemberStatus;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Optional;
 import cutline.control.Row;
 import cutline.job.Site;
+import cutline.mongo.MemberStatus;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
 /** Tells the cluster that the agent is alive and what it can do: regularly, and soon after that changes. */
 final class Heartbeat {
     private static final Duration AT_SOONEST = Duration.ofSeconds(2);
@@ -42,7 +43,8 @@ final class Heartbeat {
         AgentInfo.Abilities abilities = abilities();
         AgentInfo.Abilities sent = last == null ? null : last.value().abilities();
         if (sent != null
-                && site.clock().since(sentAt).compareTo(isNews(sent, abilities) ? AT_SOONEST : AgentInfo.HEARTBEAT) < 0) {
+                && site.clock().since(sentAt).compareTo(isNews(sent, abilities) ? AT_SOONEST : AgentInfo.HEARTBEAT)
+                        < 0) {
             return;
         }
         Optional<MemberStatus> status = fitness.status();

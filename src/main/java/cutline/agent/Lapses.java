@@ -1,15 +1,16 @@
 package cutline.agent;
 
-import java.util.concurrent.CancellationException;
 import cutline.base.Clock;
-import java.util.concurrent.ConcurrentHashMap;
-import java.time.Duration;
+import cutline.base.NewerRelease;
 import cutline.job.Faults;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
-import cutline.base.NewerRelease;
+
 /** What the agent keeps trying and failing to do outside its jobs. Each is logged once, and reported while it lasts. */
 final class Lapses {
     private static final Logger LOG = LoggerFactory.getLogger(Lapses.class);
@@ -52,7 +53,8 @@ final class Lapses {
     List<String> lasting() {
         return lapses.entrySet().stream()
                 .filter(lapse -> clock.since(lapse.getValue().since()).compareTo(WORTH_REPORTING) >= 0)
-                .map(lapse -> "cannot " + lapse.getKey() + ": " + lapse.getValue().cause())
+                .map(lapse ->
+                        "cannot " + lapse.getKey() + ": " + lapse.getValue().cause())
                 .sorted()
                 .toList();
     }

@@ -1,18 +1,16 @@
 package cutline.agent;
 
-import cutline.control.LiveAgents;
-import cutline.mongo.MemberStatus;
 import com.mongodb.MongoException;
 import cutline.archive.Archive;
 import cutline.archive.Group;
 import cutline.backup.MajorityWatch;
 import cutline.backup.MajorityWatch.Watched;
-import cutline.control.AgentInfo;
 import cutline.control.Board;
+import cutline.control.LiveAgents;
 import cutline.control.Operation;
-import cutline.control.Row;
 import cutline.job.Site;
 import cutline.mongo.Cluster;
+import cutline.mongo.MemberStatus;
 import cutline.mongo.Server;
 import cutline.mongo.Shard;
 import cutline.store.StoreAddress;
@@ -83,7 +81,7 @@ final class Lookout {
 
     private Optional<String> trouble(Server primary, Predicate<Group> group) {
         return missingPrimary(primary)
-.or(() -> LiveAgents.of(site.control()).in(group).whyNoneWorks());
+                .or(() -> LiveAgents.of(site.control()).in(group).whyNoneWorks());
     }
 
     /** An arbiter's vote keeps a primary that can commit nothing. */

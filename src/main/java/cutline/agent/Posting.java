@@ -1,17 +1,15 @@
 package cutline.agent;
 
-import cutline.control.Operation;
-import java.util.Optional;
-import com.mongodb.MongoException;
 import cutline.archive.Archive;
 import cutline.base.Clock;
 import cutline.control.Board;
+import cutline.control.Operation;
 import cutline.job.Site;
 import cutline.mongo.Doorbell;
 import cutline.mongo.Member;
 import cutline.store.StoreAddress;
-import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -39,7 +37,12 @@ final class Posting implements AutoCloseable {
     private boolean moved;
     private boolean claiming;
 
-    Posting(Member member, Member.Place place, Function<StoreAddress, Archive> archives, Agent.Setup setup, Clock clock) {
+    Posting(
+            Member member,
+            Member.Place place,
+            Function<StoreAddress, Archive> archives,
+            Agent.Setup setup,
+            Clock clock) {
         this.reader = new BoardReader(place.cluster().control(), place.group(), clock);
         this.site = new Site(member, place, archives, reader::board, clock);
         this.fitness = new Fitness(member, clock);
@@ -49,7 +52,10 @@ final class Posting implements AutoCloseable {
         this.seats = new Seats(site, fitness, readiness::obstacleTo, reader, this::turnEnded);
         this.enrolment = new Enrolment(site, rings::release);
         this.chores = new Chores(
-                site, lapses, seats, new StateFolder(setup.stateDir(), place.group().id()));
+                site,
+                lapses,
+                seats,
+                new StateFolder(setup.stateDir(), place.group().id()));
         this.doorbell = Thread.ofPlatform().daemon().name("doorbell").unstarted(this::listen);
     }
 
@@ -75,6 +81,9 @@ final class Posting implements AutoCloseable {
 
     private void step(Duties duties) {
         identityInDoubt |= fitness.probe();
+        if (fitness.status().isEmpty()) {
+            readiness.doubt(); // The login may be at fault.
+        }
         moved = identityInDoubt && fitness.problem().isEmpty() && hasMoved();
         if (!moved) {
             reader.readIfDue();

@@ -1,23 +1,23 @@
 package cutline.agent;
 
-import cutline.archive.Archive;
-import cutline.control.Board;
-import java.time.Duration;
-import cutline.job.Faults;
-import cutline.run.LocalFile;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import com.github.luben.zstd.Zstd;
 import com.mongodb.MongoException;
 import com.mongodb.MongoSecurityException;
-import org.jspecify.annotations.Nullable;
-import cutline.control.Operation;
-import java.util.Optional;
-import cutline.restore.plan.Request;
-import cutline.job.Site;
-import cutline.store.StoreAddress;
-import cutline.base.TemporaryFolder;
-import com.github.luben.zstd.Zstd;
 import cutline.agent.Duties.Duty;
+import cutline.archive.Archive;
+import cutline.base.TemporaryFolder;
+import cutline.control.Board;
+import cutline.control.Operation;
+import cutline.job.Faults;
+import cutline.job.Site;
+import cutline.restore.plan.Request;
+import cutline.run.LocalFile;
+import cutline.store.StoreAddress;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Proves that the agent has what its jobs need by trying each thing: at start, every minute, and after a job has failed. */
 final class Readiness {
@@ -84,7 +84,9 @@ final class Readiness {
         Optional<StoreAddress> store = site.board().get().store();
         Proof last = proof;
         Duration interval = inDoubt || fault().isPresent() ? WHILE_FAULTY : WHILE_WELL;
-        if (last != null && last.store().equals(store) && site.clock().since(provedAt).compareTo(interval) < 0) {
+        if (last != null
+                && last.store().equals(store)
+                && site.clock().since(provedAt).compareTo(interval) < 0) {
             return;
         }
         inDoubt = false;
@@ -96,7 +98,8 @@ final class Readiness {
         proof = last == null
                 ? new Proof(Optional.empty(), local, Optional.empty(), Optional.empty())
                 : new Proof(last.store(), local, last.reading(), last.writing());
-        Optional<String> reading = store.flatMap(address -> faultOf("", () -> site.archive(address).ledger().read()));
+        Optional<String> reading = store.flatMap(
+                address -> faultOf("", () -> site.archive(address).ledger().read()));
         Optional<String> writing = store.filter(_ -> reading.isEmpty() && local.isEmpty())
                 .flatMap(address -> faultOf("", () -> write(site.archive(address))));
         proof = new Proof(store, local, reading, writing);

@@ -1,17 +1,16 @@
 package cutline.agent;
 
-import java.util.function.Function;
-import cutline.job.NoProgress;
-import cutline.control.Operation;
 import cutline.agent.Duties.Duty;
 import cutline.agent.Duties.Needs;
 import cutline.base.Parallel;
 import cutline.control.Board;
 import cutline.control.Lease;
 import cutline.control.Leases;
+import cutline.control.Operation;
 import cutline.control.Row;
 import cutline.job.Hold;
 import cutline.job.Job;
+import cutline.job.NoProgress;
 import cutline.job.RunningTurn;
 import cutline.job.Site;
 import cutline.job.Turn;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Brings the turns that this agent runs into line with its group's duties. */
@@ -111,7 +111,9 @@ final class Seats {
     /** A restore may be blocking writes, so if no peer takes the part, an agent that cannot do it takes it to fail it. */
     private void failIfDeserted(Duty duty, Seat seat, Supplier<Job> job, String obstacle) {
         Operation operation = reader.board().operation();
-        if (operation == null || operation.kind() != Operation.Kind.RESTORE || !operation.id().equals(duty.job())) {
+        if (operation == null
+                || operation.kind() != Operation.Kind.RESTORE
+                || !operation.id().equals(duty.job())) {
             seat.noteTaken();
         } else if (seat.isItsTurn(DESERTED_AFTER)) {
             Job restore = job.get();
@@ -143,12 +145,13 @@ final class Seats {
 
     private void claim(Duty duty, Seat seat, Job job) {
         String run = UUID.randomUUID().toString().substring(0, RUN_ID_DIGITS);
+        Duration unheldFor = reader.board().lease(duty.job()).map(Row::age).orElse(Duration.ZERO);
         reader.markStale();
         site.control()
                 .leases()
                 .claim(duty.job(), site.group(), site.member().host(), run)
                 .ifPresent(claimed -> {
-                    Hold hold = new Hold(site.control(), site.clock(), claimed);
+                    Hold hold = new Hold(site.control(), site.clock(), claimed, unheldFor);
                     seat.begin(RunningTurn.start(new Turn(job, hold), site.clock(), wake));
                 });
     }

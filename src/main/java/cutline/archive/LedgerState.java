@@ -1,12 +1,12 @@
 package cutline.archive;
 
-import cutline.base.NewerRelease;
-import org.jspecify.annotations.Nullable;
 import cutline.base.ClusterTime;
+import cutline.base.NewerRelease;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The table of contents of a store.

@@ -1,11 +1,11 @@
 package cutline.backup;
 
-import cutline.store.StoreUnavailable;
 import cutline.archive.Archive;
 import cutline.archive.Group;
 import cutline.archive.Outcome;
 import cutline.base.Clock;
 import cutline.control.Control;
+import cutline.store.StoreUnavailable;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

@@ -1,6 +1,7 @@
 package cutline.base;
 
 import org.jspecify.annotations.Nullable;
+
 /** Something that a later release wrote, and that this one must leave as it is. */
 public final class NewerRelease extends Failure {
     /**

@@ -1,8 +1,9 @@
 package cutline.base;
 
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+
 /** Where this process keeps its temporary files. */
 public final class TemporaryFolder {
     private static final String PROPERTY = "java.io.tmpdir";

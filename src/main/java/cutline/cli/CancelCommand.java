@@ -1,9 +1,8 @@
 package cutline.cli;
 
 import cutline.agent.Duties;
-import cutline.base.NewerRelease;
-import cutline.monitor.Topology;
 import cutline.backup.Backups;
+import cutline.base.NewerRelease;
 import cutline.base.Refused;
 import cutline.base.SystemClock;
 import cutline.cli.output.Output;
@@ -11,6 +10,7 @@ import cutline.control.Control;
 import cutline.control.Operation;
 import cutline.control.Result;
 import cutline.mongo.Cluster;
+import cutline.monitor.Topology;
 import cutline.restore.Restores;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -78,7 +78,8 @@ final class CancelCommand implements Runnable {
     private static Result cancelUnbegun(Operation operation, Cluster connected, NewerRelease unknown) {
         Control control = connected.control();
         if (!control.leases().forestall(operation.id(), Topology.leadingGroup(connected))) {
-            throw new Refused("a newer agent has begun it, so only that release can cancel it: " + unknown.getMessage());
+            throw new Refused(
+                    "a newer agent has begun it, so only that release can cancel it: " + unknown.getMessage());
         }
         return control.operations()
                 .finish(new Result(operation.id(), operation.kind(), false, null, "cancelled by " + User.name(), 0, 0));

@@ -81,7 +81,8 @@ final class Errors {
             case OutOfMemoryError _
             when says(thrown, "native thread") ->
                 "cannot start a thread. Raise this user's limit on processes: ulimit -u, or the service's TasksMax.";
-            case LinkageError _ -> "cannot load a library: " + Throwables.getRootCause(thrown) + ". Install Cutline again.";
+            case LinkageError _ ->
+                "cannot load a library: " + Throwables.getRootCause(thrown) + ". Install Cutline again.";
             case OutOfMemoryError _ -> "out of memory. Give the command more, with CUTLINE_JAVA_OPTS=-Xmx4g.";
             case MongoException mongo
             when Failovers.isUnauthorized(mongo) ->

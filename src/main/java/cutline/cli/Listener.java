@@ -79,12 +79,12 @@ final class Listener implements AutoCloseable {
     private static MonitorServer.Content content(Agent agent) {
         return new MonitorServer.Content(
                 Suppliers.memoizeWithExpiration(() -> statusJson(agent), FRESH_FOR),
-                Suppliers.memoizeWithExpiration(() -> Metrics.of(agent.state(), Main.release()), FRESH_FOR),
-                () -> Metrics.ailment(agent.state()));
+                Suppliers.memoizeWithExpiration(() -> Metrics.of(agent, Main.release()), FRESH_FOR),
+                () -> Metrics.ailment(agent));
     }
 
     private static String statusJson(Agent agent) {
-        Site site = agent.state().map(AgentState::site).orElseThrow(() -> new Failure(Metrics.NO_GROUP));
+        Site site = agent.state().map(AgentState::site).orElseThrow(() -> new Failure(agent.whyNoGroup()));
         return Json.plain(StatusJson.of(new StatusReader(site.cluster(), site.archives(), site.clock()).read()));
     }
 }

@@ -1,15 +1,17 @@
 package cutline.cli;
 
+import com.google.common.io.Resources;
 import cutline.cli.input.Converters;
 import cutline.cli.output.Output;
 import cutline.cli.output.StandardOut;
 import cutline.lab.LabCommand;
 import cutline.lab.SandboxCommand;
 import cutline.lab.server.StoreCommand;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -120,9 +122,14 @@ public final class Main {
         }
     }
 
-    /** The version in the jar's manifest. */
+    /** The release's number and the commit that was built. */
     static String release() {
-        return Objects.requireNonNullElse(Main.class.getPackage().getImplementationVersion(), "unpackaged");
+        try {
+            return Resources.toString(Resources.getResource(Main.class, "version.txt"), StandardCharsets.UTF_8)
+                    .strip();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     static final class Release implements IVersionProvider {

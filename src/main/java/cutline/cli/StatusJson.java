@@ -4,7 +4,10 @@ import cutline.archive.Outcome;
 import cutline.archive.Span;
 import cutline.backup.Ending;
 import cutline.cli.output.Json;
+import cutline.control.AgentInfo;
+import cutline.control.FailedAttempts;
 import cutline.control.Holder;
+import cutline.control.Lease;
 import cutline.control.Operation;
 import cutline.control.Settings;
 import cutline.monitor.Attention;
@@ -34,6 +37,7 @@ final class StatusJson {
                 "groups", status.groups().stream().map(group -> group(group, status, attention)).toList(),
                 "backups", status.stored().backups().stream().map(StatusJson::backup).toList(),
                 "settings", status.settings() == null ? null : settings(status.settings()),
+                "encrypted", (status.settings() == null || status.stored().error() != null) ? null : status.stored().encrypted(),
                 "at", status.at().truncatedTo(ChronoUnit.SECONDS));
         // spotless:on
     }
@@ -77,6 +81,21 @@ final class StatusJson {
         // spotless:on
     }
 
+    private static BsonDocument agent(AgentInfo agent) {
+        return Json.object(
+                "host",
+                agent.host(),
+                "version",
+                agent.version(),
+                "cannotWork",
+                agent.whyIdle().orElse(null));
+    }
+
+    private static BsonDocument failing(Lease lease) {
+        FailedAttempts attempts = lease.failedAttempts();
+        return Json.object("job", lease.job(), "attempts", attempts.count(), "cause", attempts.cause());
+    }
+
     private static BsonDocument part(Running.Part part) {
         // spotless:off
         return Json.object(
@@ -98,6 +117,8 @@ final class StatusJson {
                 "level", Json.label(attention.levelOf(group)),
                 "members", group.members(),
                 "missingAgents", group.missingAgents(),
+                "agents", group.agents().stream().map(StatusJson::agent).toList(),
+                "failing", group.failing().stream().map(StatusJson::failing).toList(),
                 "log", holder == null ? null : Json.object("holder", holder.host(), "token", holder.token()),
                 "storedThrough", group.storedThrough().orElse(null),
                 "lagSeconds", group.lag(status.at()).map(Duration::toSeconds).orElse(null));

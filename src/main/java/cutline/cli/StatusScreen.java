@@ -81,6 +81,9 @@ final class StatusScreen {
         if (status.settings() != null) {
             summary.row("Store", describe(status.settings()));
         }
+        if (status.settings() != null && status.stored().error() == null) {
+            summary.row("Encrypted", status.stored().encrypted() ? "yes" : "no");
+        }
         List<Finding> findings = attention.findings();
         return (findings.isEmpty() ? "Nothing needs attention.\n" : lines(findings)) + "\n" + summary + "\n";
     }

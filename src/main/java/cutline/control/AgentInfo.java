@@ -1,12 +1,13 @@
 package cutline.control;
 
-import java.time.Duration;
 import cutline.archive.Group;
+import java.time.Duration;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * An agent's heartbeat. Its row's age says whether the agent is alive.
  *
@@ -16,7 +17,12 @@ import java.util.stream.Stream;
  * @param abilities null from release 0.1.0
  */
 public record AgentInfo(
-        String host, Group group, String memberState, Duration lag, String version, @Nullable Abilities abilities) {
+        String host,
+        Group group,
+        String memberState,
+        Duration lag,
+        String version,
+        @Nullable Abilities abilities) {
     public static final Duration HEARTBEAT = Duration.ofSeconds(15);
     public static final Duration MISSING_AFTER = Duration.ofSeconds(40);
 
@@ -38,7 +44,9 @@ public record AgentInfo(
             List<String> warnings,
             long temporaryBytes) {
         public Optional<String> whyIdle() {
-            return Stream.of(memberSetting, fault, memberTrouble).filter(Objects::nonNull).findFirst();
+            return Stream.of(memberSetting, fault, memberTrouble)
+                    .filter(Objects::nonNull)
+                    .findFirst();
         }
     }
 

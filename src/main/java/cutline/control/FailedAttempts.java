@@ -1,9 +1,10 @@
 package cutline.control;
 
 import com.google.common.base.Ascii;
+import cutline.base.Units;
 import java.time.Duration;
 import java.time.Instant;
-import cutline.base.Units;
+
 /**
  * The attempts at one job that have ended in an error, a stall or a crash since it last made progress.
  *

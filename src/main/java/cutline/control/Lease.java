@@ -1,8 +1,8 @@
 package cutline.control;
 
-import java.time.Instant;
 import cutline.archive.Group;
 import cutline.base.Records;
+import java.time.Instant;
 import java.util.Optional;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
@@ -67,11 +67,25 @@ public record Lease(
     }
 
     public Lease with(Progress newProgress) {
-        return new Lease(job, group, state, claimed, active, stalls, newProgress, saved, failed == null ? null : failed.after(newProgress));
+        return new Lease(
+                job,
+                group,
+                state,
+                claimed,
+                active,
+                stalls,
+                newProgress,
+                saved,
+                failed == null ? null : failed.after(newProgress));
     }
 
     public FailedAttempts failedAttempts() {
         return failed == null ? FailedAttempts.NONE : failed;
+    }
+
+    /** One failed attempt is an ordinary takeover, and two may be the same election. */
+    public boolean keepsFailing() {
+        return state != State.DONE && failedAttempts().count() > 2;
     }
 
     /** {@code now} is from the database's clock. */

@@ -51,7 +51,8 @@ public final class Leases {
         if (current.isEmpty()) {
             Holder first = new Holder(host, run, 1);
             return rows.insert(
-                    name(job, group), new Lease(job, group, Lease.State.HELD, first, null, 0, Progress.NONE, null, null));
+                    name(job, group),
+                    new Lease(job, group, Lease.State.HELD, first, null, 0, Progress.NONE, null, null));
         }
         return current.filter(Leases::isFree).flatMap(row -> {
             Holder next = new Holder(host, run, row.value().claimed().token() + 1);
@@ -93,8 +94,11 @@ public final class Leases {
     /** Makes sure that no agent of {@code group} ever begins the job. False if one has claimed it already. */
     public boolean forestall(String job, Group group) {
         Holder nobody = new Holder("", "", 0);
-        rows.insert(name(job, group), new Lease(job, group, Lease.State.DONE, nobody, null, 0, Progress.NONE, null, null));
-        return get(job, group).filter(row -> row.value().claimed().equals(nobody)).isPresent();
+        rows.insert(
+                name(job, group), new Lease(job, group, Lease.State.DONE, nobody, null, 0, Progress.NONE, null, null));
+        return get(job, group)
+                .filter(row -> row.value().claimed().equals(nobody))
+                .isPresent();
     }
 
     Rows<Lease> rows() {

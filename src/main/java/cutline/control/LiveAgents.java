@@ -1,13 +1,14 @@
 package cutline.control;
 
+import static cutline.base.Units.some;
+
 import com.google.common.base.Ascii;
 import cutline.archive.Group;
+import cutline.base.Refused;
+import cutline.base.Units;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
-import cutline.base.Refused;
-import cutline.base.Units;
-import static cutline.base.Units.some;
 
 /** The agents whose heartbeat is recent. */
 public record LiveAgents(List<AgentInfo> all) {
@@ -24,7 +25,8 @@ public record LiveAgents(List<AgentInfo> all) {
     }
 
     public LiveAgents in(Predicate<Group> group) {
-        return new LiveAgents(all.stream().filter(agent -> group.test(agent.group())).toList());
+        return new LiveAgents(
+                all.stream().filter(agent -> group.test(agent.group())).toList());
     }
 
     /** Any of them may come to hold a part of an operation, so every one must be able to do it. */

@@ -1,15 +1,15 @@
 package cutline.control;
 
-import org.bson.BsonString;
-import cutline.base.NewerRelease;
-import cutline.base.ClusterTime;
 import com.google.common.base.Enums;
+import cutline.base.ClusterTime;
+import cutline.base.NewerRelease;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.Locale;
 import java.util.UUID;
 import org.bson.BsonDocument;
+import org.bson.BsonString;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +36,8 @@ public record Operation(
         UNKNOWN;
 
         static BsonDocument knownIn(BsonDocument record) {
-            return Enums.getIfPresent(Kind.class, record.getString("kind").getValue()).isPresent()
+            return Enums.getIfPresent(Kind.class, record.getString("kind").getValue())
+                            .isPresent()
                     ? record
                     : record.clone().append("kind", new BsonString(UNKNOWN.name()));
         }

@@ -1,15 +1,16 @@
 package cutline.control;
 
-import org.bson.BsonInt32;
-import org.bson.codecs.configuration.CodecConfigurationException;
-import cutline.base.NewerRelease;
 import com.google.common.base.Throwables;
+import cutline.base.NewerRelease;
 import cutline.base.Records;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import org.bson.BSONException;
 import org.bson.BsonDocument;
+import org.bson.BsonInt32;
+import org.bson.codecs.configuration.CodecConfigurationException;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a {@link Table} that hold one kind of record. Each id is {@code prefix} and then a name. */
@@ -42,7 +43,8 @@ public record Rows<T extends Record>(Table table, String prefix, Class<T> type) 
     }
 
     public Optional<Row<T>> replace(Row<T> expected, T value) {
-        return table.replace(expected.requireWritable(), Records.toDocument(value)).map(row -> row.with(value));
+        return table.replace(expected.requireWritable(), Records.toDocument(value))
+                .map(row -> row.with(value));
     }
 
     /** Inserts or replaces, going by {@code seen}. Empty if the row is no longer as it was then. */
@@ -106,7 +108,8 @@ public record Rows<T extends Record>(Table table, String prefix, Class<T> type) 
         try {
             return Records.fromDocument(document, type);
         } catch (BSONException | CodecConfigurationException | IllegalArgumentException e) {
-            throw new NewerRelease(what, String.valueOf(Throwables.getRootCause(e).getMessage()));
+            throw new NewerRelease(
+                    what, String.valueOf(Throwables.getRootCause(e).getMessage()));
         }
     }
 

@@ -1,13 +1,14 @@
 package cutline.job;
 
-import java.util.concurrent.CancellationException;
-import cutline.base.Failure;
-import cutline.store.MissingObject;
+import com.google.common.base.Throwables;
 import com.mongodb.MongoException;
 import com.mongodb.MongoSecurityException;
+import cutline.base.Failure;
+import cutline.store.MissingObject;
 import cutline.store.StoreUnavailable;
-import com.google.common.base.Throwables;
 import java.io.UncheckedIOException;
+import java.util.concurrent.CancellationException;
+
 /** Tells what a server, a store or a disk did from what can only be a fault of the program or of its installation. */
 public final class Faults {
     private Faults() {}

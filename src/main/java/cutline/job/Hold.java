@@ -10,8 +10,8 @@ import cutline.control.Lease;
 import cutline.control.Progress;
 import cutline.control.Row;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -26,11 +26,11 @@ public final class Hold {
     private final Control control;
     private final Clock clock;
     private final Lease claim;
+    private final Duration unheldFor;
     private final AtomicLong bytesRead;
-    private final AtomicInteger waiters = new AtomicInteger();
+    private final Watchdog watchdog;
     private final AtomicLong tries = new AtomicLong();
     private final AtomicReference<Written> latest;
-    private volatile Duration lastProgress;
     private volatile Duration lastRenewal;
     private volatile long bytesDone;
     private volatile long bytesTotal;
@@ -41,12 +41,17 @@ public final class Hold {
     private record Written(long number, Row<Lease> row) {}
 
     public Hold(Control control, Clock clock, Row<Lease> claimed) {
+        this(control, clock, claimed, Duration.ZERO);
+    }
+
+    public Hold(Control control, Clock clock, Row<Lease> claimed, Duration unheldFor) {
+        this.unheldFor = unheldFor;
         this.control = control;
         this.clock = clock;
         this.claim = claimed.value();
         this.latest = new AtomicReference<>(new Written(0, claimed));
-        this.lastProgress = clock.uptime();
-        this.lastRenewal = lastProgress;
+        this.watchdog = new Watchdog(clock);
+        this.lastRenewal = clock.uptime();
         this.bytesRead = new AtomicLong(claim.progress().bytesRead());
         this.bytesDone = claim.progress().bytesDone();
         this.bytesTotal = claim.progress().bytesTotal();
@@ -54,6 +59,11 @@ public final class Hold {
 
     public Holder holder() {
         return claim.claimed();
+    }
+
+    /** How long before this claim the lease was last written. It is zero for the first holder. */
+    public Duration unheldFor() {
+        return unheldFor;
     }
 
     public long token() {
@@ -89,7 +99,17 @@ public final class Hold {
         if (fenced != null) {
             throw fenced;
         }
-        lastProgress = clock.uptime();
+        watchdog.progressed();
+    }
+
+    /**
+     * Says that the job has come nearer to its end for good, so that the attempts that failed before no longer count.
+     * More bytes done than ever before say that too.
+     */
+    public void advanced() {
+        if (lease().failed() != null) {
+            write(Lease::advanced);
+        }
     }
 
     public void report(long done, long total) {
@@ -111,13 +131,15 @@ public final class Hold {
     /** Runs a call that may rightly take long, such as an index build. It must end by itself if its server is lost. */
     public <T> T waiting(Supplier<T> call) {
         progressed();
-        waiters.incrementAndGet();
-        try {
-            return call.get();
-        } finally {
-            lastProgress = clock.uptime();
-            waiters.decrementAndGet();
-        }
+        return watchdog.waiting(call);
+    }
+
+    /**
+     * Runs one of several tasks that go on side by side. It must itself report progress or be waiting, at least every few
+     * minutes, whatever the others do.
+     */
+    public <T> T watched(Supplier<T> task) {
+        return watchdog.watch(task);
     }
 
     /** Sleeps without counting as a stall. */
@@ -173,8 +195,13 @@ public final class Hold {
         return clock.since(lastRenewal);
     }
 
-    Duration sinceProgress() {
-        return waiters.get() > 0 ? Duration.ZERO : clock.since(lastProgress);
+    Watchdog watchdog() {
+        return watchdog;
+    }
+
+    /** The database's clock, as of the last write of the lease and the time since. */
+    Instant databaseTime() {
+        return latest.get().row().writtenAt().plus(sinceRenewal());
     }
 
     /** False if it was lost already. */

@@ -17,6 +17,9 @@ public final class RunningTurn {
     private static final Duration RENEW_EVERY = Duration.ofSeconds(2);
     private static final Duration STALL_LIMIT = Duration.ofSeconds(9);
     private static final int MOST_DOUBLINGS = 4;
+    /** One task may queue behind the others, or list a million objects. */
+    private static final int LIMITS_FOR_ONE_TASK = 40;
+
     private static final int LIMITS_UNTIL_FORGIVEN = 3;
 
     private final Turn turn;
@@ -101,13 +104,19 @@ public final class RunningTurn {
         // Counted from the start of the last try, so that one which timed out is followed at once.
         while (!endsWithin(RENEW_EVERY.minus(clock.since(lastTry)))) {
             lastTry = clock.uptime();
-            if (hold().sinceProgress().compareTo(limit) > 0) {
-                String cause = "no progress for " + limit.toSeconds() + " s";
-                stop(cause, lease -> lease.withStalls(lease.stalls() + 1).failedWith(cause, hold().databaseTime()));
+            Duration taskLimit = limit.multipliedBy(LIMITS_FOR_ONE_TASK);
+            if (hold().watchdog().silenceOfJob().compareTo(limit) > 0) {
+                stall("no progress for " + limit.toSeconds() + " s");
+            } else if (hold().watchdog().longestSilenceOfATask().compareTo(taskLimit) > 0) {
+                stall("one of its threads made no progress for " + taskLimit.toSeconds() + " s");
             } else {
                 renew(age().compareTo(limit.multipliedBy(LIMITS_UNTIL_FORGIVEN)) > 0);
             }
         }
+    }
+
+    private void stall(String cause) {
+        stop(cause, lease -> lease.withStalls(lease.stalls() + 1).failedWith(cause, hold().databaseTime()));
     }
 
     private void renew(boolean forgiveStalls) {

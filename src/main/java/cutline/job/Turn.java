@@ -1,10 +1,9 @@
 package cutline.job;
 
-import cutline.control.FailedAttempts;
-import com.google.common.base.Throwables;
 import cutline.base.Failure;
 import cutline.base.Fenced;
 import cutline.chain.Chain;
+import cutline.control.FailedAttempts;
 import cutline.control.Holder;
 import cutline.control.Lease;
 import java.util.function.UnaryOperator;

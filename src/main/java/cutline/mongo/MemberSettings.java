@@ -1,15 +1,17 @@
 package cutline.mongo;
 
-import org.bson.BsonDocument;
-import org.bson.BsonInt32;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import org.bson.BsonDocument;
+import org.bson.BsonInt32;
+
 /** One member's entry in its group's configuration. Being hidden, or of low priority, makes no difference to any job. */
 public record MemberSettings(String host, boolean arbiter, long delaySeconds, boolean buildsIndexes, boolean votes) {
     /** Of every member of the group of {@code server}. */
     public static List<MemberSettings> of(Server server, Duration limit) {
-        BsonDocument config = server.run(Server.ADMIN, Server.command("replSetGetConfig"), limit).getDocument("config");
+        BsonDocument config = server.run(Server.ADMIN, Server.command("replSetGetConfig"), limit)
+                .getDocument("config");
         return config.getArray("members").stream()
                 .map(member -> parse(member.asDocument()))
                 .toList();

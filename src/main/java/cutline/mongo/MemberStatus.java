@@ -1,13 +1,13 @@
 package cutline.mongo;
 
-import java.util.Collections;
-import java.util.stream.Collectors;
-import java.util.Map;
-import java.util.Optional;
 import cutline.base.ClusterTime;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +53,8 @@ public record MemberStatus(
         BsonDocument optimes = status.getDocument("optimes");
         Map<String, ClusterTime> applied = members.stream()
                 .filter(member -> member.getNumber("health").intValue() == 1)
-                .collect(Collectors.toMap(member -> member.getString("name").getValue(), member -> timeOf(member, "optime")));
+                .collect(Collectors.toMap(
+                        member -> member.getString("name").getValue(), member -> timeOf(member, "optime")));
         List<ClusterTime> reachable = settings.stream()
                 .filter(member -> member.acknowledgesWrites() && applied.containsKey(member.host()))
                 .map(member -> applied.getOrDefault(member.host(), ClusterTime.MIN))

@@ -4,10 +4,10 @@ import static cutline.base.Units.some;
 import static cutline.monitor.Finding.problem;
 import static cutline.monitor.Finding.warning;
 
+import com.google.common.collect.Comparators;
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
 import cutline.base.Units;
-import cutline.control.AgentInfo;
 import cutline.control.DirtyMark;
 import cutline.control.Result;
 import java.time.Duration;
@@ -23,7 +23,6 @@ public final class Attention {
     private static final Duration LAGGING = Duration.ofSeconds(30);
 
     private static final Duration SLOW_CUT = Duration.ofSeconds(3);
-    private static final List<String> HEALTHY_STATES = List.of("PRIMARY", "SECONDARY");
 
     private final Status status;
     private final List<Finding> findings = new ArrayList<>();
@@ -36,7 +35,7 @@ public final class Attention {
         checkLag();
         checkTransactions();
         checkCut();
-        checkAgents();
+        findings.addAll(new AgentFindings(status.groups()).findings());
         checkPastGaps();
         findings.sort(Comparator.comparing(Finding::level));
     }
@@ -47,12 +46,11 @@ public final class Attention {
     }
 
     public Finding.Level levelOf(GroupStatus group) {
-        if (isUncovered(group) || isLagging(group) || group.agents().isEmpty()) {
+        if (isUncovered(group) || isLagging(group)) {
             return Finding.Level.PROBLEM;
         }
-        boolean ailing =
-                !group.missingAgents().isEmpty() || group.agents().stream().anyMatch(Attention::isAiling);
-        return ailing || holdsUpCut(group) ? Finding.Level.WARNING : Finding.Level.GOOD;
+        return Comparators.min(
+                AgentFindings.levelOf(group), holdsUpCut(group) ? Finding.Level.WARNING : Finding.Level.GOOD);
     }
 
     private void checkSetUp() {
@@ -115,7 +113,7 @@ public final class Attention {
         if (!undecided.isEmpty()) {
             findings.add(warning(
                     "Restorable time waits for a prepared transaction on " + some(undecided) + ".",
-                    "It is decided once every shard in it has a majority."));
+                    "Its coordinator decides within transactionLifetimeLimitSeconds, if its group has a majority."));
         }
     }
 
@@ -125,30 +123,6 @@ public final class Attention {
             findings.add(warning(
                     "The running operation waits for the log of " + some(awaited) + ".",
                     "It goes on once a majority there has caught up."));
-        }
-    }
-
-    private void checkAgents() {
-        List<String> deserted = names(group -> group.agents().isEmpty(), GroupStatus::name);
-        if (!deserted.isEmpty()) {
-            findings.add(problem(
-                    "No agent at all is running for " + some(deserted) + ".",
-                    "Run 'cutline agent --node mongodb://HOST:PORT' beside each mongod."));
-        }
-        List<String> missing = status.groups().stream()
-                .filter(group -> !group.agents().isEmpty())
-                .flatMap(group -> group.missingAgents().stream().map(host -> host + " (" + group.name() + ")"))
-                .toList();
-        if (!missing.isEmpty()) {
-            findings.add(warning("No agent beside " + some(missing) + ".", "Start it, or read its log."));
-        }
-        List<String> ailing = status.groups().stream()
-                .flatMap(group -> group.agents().stream())
-                .filter(Attention::isAiling)
-                .map(agent -> agent.host() + " (" + agent.group().name() + ", " + ailment(agent) + ")")
-                .toList();
-        if (!ailing.isEmpty()) {
-            findings.add(warning("Members that cannot take work: " + some(ailing) + ".", "See rs.status() there."));
         }
     }
 
@@ -188,14 +162,6 @@ public final class Attention {
 
     private Duration lag(GroupStatus group) {
         return group.lag(status.at()).orElse(Duration.ZERO);
-    }
-
-    private static boolean isAiling(AgentInfo agent) {
-        return !HEALTHY_STATES.contains(agent.memberState()) || agent.lag().compareTo(LAGGING) > 0;
-    }
-
-    private static String ailment(AgentInfo agent) {
-        return HEALTHY_STATES.contains(agent.memberState()) ? Units.span(agent.lag()) + " behind" : agent.memberState();
     }
 
     private List<String> names(Predicate<GroupStatus> which, Function<GroupStatus, String> name) {

@@ -40,7 +40,7 @@ public record Doctor(Cluster cluster, Function<StoreAddress, Archive> archives, 
         Status status = new StatusReader(cluster, archives, clock).read();
         List<Finding> findings = new ArrayList<>(new Attention(status).findings());
         if (status.settings() != null && status.stored().error() == null) {
-            findings.add(store(status.settings().store()));
+            findings.add(store(status.settings().store(), status.stored().encrypted()));
         }
         findings.addAll(agents(status));
         findings.addAll(members(examineMembers(status)));
@@ -84,10 +84,12 @@ public record Doctor(Cluster cluster, Function<StoreAddress, Archive> archives, 
                         member.getKey(), member.getValue(), cluster.connector().direct(member.getValue())));
     }
 
-    private Finding store(StoreAddress address) {
+    private Finding store(StoreAddress address, boolean encrypted) {
         try {
             StoreCheck.requireConditionalWrites(archives.apply(address).store());
-            return good("Store: " + address.describe() + " writes, reads, lists, deletes and honours If-None-Match.");
+            return good(
+                    "Store: " + address.describe() + " writes, reads, lists, deletes and honours If-None-Match. It is "
+                            + (encrypted ? "" : "not ") + "encrypted.");
         } catch (Failure | StoreUnavailable e) {
             return problem(
                     "The store failed its check: " + e.getMessage(), "Mend it, or choose another with 'cutline init'.");

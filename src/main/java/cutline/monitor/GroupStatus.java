@@ -6,6 +6,7 @@ import cutline.archive.Epoch;
 import cutline.base.ClusterTime;
 import cutline.control.AgentInfo;
 import cutline.control.Holder;
+import cutline.control.Lease;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param logHolder null while nobody holds its log
  * @param stored null if the store has nothing of it, or cannot be read
  * @param readThrough the last oplog entry that is stored
+ * @param failing the jobs at which attempt after attempt fails
  */
 public record GroupStatus(
         String name,
@@ -28,7 +30,8 @@ public record GroupStatus(
         List<AgentInfo> agents,
         @Nullable Holder logHolder,
         @Nullable Coverage stored,
-        ClusterTime readThrough) {
+        ClusterTime readThrough,
+        List<Lease> failing) {
     private static final Pattern DIGITS = Pattern.compile("\\d+");
     private static final int WIDEST_NUMBER = 9;
 

@@ -1,6 +1,7 @@
 package cutline.monitor;
 
 import com.mongodb.MongoException;
+import cutline.agent.Agent;
 import cutline.agent.AgentState;
 import cutline.archive.Archive;
 import cutline.archive.GroupView;
@@ -8,11 +9,14 @@ import cutline.archive.LedgerState;
 import cutline.archive.Outcome;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
+import cutline.control.AgentInfo;
 import cutline.control.Lease;
+import cutline.control.Leases;
 import cutline.control.Schedule;
 import cutline.control.Settings;
 import cutline.job.Site;
 import cutline.store.StoreUnavailable;
+import cutline.store.Stores;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
@@ -28,8 +32,6 @@ import java.util.Optional;
  * agent costs the config group nothing, and works while that group is down.
  */
 public final class Metrics {
-    public static final String NO_GROUP = "the agent is waiting for its member to answer and to be in a cluster";
-
     private final MetricSnapshots.Builder gauges = MetricSnapshots.builder();
     private final Labels labels;
 
@@ -37,30 +39,63 @@ public final class Metrics {
         this.labels = labels;
     }
 
-    /** Empty while the agent could take work. */
-    public static Optional<String> ailment(Optional<AgentState> state) {
-        if (state.isEmpty()) {
-            return Optional.of(NO_GROUP);
+    /** Empty while the agent could take work, or takes none only because of its member's settings. */
+    public static Optional<String> ailment(Agent agent) {
+        AgentState state = agent.state().orElse(null);
+        if (state == null) {
+            return Optional.of(agent.whyNoGroup());
         }
-        return state.get().inContact()
-                ? state.get().abilities().whyIdle().filter(_ -> state.get().abilities().memberSetting() == null)
-                : Optional.of("the agent cannot read the control tables in the config group");
+        AgentInfo.Abilities abilities = state.abilities();
+        if (abilities.fault() == null && !state.inContact()) {
+            return Optional.of("the agent cannot read the control tables in the config group");
+        }
+        return abilities.memberSetting() == null ? abilities.whyIdle() : Optional.empty();
     }
 
-    public static String of(Optional<AgentState> state, String version) {
+    public static String of(Agent agent, String version) {
+        Optional<AgentState> state = agent.state();
         Metrics metrics = new Metrics(
                 state.map(known -> Labels.of("group", known.site().group().name()))
                         .orElse(Labels.EMPTY));
         metrics.gauge("agent_version", "The release, as a label.", 1, Labels.of("version", version));
-        metrics.flag(
-                "agent_healthy",
-                "Whether the agent could take work.",
-                ailment(state).isEmpty());
+        Optional<String> ailment = ailment(agent);
+        metrics.flag("agent_healthy", "Whether the agent could take work.", ailment.isEmpty());
+        ailment.ifPresent(
+                why -> metrics.gauge("agent_ailment", "Why it could not, as a label.", 1, Labels.of("reason", why)));
         state.ifPresent(metrics::add);
         return PrometheusTextFormatWriter.create().toDebugString(metrics.gauges.build());
     }
 
     private void add(AgentState state) {
+        gauge(
+                "agent_warnings",
+                "How many periodic tasks keep failing.",
+                state.abilities().warnings().size());
+        gauge(
+                "temporary_free_bytes",
+                "Free space in the temporary folder.",
+                state.abilities().temporaryBytes());
+        gauge(
+                "failed_attempts",
+                "The most attempts in a row that made no progress at one of the group's jobs.",
+                state.board().leases().stream()
+                        .filter(row -> row.value().state() != Lease.State.DONE)
+                        .mapToLong(row -> row.value().failedAttempts().count())
+                        .max()
+                        .orElse(0));
+        if (state.inContact()) {
+            flag(
+                    "store_configured",
+                    "Whether the cluster has a store.",
+                    state.board().settings() != null);
+            flag(
+                    "log_held",
+                    "Whether any agent stores the group's log.",
+                    state.board()
+                            .lease(Lease.LOG)
+                            .filter(row -> !Leases.isFree(row))
+                            .isPresent());
+        }
         flag(
                 "log_holder",
                 "Whether this agent stores its group's log.",
@@ -104,10 +139,15 @@ public final class Metrics {
             LedgerState ledger = archive.contents();
             GroupView view = new GroupView(archive, site.group(), ledger.backups());
             flag("store_up", help, true);
+            flag("store_encrypted", "Whether the store is encrypted.", Stores.encrypts());
+            flag(
+                    "log_restorable",
+                    "Whether the group's log leads on unbroken from an image.",
+                    view.coverage().willCover(ClusterTime.MAX));
             addBackups(ledger, settings, site.clock().now());
             addLag(view, site.clock().now());
             return view.log().openEpoch().map(_ -> view.log().settled());
-        } catch (StoreUnavailable | Failure e) {
+        } catch (StoreUnavailable | Failure | LinkageError e) {
             flag("store_up", help, false);
             return Optional.empty();
         }

@@ -26,10 +26,11 @@ public record Status(
         @Nullable DirtyMark dirty,
         @Nullable Result lastResult) {
 
-    /** Both lists are oldest first. They are empty, and {@code error} says why, if the store could not be read. */
+    /** Both lists are oldest first. They are empty, {@code encrypted} means nothing, and {@code error} says why, if the store could not be read. */
     public record Stored(
             List<Span> restorable,
             List<Outcome> backups,
+            boolean encrypted,
             @Nullable String error) {
         public Optional<Outcome> lastGoodBackup() {
             return backups.reversed().stream().filter(Outcome::isDone).findFirst();

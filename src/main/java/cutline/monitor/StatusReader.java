@@ -1,6 +1,5 @@
 package cutline.monitor;
 
-import cutline.control.LiveAgents;
 import com.google.common.base.Throwables;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
@@ -12,6 +11,7 @@ import cutline.control.Control;
 import cutline.control.Holder;
 import cutline.control.Lease;
 import cutline.control.Leases;
+import cutline.control.LiveAgents;
 import cutline.control.Operation;
 import cutline.control.Row;
 import cutline.control.Rows;
@@ -19,6 +19,7 @@ import cutline.control.Settings;
 import cutline.mongo.Cluster;
 import cutline.mongo.Seeds;
 import cutline.store.StoreAddress;
+import cutline.store.Stores;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -37,7 +38,7 @@ public record StatusReader(Cluster cluster, Function<StoreAddress, Archive> arch
 
     private record Reading(Status.Stored stored, List<GroupView> groups) {
         static Reading nothing(@Nullable String error) {
-            return new Reading(new Status.Stored(List.of(), List.of(), error), List.of());
+            return new Reading(new Status.Stored(List.of(), List.of(), false, error), List.of());
         }
     }
 
@@ -48,7 +49,13 @@ public record StatusReader(Cluster cluster, Function<StoreAddress, Archive> arch
         List<Seeds> sets = Topology.of(cluster);
         List<AgentInfo> agents = LiveAgents.of(control).all();
         Optional<Operation> operation = control.operations().running();
-        List<Row<Lease>> leases = control.leases().all();
+        List<Row<Lease>> leases = control.leases().all().stream()
+                .filter(row -> row.value().isStanding()
+                        || operation
+                                .map(Operation::id)
+                                .filter(row.value().job()::equals)
+                                .isPresent())
+                .toList();
         Instant at = settings.map(Row::readAt).orElseGet(clock::now);
         return new Status(
                 at,
@@ -73,7 +80,8 @@ public record StatusReader(Cluster cluster, Function<StoreAddress, Archive> arch
                     .orTimeout(STORE_PATIENCE_SECONDS, TimeUnit.SECONDS)
                     .join();
             return new Reading(
-                    new Status.Stored(view.window().spans(), view.ledger().backups(), null), view.groups());
+                    new Status.Stored(view.window().spans(), view.ledger().backups(), Stores.encrypts(), null),
+                    view.groups());
         } catch (CompletionException e) {
             Throwable cause = Throwables.getCausalChain(e).get(1);
             return Reading.nothing(
@@ -82,7 +90,6 @@ public record StatusReader(Cluster cluster, Function<StoreAddress, Archive> arch
                             : String.valueOf(cause.getMessage()));
         }
     }
-
 
     private static GroupStatus group(
             Seeds set, List<AgentInfo> allAgents, List<Row<Lease>> leases, List<GroupView> stored) {
@@ -104,7 +111,11 @@ public record StatusReader(Cluster cluster, Function<StoreAddress, Archive> arch
                 agents,
                 logHolder(name, leases).orElse(null),
                 view.map(GroupView::coverage).orElse(null),
-                view.map(group -> group.log().readThrough()).orElse(ClusterTime.MIN));
+                view.map(group -> group.log().readThrough()).orElse(ClusterTime.MIN),
+                leases.stream()
+                        .map(Row::value)
+                        .filter(lease -> lease.group().name().equals(name) && lease.keepsFailing())
+                        .toList());
     }
 
     private static Optional<Holder> logHolder(String group, List<Row<Lease>> leases) {

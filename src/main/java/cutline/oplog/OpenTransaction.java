@@ -1,14 +1,13 @@
 package cutline.oplog;
 
-import cutline.base.TemporaryFolder;
 import cutline.base.ClusterTime;
+import cutline.base.TemporaryFolder;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;

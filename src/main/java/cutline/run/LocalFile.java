@@ -1,7 +1,7 @@
 package cutline.run;
 
-import cutline.base.TemporaryFolder;
 import cutline.base.Parallel;
+import cutline.base.TemporaryFolder;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;

@@ -16,6 +16,11 @@ public final class Stores {
                 KeyFile.fromEnvironment().orElse(null));
     }
 
+    /** Whether a store that this process can read is encrypted. Any other is refused. */
+    public static boolean encrypts() {
+        return KeyFile.fromEnvironment().isPresent();
+    }
+
     /** Initialises the SDK's classes, and sends nothing. {@link #open} waits for it rather than race it. */
     public static synchronized void prepare() {
         S3Clients.create(new StoreAddress("none", "", "http://127.0.0.1"), AnonymousCredentialsProvider.create())

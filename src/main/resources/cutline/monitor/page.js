@@ -29,7 +29,7 @@ function drawHeadings() {
   const { settings, restorable, operation } = status;
   const newest = restorable.at(-1);
   byId("settings").textContent = settings
-    ? `${settings.store} · schedule ${settings.schedule} · kept ${span(settings.retainSeconds)}`
+    ? `${settings.store} · schedule ${settings.schedule} · kept ${span(settings.retainSeconds)}${{true: " · encrypted", false: " · not encrypted"}[status.encrypted] ?? ""}`
     : "";
   byId("updated").textContent = `as of ${status.at}`;
   byId("window").textContent = newest

@@ -1,6 +1,5 @@
 package cutline.agent;
 
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -21,6 +20,7 @@ import cutline.lab.sandbox.Node;
 import cutline.mongo.Connector;
 import cutline.mongo.Member;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import org.bson.Document;
 import org.junit.jupiter.api.BeforeAll;

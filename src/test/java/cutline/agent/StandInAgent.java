@@ -1,6 +1,5 @@
 package cutline.agent;
 
-import java.util.Optional;
 import com.mongodb.MongoException;
 import cutline.agent.Duties.Duty;
 import cutline.agent.Duties.Needs;
@@ -19,6 +18,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;

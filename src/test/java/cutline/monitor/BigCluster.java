@@ -30,6 +30,8 @@ public final class BigCluster {
     private static final int WEEK = 168 * HOUR;
     private static final long SHARD_BYTES = 750_000_000_000L;
 
+    private static final AgentInfo.Abilities ABLE = new AgentInfo.Abilities(List.of(), null, null, null, List.of(), 0);
+
     private final List<GroupStatus> groups = new ArrayList<>();
     private List<Span> spans = List.of(new Span(ago(WEEK), ago(4)));
     private Running running;
@@ -88,7 +90,8 @@ public final class BigCluster {
                 IntStream.range(0, 168).mapToObj(BigCluster::backup).toList();
         Settings settings = new Settings(
                 new StoreAddress("backups", "prod", null), Schedule.HOURLY, Duration.ofDays(7), true, null);
-        return new Status(NOW, settings, new Status.Stored(spans, backups, null), groups, running, dirty, lastResult);
+        return new Status(
+                NOW, settings, new Status.Stored(spans, backups, false, null), groups, running, dirty, lastResult);
     }
 
     private BigCluster backingUp(ClusterTime cut) {
@@ -129,7 +132,7 @@ public final class BigCluster {
                 .toList();
         List<AgentInfo> alive = members.stream()
                 .limit(agents)
-                .map(host -> new AgentInfo(host, group, "SECONDARY", Duration.ZERO, "1.0", null))
+                .map(host -> new AgentInfo(host, group, "SECONDARY", Duration.ZERO, "1.0", ABLE))
                 .toList();
         return new GroupStatus(
                 name,
@@ -137,7 +140,8 @@ public final class BigCluster {
                 alive,
                 new Holder(members.getFirst(), "run", 1),
                 new Coverage(group, List.of(epochs), bases),
-                ClusterTime.MIN);
+                ClusterTime.MIN,
+                List.of());
     }
 
     private static Epoch open(int number, int startAgo, int settledAgo) {
