@@ -126,8 +126,7 @@ class ServerHabitsIT {
     @Test
     void anApplicationsLimitsInTheUriAreIgnored() {
         servers.client().getDatabase("db").getCollection("c").insertMany(List.of(new Document(), new Document()));
-        ConnectionString uri =
-                new ConnectionString("mongodb://" + member.address() + "/?maxPoolSize=1&TimeoutMS=9000&w=0");
+        ConnectionString uri = new ConnectionString(member.uri() + "/?maxPoolSize=1&TimeoutMS=9000&w=0");
         List<byte[]> read = new ArrayList<>();
         try (Cluster cluster = Cluster.connect(uri);
                 RawCursor cursor = cluster.config().open("db", BsonDocument.parse("{find: 'c', batchSize: 1}"))) {

@@ -88,7 +88,7 @@ class PastTheBlockIT {
 
         String passing = "{%s, mayBypassWriteBlocking: true}".formatted(command);
         if (command.startsWith("refineCollectionShardKey")) {
-            run("admin", passing);
+            Menagerie.run(sandbox.cluster().routers().getFirst().client(), "admin", passing);
         } else {
             Menagerie.run(shard(), "shop", passing);
         }

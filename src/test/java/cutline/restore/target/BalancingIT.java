@@ -61,7 +61,7 @@ class BalancingIT {
                 .mongodArguments(
                         "--setParameter=reshardingMinimumOperationDurationMillis=0",
                         "--setParameter=reshardingDelayBeforeRemainingOperationTimeQueryMillis=0"));
-        try (Cluster cluster = Cluster.connect(new ConnectionString(local.uri()))) {
+        try (Cluster cluster = Cluster.connect(new ConnectionString(local.applicationUri()))) {
             Hosts hosts = new Hosts(cluster, List.copyOf(cluster.connector().hosts()), () -> {});
             Balancing balancing = new Balancing(hosts);
             Name name = new Name("shop", "orders");
