@@ -97,13 +97,36 @@ public final class GroupView {
                 .baseFor(time)
                 .orElseThrow(
                         () -> new Refused("group " + group.name() + " has no image and log for " + time.describe()));
+        return sources(base, time);
+    }
+
+    private Sources sources(Base base, ClusterTime time) {
         List<String> image = List.of(base.manifest());
         return new Sources(
                 RunSet.listedIn(manifests, image, image),
                 base.from(),
                 logRuns(base.from(), time),
                 time,
-                logRuns(lastCopyThrough(base), base.from()));
+                logRuns(lastCopyThrough(base), base.from()),
+                isCompacted(base) ? originOf(base) : null);
+    }
+
+    private Sources.Compacted originOf(Base base) {
+        return new Sources.Compacted() {
+            @Override
+            public boolean mayHoldWrongIds() {
+                return !manifests.table(base.manifest()).hasIdsAsStored();
+            }
+
+            @Override
+            public Optional<Sources> inputs() {
+                List<Base> earlier =
+                        bases().stream().takeWhile(other -> !other.equals(base)).toList();
+                return new Coverage(group, log.epochs(), earlier)
+                        .baseFor(base.time())
+                        .map(source -> sources(source, base.time()));
+            }
+        };
     }
 
     /** The start of the backup's image that {@code base} is or was compacted from, if that is still listed. */

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The object that lists the runs of a base or a layer. That list grows with the data, so it comes in pages, after a table
@@ -30,12 +31,13 @@ public final class Manifest {
     private final String key;
     private final byte[] head;
     private final int firstPageOffset;
-    private final List<Page> pages;
+    private final Table table;
 
     /** {@code offset} counts from the end of the table. */
     public record Page(Key firstKey, Key lastKey, long offset, int length) {}
 
-    public record Table(List<Page> pages) {}
+    /** @param idsAsStored absent from what release 0.1.0 wrote */
+    public record Table(List<Page> pages, @Nullable Boolean idsAsStored) {}
 
     public record Runs(List<RunRef> runs) {}
 
@@ -44,7 +46,7 @@ public final class Manifest {
         this.key = key;
         this.head = store.getRange(key, 0, HEAD_BYTES);
         int tableBytes = Ints.fromByteArray(bytesAt(0, Integer.BYTES));
-        this.pages = TABLE.decode(key, bytesAt(Integer.BYTES, tableBytes)).pages();
+        this.table = TABLE.decode(key, bytesAt(Integer.BYTES, tableBytes));
         this.firstPageOffset = Integer.BYTES + tableBytes;
     }
 
@@ -61,13 +63,18 @@ public final class Manifest {
             pages.add(new Page(first, last, offset, parts.getLast().length));
             offset += parts.getLast().length;
         }
-        byte[] table = TABLE.encode(new Table(pages));
+        byte[] table = TABLE.encode(new Table(pages, true));
         parts.addAll(0, List.of(Ints.toByteArray(table.length), table));
         return Bytes.concat(parts.toArray(byte[][]::new));
     }
 
     public List<Page> pages() {
-        return pages;
+        return table.pages();
+    }
+
+    /** Whether a fold that wrote its runs put each {@code _id} where the server did. */
+    public boolean hasIdsAsStored() {
+        return table.idsAsStored() != null;
     }
 
     public List<RunRef> runsOn(Page page) {
@@ -77,7 +84,7 @@ public final class Manifest {
 
     /** In order of their first keys. */
     public List<RunRef> runs() {
-        return store.each(pages, this::runsOn).stream().flatMap(List::stream).toList();
+        return store.each(pages(), this::runsOn).stream().flatMap(List::stream).toList();
     }
 
     int headBytes() {

@@ -68,6 +68,12 @@ final class Manifests {
         return Iterables.concat(places.stream().map(pages::get).toList());
     }
 
+    Manifest table(String key) {
+        Name name = new Name(identity, key);
+        return requireNonNull(
+                load(TABLES, List.of(name), _ -> new Manifest(store, key)).get(name));
+    }
+
     private <K, V> Map<K, V> load(Cache<K, V> cache, List<K> keys, Function<K, V> read) {
         Map<K, V> found = new HashMap<>(cache.getAllPresent(keys));
         List<K> missing = keys.stream().filter(key -> !found.containsKey(key)).toList();

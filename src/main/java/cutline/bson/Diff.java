@@ -1,11 +1,14 @@
 package cutline.bson;
 
-import cutline.base.Failure;
+import static java.util.Objects.requireNonNull;
+
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.Map;
+import java.util.Set;
 import org.bson.BsonType;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +19,10 @@ import org.jspecify.annotations.Nullable;
  * rewrites the end of a binary value, and {@code sNAME} is a nested diff. An array's diff starts with {@code a}, then
  * has {@code l} for its new length, {@code uN} for an element and {@code sN} for a nested diff.
  *
- * <p>The server shrugs off a diff that does not fit, as it may replay one twice. The fold never does, so here it fails.
+ * <p>A tool that replays an oplog sends diffs that do not fit, and the server logs them whole. It passes over a nested diff
+ * of a missing field, and makes a value of the wrong type null.
+ *
+ * <p>Members differ on a document that repeats a name or misnumbers an array. This follows the primary.
  */
 public final class Diff {
     private static final char DELETE = 'd';
@@ -28,33 +34,48 @@ public final class Diff {
     private static final char LENGTH = 'l';
 
     private final Output out;
+    private final boolean renumbering;
+    private boolean sawWrongIndex;
+    /** Whether every change so far has put a value in the place of one of the same size. */
+    private boolean inPlace = true;
 
-    private record Change(char kind, Field field) {}
+    /** What a diff does to one name. */
+    private static final class Change {
+        private final char kind;
+        private final Field field;
+        private int met;
 
-    private Diff(Output out) {
-        this.out = out;
+        Change(char kind, Field field) {
+            this.kind = kind;
+            this.field = field;
+        }
     }
 
+    private Diff(byte[] document, byte[] diff, boolean renumbering) {
+        this.out = new Output(document.length + diff.length);
+        this.renumbering = renumbering;
+        patchDocument(RawDocument.of(document), RawDocument.of(diff));
+    }
+
+    /** This leaves {@code _id} where the diff puts it, which the server does not. */
     public static byte[] apply(byte[] document, byte[] diff) {
-        Output out = new Output(document.length + diff.length);
-        new Diff(out).patchDocument(RawDocument.of(document), RawDocument.of(diff));
-        return out.toBytes();
+        Diff patched = new Diff(document, diff, false);
+        // Unless it can change the document in place, the server writes anew each array that it passes through.
+        return (patched.sawWrongIndex && !patched.inPlace ? new Diff(document, diff, true) : patched).out.toBytes();
     }
 
     private void patchDocument(RawDocument document, RawDocument diff) {
         Map<Name, Change> changes = changesByName(diff);
+        Set<Name> repeated = repeatedAmongDeleted(document, diff, changes);
         int start = out.startDocument();
         for (Field old : document) {
-            Change change = changes.isEmpty() ? null : changes.remove(Name.of(old));
+            Change change = changes.get(Name.of(old));
             if (change == null) {
                 copy(old);
-            } else {
-                patchField(old, change);
-            }
-        }
-        for (Change unmet : changes.values()) {
-            if (unmet.kind() == NESTED || unmet.kind() == BINARY) {
-                throw misfit(unmet.field());
+            } else if (change.met++ == 0) {
+                patchField(old, change, repeated);
+            } else if (change.kind != DELETE && change.kind != INSERT) {
+                copy(old);
             }
         }
         appendNewFields(diff, changes);
@@ -72,46 +93,82 @@ public final class Diff {
                         changes.put(Name.of(field), new Change(kind, field));
                     }
                 }
-                default -> throw misfit(section);
+                default -> throw unknown(section);
             }
         }
         return changes;
     }
 
-    private void patchField(Field old, Change change) {
-        switch (change.kind()) {
-            case UPDATE -> copy(change.field());
-            case NESTED -> patchNested(old, change.field());
-            case BINARY -> patchBinary(old, change.field());
-            default -> {} // Deleted, or moved to the end by an insert.
+    /**
+     * A pipeline that rebuilds a document keeps the first value of a repeated name, and logs a delete for the others. An
+     * {@code $unset} logs the same and drops only the first. The value that queries found is the one to keep.
+     */
+    private static Set<Name> repeatedAmongDeleted(RawDocument document, RawDocument diff, Map<Name, Change> changes) {
+        if (changes.isEmpty() || kind(diff.first()) != DELETE) {
+            return Set.of();
+        }
+        Set<Name> seen = new HashSet<>();
+        Set<Name> repeated = new HashSet<>();
+        for (Field field : document) {
+            Name name = Name.of(field);
+            if (changes.containsKey(name) && !seen.add(name)) {
+                repeated.add(name);
+            }
+        }
+        return repeated;
+    }
+
+    private void patchField(Field old, Change change, Set<Name> repeated) {
+        switch (change.kind) {
+            case UPDATE -> {
+                copy(change.field);
+                inPlace &= valueBytes(change.field) == valueBytes(old);
+            }
+            case NESTED -> {
+                out.put(typeAfter(old, change.field));
+                out.put(old.bytes(), old.start() + 1, old.valueStart());
+                patchValue(old, change.field);
+            }
+            case BINARY -> patchBinary(old, change.field);
+            default -> { // Deleted, or moved to the end by an insert.
+                inPlace = false;
+                if (change.kind == DELETE && repeated.contains(Name.of(old))) {
+                    copy(old);
+                }
+            }
         }
     }
 
     /** Updates of fields that were missing come first, as their section does. */
-    private void appendNewFields(RawDocument diff, Map<Name, Change> unmet) {
+    private void appendNewFields(RawDocument diff, Map<Name, Change> changes) {
         for (Field section : diff) {
             char kind = kind(section);
-            if (kind == INSERT || (kind == UPDATE && !unmet.isEmpty())) {
+            if (kind == INSERT || kind == UPDATE) {
                 for (Field field : section.document()) {
-                    if (kind == INSERT || unmet.containsKey(Name.of(field))) {
+                    if (kind == INSERT || requireNonNull(changes.get(Name.of(field))).met == 0) {
                         copy(field);
+                        inPlace = false;
                     }
                 }
             }
         }
     }
 
-    private void patchNested(Field old, Field nested) {
+    /** Null where {@code nested} does not fit. */
+    private static int typeAfter(@Nullable Field old, Field nested) {
         RawDocument diff = nested.document();
         boolean ofArray = diff.iterator().hasNext() && kind(diff.first()) == ARRAY;
-        if (old.type() != (ofArray ? BsonType.ARRAY : BsonType.DOCUMENT)) {
-            throw misfit(nested);
-        }
-        out.put(old.bytes(), old.start(), old.valueStart());
-        if (ofArray) {
-            patchArray(old.document(), diff);
+        BsonType wanted = ofArray ? BsonType.ARRAY : BsonType.DOCUMENT;
+        return (old != null && old.type() == wanted ? wanted : BsonType.NULL).getValue();
+    }
+
+    private void patchValue(@Nullable Field old, Field nested) {
+        if (old == null || typeAfter(old, nested) == BsonType.NULL.getValue()) {
+            inPlace = false;
+        } else if (old.type() == BsonType.ARRAY) {
+            patchArray(old.document(), nested.document());
         } else {
-            patchDocument(old.document(), diff);
+            patchDocument(old.document(), nested.document());
         }
     }
 
@@ -128,38 +185,49 @@ public final class Diff {
                     for (int target = Name.afterKind(change).asIndex(); index < target; index++) {
                         keepOrPad(elements, index);
                     }
-                    patchElement(elements.hasNext() ? elements.next() : null, change);
-                    index++;
+                    patchElement(elements.hasNext() ? elements.next() : null, change, index++);
                 }
-                default -> throw misfit(change);
+                default -> throw unknown(change);
             }
         }
         for (; length < 0 ? elements.hasNext() : index < length; index++) {
             keepOrPad(elements, index);
         }
+        inPlace &= length < 0;
         out.endDocument(start);
     }
 
-    private void patchElement(@Nullable Field old, Field change) {
+    private void patchElement(@Nullable Field old, Field change, int index) {
         if (kind(change) == UPDATE) {
-            out.put(change.bytes()[change.start()]);
-            out.put(change.bytes(), change.start() + 2, change.end());
-        } else if (old == null) {
-            throw misfit(change);
+            startElement(change.bytes()[change.start()], old, index);
+            out.put(change.bytes(), change.valueStart(), change.end());
+            inPlace &= old != null && valueBytes(old) == valueBytes(change);
         } else {
-            patchNested(old, change);
+            startElement(typeAfter(old, change), old, index);
+            patchValue(old, change);
         }
     }
 
     private void keepOrPad(Iterator<Field> elements, int index) {
         if (elements.hasNext()) {
-            copy(elements.next());
-            return;
+            Field kept = elements.next();
+            startElement(kept.bytes()[kept.start()], kept, index);
+            out.put(kept.bytes(), kept.valueStart(), kept.end());
+        } else {
+            startElement(BsonType.NULL.getValue(), null, index);
         }
-        byte[] name = Integer.toString(index).getBytes(StandardCharsets.US_ASCII);
-        out.put(BsonType.NULL.getValue());
-        out.put(name, 0, name.length);
-        out.put(0);
+    }
+
+    private void startElement(int type, @Nullable Field old, int index) {
+        out.put(type);
+        if (old == null || renumbering) {
+            byte[] name = Integer.toString(index).getBytes(StandardCharsets.US_ASCII);
+            out.put(name, 0, name.length);
+            out.put(0);
+        } else {
+            sawWrongIndex |= !Name.of(old).isIndex(index);
+            out.put(old.bytes(), old.start() + 1, old.valueStart());
+        }
     }
 
     /** Keeps the old bytes before offset {@code o}, then writes {@code d}. The old tail is dropped. */
@@ -167,7 +235,8 @@ public final class Diff {
         int kept = (int) change.document().require("o").longValue();
         Field tail = change.document().require("d");
         if (old.type() != BsonType.BINARY || kept > old.binaryLength()) {
-            throw misfit(change);
+            copy(old);
+            return;
         }
         out.put(old.bytes(), old.start(), old.valueStart());
         out.putLittleEndian(kept + tail.binaryLength(), Integer.BYTES);
@@ -183,8 +252,12 @@ public final class Diff {
         return (char) section.bytes()[section.start() + 1];
     }
 
-    private static Failure misfit(Field change) {
-        return new Failure("a logged update does not fit its document, at '" + change.name() + "' in the diff");
+    private static int valueBytes(Field field) {
+        return field.end() - field.valueStart();
+    }
+
+    private static IllegalArgumentException unknown(Field section) {
+        return new IllegalArgumentException("a diff has a section of the unknown kind '" + kind(section) + "'");
     }
 
     /** A field's name where it lies, as a map key. */
@@ -195,6 +268,18 @@ public final class Diff {
 
         static Name afterKind(Field change) {
             return new Name(change.bytes(), change.start() + 2, change.valueStart() - 1);
+        }
+
+        boolean isIndex(int index) {
+            int at = to;
+            int rest = index;
+            do {
+                if (at == from || bytes[--at] != '0' + rest % 10) {
+                    return false;
+                }
+                rest /= 10;
+            } while (rest > 0);
+            return at == from;
         }
 
         int asIndex() {

@@ -15,6 +15,10 @@ public record Field(byte[] bytes, int start, int valueStart, int end) {
     /** A binary value's length and subtype. */
     static final int BINARY_HEADER = Integer.BYTES + 1;
 
+    static final int BINARY_RANK = 30;
+    static final int OBJECT_ID_RANK = 35;
+    static final int DATE_RANK = 45;
+
     private static final int OBJECT_ID_BYTES = 12;
     private static final int DECIMAL_BYTES = 16;
     private static final int UUID_BYTES = 16;
@@ -99,10 +103,10 @@ public record Field(byte[] bytes, int start, int valueStart, int end) {
             case STRING, SYMBOL -> 15;
             case DOCUMENT -> 20;
             case ARRAY -> 25;
-            case BINARY -> 30;
-            case OBJECT_ID -> 35;
+            case BINARY -> BINARY_RANK;
+            case OBJECT_ID -> OBJECT_ID_RANK;
             case BOOLEAN -> 40;
-            case DATE_TIME -> 45;
+            case DATE_TIME -> DATE_RANK;
             case TIMESTAMP -> 47;
             case REGULAR_EXPRESSION -> 50;
             case DB_POINTER -> 55;

@@ -4,10 +4,12 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.bson.BsonType;
 import org.bson.RawBsonDocument;
+import org.jspecify.annotations.Nullable;
 
 /** Copies {@code _id} values as bytes. Decoding would mend a string that is not valid UTF-8, and so miss its document. */
 public final class Ids {
     private static final String ID = "_id";
+    private static final byte[] ID_BYTES = ID.getBytes(StandardCharsets.UTF_8);
     private static final int USUAL_BYTES = 32;
 
     private Ids() {}
@@ -21,6 +23,36 @@ public final class Ids {
         Output out = new Output(USUAL_BYTES);
         int start = out.startDocument();
         copyId(document, ID, out);
+        out.endDocument(start);
+        return out.toBytes();
+    }
+
+    /** Inserts and updates put it there. Only {@code applyOps} can store a document that has it elsewhere. */
+    public static boolean isFirst(byte[] document) {
+        RawDocument raw = RawDocument.of(document);
+        return raw.iterator().hasNext() && raw.first().isNamed(ID_BYTES);
+    }
+
+    /** {@code document} with its {@code _id} in front, or else that of {@code otherwise}. Unchanged if neither has one. */
+    public static byte[] putFirst(byte[] document, byte @Nullable [] otherwise) {
+        if (isFirst(document)) {
+            return document;
+        }
+        Field own = RawDocument.of(document).find(ID_BYTES);
+        Field id = own != null || otherwise == null
+                ? own
+                : RawDocument.of(otherwise).find(ID_BYTES);
+        if (id == null) {
+            return document;
+        }
+        Output out = new Output(document.length + (own == null ? id.end() - id.start() : 0));
+        int start = out.startDocument();
+        out.put(id.bytes(), id.start(), id.end());
+        for (Field field : RawDocument.of(document)) {
+            if (own == null || field.start() != own.start()) {
+                out.put(document, field.start(), field.end());
+            }
+        }
         out.endDocument(start);
         return out.toBytes();
     }

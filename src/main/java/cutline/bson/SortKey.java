@@ -1,7 +1,15 @@
 package cutline.bson;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Optional;
+import org.bson.BsonBinary;
+import org.bson.BsonDateTime;
+import org.bson.BsonDocument;
+import org.bson.BsonObjectId;
 import org.bson.BsonValue;
+import org.bson.types.ObjectId;
 
 /**
  * Bytes that sort, unsigned, as the server sorts values under the simple collation. Equal values have equal keys,
@@ -36,6 +44,22 @@ public final class SortKey {
         Output out = new Output(1 + field.end() - field.valueStart());
         write(field, out);
         return out.toBytes();
+    }
+
+    /** {@code {_id: value}}, for the usual ids whose key no value of another type shares: ObjectIds, binaries and dates. */
+    public static Optional<byte[]> onlyIdWith(byte[] key) {
+        ByteBuffer value = ByteBuffer.wrap(key, 1, key.length - 1);
+        BsonValue id = switch (key[0] - RANK_OFFSET) {
+            case Field.OBJECT_ID_RANK -> new BsonObjectId(new ObjectId(value));
+            case Field.DATE_RANK -> new BsonDateTime(value.getLong() ^ Long.MIN_VALUE);
+            case Field.BINARY_RANK ->
+                new BsonBinary(key[Field.BINARY_HEADER], Arrays.copyOfRange(key, 1 + Field.BINARY_HEADER, key.length));
+            default -> null;
+        };
+        // The driver rewrites one old kind of binary.
+        return Optional.ofNullable(id)
+                .filter(found -> Arrays.equals(of(found), key))
+                .map(found -> RawDocument.of(new BsonDocument("_id", found)).copy());
     }
 
     static void write(Field field, Output out) {

@@ -88,10 +88,14 @@ public final class BaseWriter {
         return time.filter(serves).map(at -> new Plan(base, at));
     }
 
+    /** A base by release 0.1.0 is written again while what it was made of can still mend it. */
     private BaseRule ruleFor(Base base, GroupView view) {
         BaseRule rule = new BaseRule(base, view.runsOf(base.manifest()));
-        if (view.isCompacted(base) && owesOrderToEarlierLog(view.sourcesAt(base.time()))) {
-            rule.makeDue();
+        if (view.isCompacted(base)) {
+            Sources sources = view.sourcesAt(base.time());
+            if (sources.mayHoldWrongIds() || owesOrderToEarlierLog(sources)) {
+                rule.makeDue();
+            }
         }
         return rule;
     }

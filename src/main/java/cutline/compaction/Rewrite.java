@@ -31,14 +31,17 @@ final class Rewrite {
     /** {@code inputs} and {@code time} identify what {@code versions} makes of {@code runs}. */
     record Source(List<String> inputs, ClusterTime time, RunSet runs, Function<KeyRange, Cursor<Version>> versions) {}
 
-    /** Continues {@code saved} if that is a draft of the same source. */
+    /** Continues {@code saved} if that is a draft of the same source, and not by release 0.1.0. */
     Rewrite(ObjectStore store, RunReader reader, Source source, @Nullable Draft saved, long pieceBytes) {
         this.source = source;
         KeyRange rest = KeyRange.ALL;
         runs = List.of();
         if (saved != null && isOf(saved.inputs(), saved.time())) {
-            rest = new KeyRange(saved.next(), null);
-            runs = new Manifest(store, saved.manifest()).runs();
+            Manifest written = new Manifest(store, saved.manifest());
+            if (written.hasIdsAsStored()) {
+                rest = new KeyRange(saved.next(), null);
+                runs = written.runs();
+            }
         }
         List<RunRef> inputs = source.runs().in(rest);
         long bytes = Math.max(pieceBytes, pieceBytes / PIECE_SHARES * RunRef.overlap(inputs));

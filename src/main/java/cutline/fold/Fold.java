@@ -4,13 +4,13 @@ import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
 import cutline.base.ClusterTime;
-import cutline.base.Failure;
-import cutline.bson.Diff;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.Version;
 import cutline.run.Version.Kind;
 import java.util.Iterator;
+import java.util.UUID;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +20,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param from the base's start; the base already accounts for what was logged up to then
  * @param time the time to fold to, inclusive
+ * @param names says in an error which collection it is about
  */
-public record Fold(ClusterTime from, ClusterTime time) {
+public record Fold(ClusterTime from, ClusterTime time, Function<UUID, String> names) {
+    public Fold(ClusterTime from, ClusterTime time) {
+        this(from, time, uuid -> "collection " + uuid);
+    }
+
     /** A document just after {@code cause}; null if that deleted it. */
     public record State(Version cause, byte @Nullable [] document) {}
 
@@ -72,6 +77,15 @@ public record Fold(ClusterTime from, ClusterTime time) {
         return Cursor.of(states, sorted::close);
     }
 
+    /** The message shows no part of the key, which is a document's {@code _id}. */
+    public Unfoldable unfoldable(Key key, String problem) {
+        return new Unfoldable(
+                key,
+                time,
+                "a document of " + names.apply(key.collection()) + " cannot be restored to " + time.describe() + ": "
+                        + problem + "; run 'cutline verify', and take a full backup");
+    }
+
     /** An insert that the base accounts for is let through, as it may say where the document stands. */
     private PeekingIterator<Version> counted(Iterator<Version> versions) {
         return Iterators.peekingIterator(Iterators.filter(
@@ -101,10 +115,13 @@ public record Fold(ClusterTime from, ClusterTime time) {
             if (versions.hasNext() && versions.peek().key().equals(key)) {
                 return true;
             }
-            if (unfounded != null) {
-                throw new Failure("a document of collection " + key.collection() + " (key " + key + ") changed at "
-                        + unfounded.time().describe() + ", but the store holds no whole version of it to apply that to;"
-                        + " run 'cutline verify', and take a full backup");
+            // A collection that was made on a standalone member is in no oplog, and its later DDL must not stop the
+            // others.
+            if (unfounded != null && unfounded.kind() != Kind.DDL) {
+                throw unfoldable(
+                        key,
+                        "it changed at " + unfounded.time().describe()
+                                + ", but the store holds no whole version of it to apply that to");
             }
             return false;
         }
@@ -116,37 +133,37 @@ public record Fold(ClusterTime from, ClusterTime time) {
                     if (!sawInsert && position.place() != version.ordinal()) {
                         position = Position.ofImage(version.ordinal());
                     }
-                    become(version.body());
+                    advance(version);
                 }
                 case INSERT -> {
                     position = Position.ofInsert(version);
                     if (!isInBase(version)) {
                         sawInsert = true;
-                        become(version.body());
+                        advance(version);
                     }
                 }
-                case REPLACE -> become(version.body());
+                case REPLACE -> advance(version);
                 case DELETE -> {
                     sawInsert = false;
-                    become(null);
+                    advance(version);
                 }
-                case DIFF, DDL -> change(version);
+                case DIFF, DDL -> {
+                    if (document == null) {
+                        unfounded = version;
+                    } else {
+                        advance(version);
+                    }
+                }
             }
         }
 
-        private void become(byte @Nullable [] whole) {
-            document = whole;
+        private void advance(Version version) {
+            try {
+                document = PostImage.of(document, version);
+            } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+                throw unfoldable(key, "its change at " + version.time().describe() + " is not understood (" + e + ")");
+            }
             unfounded = null;
-        }
-
-        private void change(Version version) {
-            if (document == null) {
-                unfounded = version;
-            } else if (version.kind() == Kind.DIFF) {
-                document = Diff.apply(document, version.body());
-            } else {
-                document = CatalogEdit.apply(document, version.body());
-            }
         }
     }
 }

@@ -8,6 +8,7 @@ import cutline.base.ClusterTime;
 import cutline.fold.CatalogEntry;
 import cutline.fold.Fold;
 import cutline.past.CollectionAt.Part;
+import cutline.past.IdRepair;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
@@ -32,6 +33,7 @@ final class GroupTrail {
     private final String shard;
     private final Span span;
     private final Fold fold;
+    private final IdRepair repair;
     private final RunSet log;
     private final RunSet runs;
     private final Map<Key, Life> lives = new HashMap<>();
@@ -50,6 +52,7 @@ final class GroupTrail {
         this.shard = group.group().shard();
         this.span = span;
         this.fold = new Fold(first.from(), end);
+        this.repair = new IdRepair(reader, first);
         this.log = group.logRuns(first.from(), end);
         this.runs = first.base().plus(log);
         KeyRange catalog = KeyRange.of(Key.CATALOG);
@@ -93,7 +96,8 @@ final class GroupTrail {
 
     private Cursor<Event> statesOf(Key key) {
         Part part = new Part(shard, key.collection());
-        return fold.states(reader.lookup(runs.around(List.of(key)), List.of(key)))
+        return fold.states(
+                        reader.lookup(runs.around(List.of(key)), List.of(key)).map(repair::apply))
                 .map(state -> new Event(state.cause().time(), part, key, state.document(), false));
     }
 

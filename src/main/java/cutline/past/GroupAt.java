@@ -4,6 +4,9 @@ import com.google.common.base.Suppliers;
 import cutline.archive.RunSet;
 import cutline.archive.Sources;
 import cutline.base.ClusterTime;
+import cutline.bson.Field;
+import cutline.bson.RawDocument;
+import cutline.bson.SortKey;
 import cutline.fold.CatalogEntry;
 import cutline.fold.Fold;
 import cutline.fold.Folded;
@@ -15,6 +18,7 @@ import cutline.run.RunReader;
 import cutline.run.RunRef;
 import cutline.run.Version;
 import cutline.store.ObjectStore;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,10 +34,13 @@ import java.util.stream.Collectors;
  * the whole cluster. Any number of threads may share it.
  */
 public final class GroupAt {
+    private static final byte[] ID = "_id".getBytes(StandardCharsets.UTF_8);
+
     private final RunReader reader;
     private final RunSet runs;
     private final RunSet earlierLog;
     private final Fold fold;
+    private final IdRepair repair;
     private final Supplier<Catalog> catalog = Suppliers.memoize(this::readCatalog);
     private final Supplier<Set<UUID>> capped = Suppliers.memoize(() -> catalog().stream()
             .filter(CatalogEntry::isCapped)
@@ -51,7 +58,8 @@ public final class GroupAt {
         this.reader = reader;
         this.runs = sources.runs();
         this.earlierLog = sources.earlierLog();
-        this.fold = new Fold(sources.from(), sources.time());
+        this.fold = new Fold(sources.from(), sources.time(), this::describe);
+        this.repair = new IdRepair(reader, sources);
     }
 
     public ClusterTime time() {
@@ -69,7 +77,8 @@ public final class GroupAt {
 
     /** In key order. A range that covers {@link Key#CATALOG} yields the catalog's entries as documents too. */
     public Cursor<Folded> documents(KeyRange range) {
-        Cursor<Folded> folded = fold.documents(existing(() -> reader.scan(runs.in(range), range)));
+        Cursor<Folded> folded = fold.documents(existing(() -> reader.scan(runs.in(range), range)))
+                .map(this::checked);
         EarlierInserts inserts = new EarlierInserts(reader, earlierLog, range);
         Cursor<Folded> placed = folded.map(document ->
                 document.position().lacksOrdinal() && isCapped(document.key()) ? inserts.complete(document) : document);
@@ -88,7 +97,8 @@ public final class GroupAt {
 
     /** Those of {@code sortedKeys} that existed. */
     public Cursor<Folded> lookup(List<Key> sortedKeys) {
-        return fold.documents(existing(() -> reader.lookup(runs.around(sortedKeys), sortedKeys)));
+        return fold.documents(existing(() -> reader.lookup(runs.around(sortedKeys), sortedKeys)))
+                .map(this::checked);
     }
 
     /** The first part of a {@link #lookup}, which needs no catalog and is remembered. */
@@ -121,18 +131,38 @@ public final class GroupAt {
         return reader.splitPoints(runs.in(range), range, pieceBytes);
     }
 
+    /** Left to pass, such a document would be taken for an orphan, or be given a new id by the server. */
+    private Folded checked(Folded document) {
+        Key key = document.key();
+        Field id = RawDocument.of(document.bytes()).find(ID);
+        if ((id != null && key.hasId(SortKey.of(id))) || key.collection().equals(Key.CATALOG)) {
+            return document;
+        }
+        String problem = id == null ? "the store has lost its _id" : "its _id is not the one that it is stored under";
+        throw fold.unfoldable(key, problem);
+    }
+
+    private String describe(UUID collection) {
+        return collection.equals(Key.CATALOG)
+                ? "the catalog"
+                : collection(collection).map(CatalogEntry::namespace).orElse("collection " + collection);
+    }
+
     /** Leaves out the versions of collections that were dropped, which may well have no base. */
     private Cursor<Version> existing(Supplier<Cursor<Version>> versions) {
         Catalog known = catalog.get();
-        return versions.get().filter(version -> {
-            UUID collection = version.key().collection();
-            if (!known.entries().containsKey(collection)) {
-                return collection.equals(Key.CATALOG);
-            }
-            ClusterTime dropped =
-                    known.lastDrops().isEmpty() ? null : known.lastDrops().get(Key.ofCatalogEntry(collection));
-            return dropped == null || version.time().isAfter(dropped);
-        });
+        return versions.get()
+                .filter(version -> {
+                    UUID collection = version.key().collection();
+                    if (!known.entries().containsKey(collection)) {
+                        return collection.equals(Key.CATALOG);
+                    }
+                    ClusterTime dropped = known.lastDrops().isEmpty()
+                            ? null
+                            : known.lastDrops().get(Key.ofCatalogEntry(collection));
+                    return dropped == null || version.time().isAfter(dropped);
+                })
+                .map(repair::apply);
     }
 
     private Catalog readCatalog() {

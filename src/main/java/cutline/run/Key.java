@@ -43,6 +43,15 @@ public record Key(byte[] bytes) implements Comparable<Key> {
         return new UUID(buffer.getLong(), buffer.getLong());
     }
 
+    /** The sort key of the {@code _id}. */
+    public byte[] id() {
+        return Arrays.copyOfRange(bytes, UUID_BYTES, bytes.length);
+    }
+
+    public boolean hasId(byte[] idSortKey) {
+        return Arrays.equals(bytes, UUID_BYTES, bytes.length, idSortKey, 0, idSortKey.length);
+    }
+
     @Override
     public int compareTo(Key other) {
         return Arrays.compareUnsigned(bytes, other.bytes);

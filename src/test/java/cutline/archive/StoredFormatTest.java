@@ -83,7 +83,7 @@ class StoredFormatTest {
         return contents;
     }
 
-    static String summary(ClusterAt cluster, CollectionAt collection) {
+    private static String summary(ClusterAt cluster, CollectionAt collection) {
         List<Folded> documents = new ArrayList<>();
         collection
                 .parts()

@@ -1,7 +1,7 @@
 package cutline.compaction;
 
 import static cutline.run.Runs.collection;
-import static cutline.run.Runs.key;
+import static cutline.run.Runs.documentKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.archive.Archive;
@@ -38,7 +38,6 @@ import org.junit.jupiter.api.Test;
 
 /** Inserts that share a time keep their order in the log, in a compacted base, and in an earlier release's base. */
 class CappedOrderTest {
-    private static final byte[] DOCUMENT = {5, 0, 0, 0, 0};
     private static final String GROUP = ModelGroup.PLAIN.id();
     private static final CatalogEntry CAPPED =
             new CatalogEntry("db", "c", collection(0), BsonDocument.parse("{capped: true}"), List.of());
@@ -63,19 +62,19 @@ class CappedOrderTest {
                 List.of(
                         image(CAPPED.key(), COPIED, 0, CAPPED.toBytes()),
                         image(PLAIN.key(), COPIED, 0, PLAIN.toBytes()),
-                        image(key(0, 9), COPIED, 0, DOCUMENT),
-                        image(key(0, 8), COPIED, 1, DOCUMENT)));
+                        image(documentKey(0, 9), COPIED, 0, Runs.document(9)),
+                        image(documentKey(0, 8), COPIED, 1, Runs.document(8))));
         archive.begin("full");
         archive.decide(new Outcome("full", COPIED, null, COPIED.instant(), true, 0, 0, 0, List.of(copy)));
 
         ChainWriter<LogState, RunRef> log = archive.log(GROUP).takeOver(1, "test");
         // Document 5 goes and comes again within its entry. The entries' times are closer than their ordinals.
         List<Version> early = inserts(at(1), 5, 7, 3, 4);
-        early.add(new Version(key(0, 5), at(1), 4, Kind.DELETE, new byte[0]));
-        early.add(new Version(key(0, 5), at(1), 5, Kind.INSERT, DOCUMENT));
+        early.add(new Version(documentKey(0, 5), at(1), 4, Kind.DELETE, new byte[0]));
+        early.add(new Version(documentKey(0, 5), at(1), 5, Kind.INSERT, Runs.document(5)));
         early.addAll(inserts(at(2), 2, 1));
-        early.add(new Version(key(1, 0), at(2), 2, Kind.INSERT, DOCUMENT));
-        early.add(new Version(key(0, 7), at(3), 0, Kind.REPLACE, DOCUMENT));
+        early.add(new Version(documentKey(1, 0), at(2), 2, Kind.INSERT, Runs.document(0)));
+        early.add(new Version(documentKey(0, 7), at(3), 0, Kind.REPLACE, Runs.document(7)));
         earlySlice = slice(log, early, COMPACTED);
         slice(log, inserts(at(5), 6, 0), END);
     }
@@ -170,11 +169,11 @@ class CappedOrderTest {
         List<Version> images = new ArrayList<>(List.of(
                 image(CAPPED.key(), COMPACTED, 0, CAPPED.toBytes()),
                 image(PLAIN.key(), COMPACTED, 0, PLAIN.toBytes()),
-                image(key(0, 9), COMPACTED, 0, DOCUMENT),
-                image(key(0, 8), COMPACTED, 1, DOCUMENT),
-                image(key(1, 0), COMPACTED, at(2).value(), DOCUMENT)));
-        keys(7, 3, 4, 5).forEach(key -> images.add(image(key, COMPACTED, at(1).value(), DOCUMENT)));
-        keys(2, 1).forEach(key -> images.add(image(key, COMPACTED, at(2).value(), DOCUMENT)));
+                image(documentKey(0, 9), COMPACTED, 0, Runs.document(9)),
+                image(documentKey(0, 8), COMPACTED, 1, Runs.document(8)),
+                image(documentKey(1, 0), COMPACTED, at(2).value(), Runs.document(0))));
+        keys(7, 3, 4, 5).forEach(key -> images.add(image(key, COMPACTED, at(1).value(), documentOf(key))));
+        keys(2, 1).forEach(key -> images.add(image(key, COMPACTED, at(2).value(), documentOf(key))));
         return images.stream().sorted().toList();
     }
 
@@ -220,7 +219,7 @@ class CappedOrderTest {
 
     private static List<Version> inserts(ClusterTime time, int... ids) {
         List<Version> versions = new ArrayList<>();
-        keys(ids).forEach(key -> versions.add(new Version(key, time, versions.size(), Kind.INSERT, DOCUMENT)));
+        keys(ids).forEach(key -> versions.add(new Version(key, time, versions.size(), Kind.INSERT, documentOf(key))));
         return versions;
     }
 
@@ -229,10 +228,17 @@ class CappedOrderTest {
     }
 
     private static List<Key> keys(int... ids) {
-        return IntStream.of(ids).mapToObj(id -> key(0, id)).toList();
+        return IntStream.of(ids).mapToObj(id -> documentKey(0, id)).toList();
     }
 
     private static ClusterTime at(int increment) {
         return ClusterTime.of(ModelGroup.START, increment);
+    }
+
+    private static byte[] documentOf(Key key) {
+        return Runs.document(IntStream.range(0, 10)
+                .filter(id -> documentKey(0, id).equals(key))
+                .findAny()
+                .orElseThrow());
     }
 }

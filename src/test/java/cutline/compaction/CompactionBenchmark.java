@@ -11,6 +11,7 @@ import cutline.archive.LogState;
 import cutline.archive.RunSet;
 import cutline.archive.Sources;
 import cutline.base.ClusterTime;
+import cutline.bson.Ids;
 import cutline.bson.RawDocument;
 import cutline.chain.ChainWriter;
 import cutline.fold.CatalogEntry;
@@ -64,7 +65,11 @@ public final class CompactionBenchmark {
     private final SplittableRandom random = new SplittableRandom(1);
     private final List<byte[]> bodies = IntStream.range(0, DISTINCT_BODIES)
             .mapToObj(i -> RawDocument.of(Documents.shipment(Tollmere.of(1, DISTINCT_BODIES), i))
-                    .copy())
+                    .decode())
+            .map(shipment -> {
+                shipment.remove("_id");
+                return RawDocument.of(shipment).copy();
+            })
             .toList();
     private final Archive archive;
     private final int seconds;
@@ -146,7 +151,8 @@ public final class CompactionBenchmark {
         Iterator<Version> images = Stream.concat(
                         Stream.of(new Version(COLLECTION.key(), START, 0, Kind.IMAGE, COLLECTION.toBytes())),
                         IntStream.range(0, DOCUMENTS)
-                                .mapToObj(id -> new Version(Runs.key(0, id), START, 0, Kind.IMAGE, newBody(id))))
+                                .mapToObj(
+                                        id -> new Version(Runs.documentKey(0, id), START, 0, Kind.IMAGE, newBody(id))))
                 .iterator();
         List<RunRef> runs = new ArrayList<>();
         Stopwatch watch = Stopwatch.createUnstarted().start();
@@ -181,7 +187,7 @@ public final class CompactionBenchmark {
 
     private Version write(ClusterTime time) {
         int id = (int) (Documents.zipf(random, DOCUMENTS) * SCATTER % DOCUMENTS);
-        Key key = Runs.key(0, id);
+        Key key = Runs.documentKey(0, id);
         if (random.nextInt(100) < wholePercent) {
             return new Version(key, time, 0, Kind.REPLACE, newBody(id));
         }
@@ -198,7 +204,11 @@ public final class CompactionBenchmark {
     private byte[] newBody(int id) {
         lastBodies[id] = random.nextInt(DISTINCT_BODIES);
         lastChanges[id] = 0;
-        return bodies.get(lastBodies[id]);
+        return body(id);
+    }
+
+    private byte[] body(int id) {
+        return Ids.putFirst(bodies.get(lastBodies[id]), Runs.document(id));
     }
 
     private static BsonDocument changedFields(int change) {
@@ -209,7 +219,7 @@ public final class CompactionBenchmark {
     private long sumOfModel() {
         long sum = 0;
         for (int id = 0; id < DOCUMENTS; id++) {
-            byte[] body = bodies.get(lastBodies[id]);
+            byte[] body = body(id);
             if (lastChanges[id] != 0) {
                 BsonDocument changed = RawDocument.of(body).decode();
                 changed.putAll(changedFields(lastChanges[id]));

@@ -35,6 +35,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import org.bson.BsonBinary;
 import org.bson.BsonDocument;
+import org.bson.BsonInt32;
 
 /** A group with no database behind it. It stores a log and images as agents do, and remembers what was true when. */
 public final class ModelGroup {
@@ -63,7 +64,7 @@ public final class ModelGroup {
         archive.ledger().register(group);
         log = archive.log(group.id()).takeOver(1, "log");
         for (int id = 0; id < ids; id++) {
-            set(Runs.key(0, id), document());
+            set(Runs.documentKey(0, id), document(id));
         }
         digests.put(now, digest);
         slice(1, List.of());
@@ -149,9 +150,10 @@ public final class ModelGroup {
     }
 
     private Version write(ClusterTime time) {
-        Key key = Runs.key(0, random.nextInt(ids));
+        int id = random.nextInt(ids);
+        Key key = Runs.documentKey(0, id);
         Kind kind = !documents.containsKey(key) ? Kind.INSERT : random.nextInt(40) == 0 ? Kind.DELETE : Kind.DIFF;
-        byte[] document = kind == Kind.DELETE ? null : document();
+        byte[] document = kind == Kind.DELETE ? null : document(id);
         set(key, document);
         digests.put(time, digest);
         byte[] body = switch (kind) {
@@ -186,10 +188,10 @@ public final class ModelGroup {
         return document == null ? 0 : (key.hashCode() * 2L + 1) * Arrays.hashCode(document);
     }
 
-    private byte[] document() {
+    private byte[] document(int id) {
         byte[] payload = new byte[500];
         random.nextBytes(payload);
-        return RawDocument.of(new BsonDocument("payload", new BsonBinary(payload)))
+        return RawDocument.of(new BsonDocument("_id", new BsonInt32(id)).append("payload", new BsonBinary(payload)))
                 .copy();
     }
 }

@@ -97,10 +97,11 @@ public final class BookkeepingBenchmark {
         Parallel.forEach(
                 SHARDS,
                 shards,
-                shard -> Preconditions.checkState(shard.lookup(List.of(Runs.key(0, 777 * HugeGroup.IDS_A_CHUNK)))
-                                .toList()
-                                .size()
-                        == 1));
+                shard ->
+                        Preconditions.checkState(shard.lookup(List.of(Runs.documentKey(0, 777 * HugeGroup.IDS_A_CHUNK)))
+                                        .toList()
+                                        .size()
+                                == 1));
         return shards;
     }
 

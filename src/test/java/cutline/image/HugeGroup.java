@@ -46,7 +46,6 @@ final class HugeGroup implements ObjectStore {
     private static final long IMAGE_BYTES = 300L << 30;
     private static final String LAYER_RUNS = "groups/g/layers/slots/0000001";
     private static final List<String> BACKUPS = List.of("old", "new");
-    private static final byte[] EMPTY_DOCUMENT = {5, 0, 0, 0, 0};
     private static final long KEY_OF_FIRST_LINK = 999_999_999_999L;
 
     final AtomicLong requests = new AtomicLong();
@@ -139,7 +138,8 @@ final class HugeGroup implements ObjectStore {
             versions.add(new Version(entry.key(), time, 0, Kind.IMAGE, entry.toBytes()));
         }
         for (int id : List.of(first, first + width - 1)) {
-            versions.add(new Version(Runs.key(0, id), time, 0, logged ? Kind.REPLACE : Kind.IMAGE, EMPTY_DOCUMENT));
+            versions.add(new Version(
+                    Runs.documentKey(0, id), time, 0, logged ? Kind.REPLACE : Kind.IMAGE, Runs.document(id)));
         }
         return RunWriter.write(versions);
     }

@@ -1,6 +1,8 @@
 package cutline.run;
 
 import cutline.base.ClusterTime;
+import cutline.bson.RawDocument;
+import cutline.bson.SortKey;
 import cutline.run.Version.Kind;
 import cutline.store.ObjectStore;
 import java.nio.ByteBuffer;
@@ -8,6 +10,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
+import org.bson.BsonDocument;
+import org.bson.BsonInt32;
 
 /** Makes versions and stored runs for tests. */
 public final class Runs {
@@ -21,6 +25,16 @@ public final class Runs {
         return Key.of(
                 collection(collection),
                 ByteBuffer.allocate(Integer.BYTES).putInt(id).array());
+    }
+
+    /** For a test that folds, and so needs the key that a document's {@code _id} gives. */
+    public static Key documentKey(int collection, int id) {
+        return Key.of(collection(collection), SortKey.of(new BsonInt32(id)));
+    }
+
+    /** The least document that {@link #documentKey} can name. */
+    public static byte[] document(int id) {
+        return RawDocument.of(new BsonDocument("_id", new BsonInt32(id))).copy();
     }
 
     public static Version version(Key key, long time, Kind kind, byte[] body) {

@@ -1,10 +1,13 @@
 package cutline.restore.rewind;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
 import cutline.base.ClusterTime;
 import cutline.bson.Ids;
+import cutline.fold.PostImage;
 import cutline.restore.rewind.Change.Left;
 import cutline.run.Cursor;
 import cutline.run.Key;
@@ -85,7 +88,7 @@ final class Changes implements AutoCloseable {
         while (versions.hasNext() && versions.peek().key().equals(key)) {
             Version version = versions.next();
             left = leftBy(version);
-            whole = left == Left.DOCUMENT ? version.body() : whole;
+            whole = left == Left.DOCUMENT ? requireNonNull(PostImage.of(null, version)) : whole;
         }
         return pack(key, left, left == Left.DOCUMENT || whole.length == 0 ? whole : Ids.only(whole));
     }
