@@ -11,6 +11,11 @@ public record DirtySpan(String operation, ClusterTime after, ClusterTime until) 
         return time.isAfter(after) && time.isBefore(until);
     }
 
+    /** Itself, unless it is open and began before {@code cleanAt}. */
+    public DirtySpan endedAt(ClusterTime cleanAt) {
+        return isOpen() && after.isBefore(cleanAt) ? new DirtySpan(operation, after, cleanAt) : this;
+    }
+
     public boolean isOpen() {
         return until.equals(ClusterTime.MAX);
     }

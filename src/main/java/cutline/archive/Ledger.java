@@ -94,11 +94,7 @@ public final class Ledger {
 
     /** Ends the open spans, a failed restore's included, that began before {@code cleanAt}. */
     public void endDirty(ClusterTime cleanAt) {
-        update(state -> state.withDirty(state.dirty().stream()
-                .map(span ->
-                        span.until().equals(ClusterTime.MAX) && span.after().isBefore(cleanAt)
-                                ? new DirtySpan(span.operation(), span.after(), cleanAt)
-                                : span)
-                .toList()));
+        update(state -> state.withDirty(
+                state.dirty().stream().map(span -> span.endedAt(cleanAt)).toList()));
     }
 }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param full whether every group was copied from the database
  * @param logBytes the size of every slice stored up to the cut, from which the next backup works out its own share
  * @param bases the images that this backup copied
+ * @param cancelled true if {@code cancel} ended it
  */
 public record Outcome(
         String id,
@@ -23,13 +24,35 @@ public record Outcome(
         long bytesRead,
         long bytesStored,
         long logBytes,
-        List<Base> bases) {
+        List<Base> bases,
+        @Nullable Boolean cancelled) {
+    public Outcome(
+            String id,
+            @Nullable ClusterTime time,
+            @Nullable String reason,
+            Instant endedAt,
+            boolean full,
+            long bytesRead,
+            long bytesStored,
+            long logBytes,
+            List<Base> bases) {
+        this(id, time, reason, endedAt, full, bytesRead, bytesStored, logBytes, bases, null);
+    }
+
+    public static Outcome cancelledBy(String id, String user, Instant endedAt) {
+        return new Outcome(id, null, "cancelled by " + user, endedAt, false, 0, 0, 0, List.of(), true);
+    }
+
     public static Outcome failed(String id, String reason, Instant endedAt) {
         return new Outcome(id, null, reason, endedAt, false, 0, 0, 0, List.of());
     }
 
     public Outcome withBases(List<Base> kept) {
-        return new Outcome(id, time, reason, endedAt, full, bytesRead, bytesStored, logBytes, kept);
+        return new Outcome(id, time, reason, endedAt, full, bytesRead, bytesStored, logBytes, kept, cancelled);
+    }
+
+    public boolean failedByItself() {
+        return !isDone() && !Boolean.TRUE.equals(cancelled);
     }
 
     public boolean isDone() {

@@ -33,13 +33,13 @@ public final class Backups {
     /** The result is done if the backup finished first. */
     public static Result cancel(Control control, Archive archive, String id, String cancelledBy, Instant now) {
         archive.begin(id);
-        return new Ending(control, archive).end(Outcome.failed(id, "cancelled by " + cancelledBy, now));
+        return new Ending(control, archive).end(Outcome.cancelledBy(id, cancelledBy, now));
     }
 
     static void requireClean(Control control) {
         control.dirtyMark().value(Rows.ONLY).ifPresent(mark -> {
             throw new Refused("restore " + mark.operation() + " has changed live data and has not finished ("
-                    + mark.description() + "); no backup is taken until a restore succeeds");
+                    + mark.description() + "); run it again, or run 'cutline accept-dirty'");
         });
     }
 }

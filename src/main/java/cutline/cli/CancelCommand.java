@@ -1,6 +1,8 @@
 package cutline.cli;
 
 import cutline.agent.Duties;
+import cutline.archive.Archive;
+import cutline.archive.Outcome;
 import cutline.backup.Backups;
 import cutline.base.NewerRelease;
 import cutline.base.Refused;
@@ -63,15 +65,21 @@ final class CancelCommand implements Runnable {
         }
         return switch (operation.kind()) {
             case BACKUP ->
-                Backups.cancel(
-                        control,
-                        stores.apply(control.requireSettings().store()),
+                cancelBackup(
                         operation.id(),
-                        User.name(),
-                        Instant.now());
+                        control,
+                        stores.apply(control.requireSettings().store()));
             case RESTORE -> new Restores(connected, stores, new SystemClock()).cancel(operation, User.name());
             case UNKNOWN -> throw new IllegalStateException("no release understands " + operation.describe());
         };
+    }
+
+    private static Result cancelBackup(String id, Control control, Archive archive) {
+        Result result = Backups.cancel(control, archive, id, User.name(), Instant.now());
+        if (archive.outcome(id).filter(Outcome::failedByItself).isPresent()) {
+            throw new Refused("backup " + id + " failed first: " + result.reason());
+        }
+        return result;
     }
 
     /** Only its leader changes anything, so until it has one there is nothing to undo. */

@@ -1,0 +1,102 @@
+package cutline.control;
+
+import cutline.archive.DirtySpan;
+import cutline.archive.Ledger;
+import cutline.base.ClusterTime;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+
+/**
+ * The cluster's own record of the times at which restores were changing it. A restore writes it before its first live
+ * change, whether or not the store can be written. The leading group's log holder copies it to the ledger before it
+ * stores any later time, and no time is restorable without that log. So a store never offers a mixed time.
+ */
+public final class DirtySpans {
+    public static final String ROW = "restore/dirty-spans";
+
+    private static final int MOST_KEPT = 200;
+
+    private final Rows<Spans> rows;
+
+    /** Oldest first. */
+    public record Spans(List<DirtySpan> spans) {}
+
+    public DirtySpans(Control control) {
+        this.rows = new Rows<>(control.table(), ROW, Spans.class);
+    }
+
+    public boolean has(String operation) {
+        return read().stream().anyMatch(span -> span.operation().equals(operation));
+    }
+
+    /** Only an operation's first call counts, and none after {@link #abandon}. */
+    public void begin(String operation, ClusterTime after) {
+        update(spans -> {
+            spans.putIfAbsent(operation, new DirtySpan(operation, after, ClusterTime.MAX));
+            return spans;
+        });
+    }
+
+    /** For a restore that has changed nothing. An empty span stays, so that a late {@link #begin} does nothing. */
+    public void abandon(String operation, ClusterTime after) {
+        update(spans -> {
+            spans.put(operation, new DirtySpan(operation, after, after.next()));
+            return spans;
+        });
+    }
+
+    /** Ends the open spans, a failed restore's included, that began before {@code cleanAt}. */
+    public void end(ClusterTime cleanAt) {
+        update(spans -> {
+            spans.replaceAll((_, span) -> span.endedAt(cleanAt));
+            return spans;
+        });
+    }
+
+    /** Adds the spans that the ledger lacks, and ends those that have ended here. It never opens one again. */
+    public void copyTo(Ledger ledger) {
+        List<DirtySpan> recorded = read();
+        if (recorded.isEmpty()) {
+            return;
+        }
+        ledger.update(state -> {
+            List<DirtySpan> spans = new ArrayList<>(state.dirty());
+            Map<String, DirtySpan> missing = byOperation(recorded);
+            spans.replaceAll(span -> {
+                DirtySpan namesake = missing.remove(span.operation());
+                return namesake == null ? span : span.endedAt(namesake.until());
+            });
+            missing.values().stream()
+                    .filter(span -> span.until().isAfter(state.floor()))
+                    .forEach(spans::add);
+            return state.withDirty(spans);
+        });
+    }
+
+    private List<DirtySpan> read() {
+        return rows.value(Rows.ONLY).map(Spans::spans).orElse(List.of());
+    }
+
+    private void update(UnaryOperator<Map<String, DirtySpan>> change) {
+        while (true) {
+            Optional<Row<Spans>> row = rows.get(Rows.ONLY);
+            List<DirtySpan> before = row.map(found -> found.value().spans()).orElse(List.of());
+            List<DirtySpan> after =
+                    List.copyOf(change.apply(byOperation(before)).values());
+            Spans latest = new Spans(after.subList(Math.max(0, after.size() - MOST_KEPT), after.size()));
+            if (after.equals(before) || rows.writeOver(row, Rows.ONLY, latest).isPresent()) {
+                return;
+            }
+        }
+    }
+
+    private static Map<String, DirtySpan> byOperation(List<DirtySpan> spans) {
+        Map<String, DirtySpan> named = new LinkedHashMap<>();
+        spans.forEach(span -> named.put(span.operation(), span));
+        return named;
+    }
+}
