@@ -1,5 +1,11 @@
 package cutline.cli;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
+import cutline.restore.preview.SideEffects;
+import cutline.restore.preview.Counts;
+import cutline.past.ClusterAt;
+import cutline.archive.ArchiveView;
 import cutline.archive.Archive;
 import cutline.base.ClusterTime;
 import cutline.base.SystemClock;
@@ -45,6 +51,8 @@ import picocli.CommandLine.Option;
             "  cutline restore --time T --only shop.orders --as shop.orders_before --yes"
         })
 final class RestoreCommand implements Callable<Integer> {
+    private static final long OWN_STORE_SECONDS = 10;
+
     enum Method {
         AUTO,
         LOAD,
@@ -124,34 +132,58 @@ final class RestoreCommand implements Callable<Integer> {
                 }
                 return new Checked(asked, blueprint);
             });
-            if (yes && !dryRun && method != Method.AUTO) {
+            boolean unseen = yes && !dryRun;
+            if (unseen && method != Method.AUTO) {
                 return run(cluster, checked.request());
             }
-            RestorePlan plan = Failovers.outlast(() -> plan(restores, checked));
+            Forecast forecast = Failovers.outlast(() -> forecast(restores, checked));
+            Request request = checked.request().by(forecast.method());
+            if (unseen) {
+                output.note(RestorePlan.route(forecast));
+                return run(cluster, request);
+            }
+            RestorePlan plan = Failovers.outlast(() -> plan(restores, request, checked.blueprint(), forecast));
             if (dryRun) {
                 output.result(plan.json(), plan.text());
                 return ExitStatus.DONE;
             }
-            if (yes) {
-                output.note(plan.route());
-            } else {
-                plan.confirm(output);
-            }
-            return run(cluster, plan.request());
+            plan.confirm(output);
+            return run(cluster, request);
         }
     }
 
-    private RestorePlan plan(Restores restores, Checked checked) {
+    private Forecast forecast(Restores restores, Checked checked) {
         Request asked = checked.request();
         Preview preview = restores.preview(asked, checked.blueprint());
         if (asked.method() == Request.Method.DOCUMENTS) {
-            return new RestorePlan(asked, preview.ofDocuments(asked.ids().size()));
+            return preview.ofDocuments(asked.ids().size());
         }
-        Forecast forecast = method == Method.AUTO
+        return method == Method.AUTO
                 ? preview.best(() -> Preflight.requireNoneRunning(
                         hosts(restores), asked.by(Request.Method.REWIND), restores.clock()))
                 : preview.of(asked.method());
-        return new RestorePlan(asked.by(forecast.method()), forecast);
+    }
+
+    private static RestorePlan plan(Restores restores, Request request, Blueprint blueprint, Forecast forecast) {
+        Optional<ClusterAt> newest = newest(restores);
+        return new RestorePlan(
+                request,
+                RestorePlan.describe(restores.cluster()),
+                Counts.addTo(forecast, blueprint, newest),
+                SideEffects.of(hosts(restores), request, blueprint, newest));
+    }
+
+    /** The target as its own store last saw it. That store may be the very thing that was lost, so it is only tried. */
+    private static Optional<ClusterAt> newest(Restores restores) {
+        return CompletableFuture.supplyAsync(
+                        () -> {
+                            ArchiveView own = restores.source(null).view();
+                            return Optional.of(ClusterAt.of(own, Past.newest(own)));
+                        },
+                        Thread::startVirtualThread)
+                .orTimeout(OWN_STORE_SECONDS, TimeUnit.SECONDS)
+                .exceptionally(_ -> Optional.empty())
+                .join();
     }
 
     private Request request(Restores restores, @Nullable StoreAddress from) {
@@ -205,7 +237,7 @@ final class RestoreCommand implements Callable<Integer> {
             return Outcomes.running(output, restore.id(), request.time());
         }
         output.note("Started restore " + restore.id() + " to " + request.time().describe()
-                + ". It goes on if you stop waiting.");
+                + " on " + String.join(",", request.routers()) + ". It goes on if you stop waiting.");
         return Outcomes.await(output, cluster.control(), restore.id(), null);
     }
 }

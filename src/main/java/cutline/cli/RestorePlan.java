@@ -1,5 +1,20 @@
 package cutline.cli;
 
+import java.util.stream.Collectors;
+import java.util.Set;
+import java.util.Map;
+import java.util.List;
+import java.util.Collections;
+import java.util.ArrayList;
+import cutline.restore.preview.SideEffects;
+import cutline.restore.preview.Forecast.Action;
+import cutline.oplog.Namespaces;
+import cutline.mongo.Shard;
+import cutline.mongo.Server;
+import cutline.mongo.Cluster;
+import cutline.control.Rows;
+import cutline.bson.Fields;
+import com.google.common.base.CaseFormat;
 import com.google.common.collect.Lists;
 import cutline.base.Units;
 import cutline.cli.output.Columns;
@@ -12,9 +27,29 @@ import java.time.Duration;
 import java.util.Locale;
 import org.bson.BsonDocument;
 
-/** Shows what a restore would do, and asks whether to go ahead. */
-record RestorePlan(Request request, Forecast forecast) {
-    String route() {
+/**
+ * Shows what a restore would do, and asks whether to go ahead.
+ *
+ * @param cluster the one that would be changed, as {@link #describe} has it
+ * @param effects see {@link SideEffects}
+ */
+record RestorePlan(Request request, String cluster, Forecast forecast, Map<String, List<String>> effects) {
+    /** By more than the address that was typed, which a tunnel or a copied variable can make the same for two clusters. */
+    static String describe(Cluster cluster) {
+        String address = String.join(",", cluster.connector().hosts());
+        String groups = cluster.isSharded()
+                ? "shards " + Units.some(Lists.transform(cluster.shards(), Shard::seeds))
+                : "replica set " + Fields.text(cluster.config().run(Server.ADMIN, Server.command("hello")), "setName");
+        return address + " (" + groups
+                + cluster.control()
+                        .settings()
+                        .value(Rows.ONLY)
+                        .map(settings -> "; backed up to " + settings.store())
+                        .orElse("; not backed up")
+                + ")";
+    }
+
+    static String route(Forecast forecast) {
         return "Route: " + Json.label(forecast.method()) + ", because " + forecast.reason() + ".";
     }
 
@@ -29,30 +64,75 @@ record RestorePlan(Request request, Forecast forecast) {
                     sized ? Units.bytes(line.bytes()) : null,
                     line.detail());
         }
-        Duration blocked = forecast.blocked();
-        return "Restore " + request.scope() + " to " + request.time().describe() + ".\n"
-                + route() + "\n\n"
+        return "Restore " + request.scope() + " to " + request.time().describe()
+                + (request.from() == null ? "" : ", from " + request.from()) + ".\n"
+                + "Cluster to change: " + cluster + ".\n"
+                + route(forecast) + "\n\n"
                 + (forecast.lines().isEmpty() ? "" : table + "\n")
                 + (forecast.untouched() == 0
                         ? ""
                         : "Unchanged: " + Units.count(forecast.untouched(), "collection") + ".\n")
+                + effects.entrySet().stream()
+                        .map(effect -> CaseFormat.LOWER_CAMEL.to(CaseFormat.UPPER_CAMEL, effect.getKey()) + ": "
+                                + String.join(", ", effect.getValue()) + ".\n")
+                        .collect(Collectors.joining())
+                + discarded()
+                + changeStreams()
                 + "Disk: " + Units.bytes(forecast.diskBytes()) + " for staging on each member of the fullest shard,"
                 + " before compression and indexes.\n"
-                + "Time: about " + Units.span(forecast.duration())
-                + (blocked == null
-                        ? "; the rest of the cluster stays live.\n"
-                        : ", with user writes blocked for about " + Units.span(blocked) + ".\n")
-                + "Counts and sizes are estimates from the store, which lacks the last few seconds.\n";
+                + "Time: about " + Units.span(forecast.duration()) + writeBlock() + ".\n"
+                + "Counts come from the store, which lacks the last few seconds. Large ones are estimates.\n";
+    }
+
+    private String discarded() {
+        if (request.scope().as() != null) {
+            return "";
+        }
+        return "Discarded: every write since that time to " + (request.ids().isEmpty() ? "" : "those documents of ")
+                + request.scope() + ".\n";
+    }
+
+    private String changeStreams() {
+        Set<Action> actions = forecast.lines().stream().map(Line::action).collect(Collectors.toSet());
+        List<String> seen = new ArrayList<>();
+        if (actions.contains(Action.REWIND) || !request.ids().isEmpty()) {
+            seen.add("documents that are put back in place show as ordinary writes");
+        }
+        if (request.scope().as() == null && !Collections.disjoint(actions, Set.of(Action.LOAD, Action.DROP, Action.RENAME))) {
+            seen.add("a stream on a collection that is loaded, renamed or dropped is invalidated");
+        }
+        if (actions.contains(Action.LOAD)) {
+            seen.add("streams on a database or the cluster get an insert for each loaded document under a "
+                    + Namespaces.STAGING_PREFIX + "* name, then a rename, and no event for what is discarded");
+        }
+        return seen.isEmpty() ? "" : "Change streams: " + String.join("; ", seen) + ".\n";
+    }
+
+    /** MongoDB can block only the whole cluster. */
+    private String writeBlock() {
+        Duration blocked = forecast.blocked();
+        if (blocked != null) {
+            return ", with user writes blocked for about " + Units.span(blocked) + " on the whole cluster"
+                    + (request.scope().whole() ? "" : ", as clients are writing to " + request.scope())
+                    + ". The block aborts running index builds";
+        }
+        return forecast.method() == Request.Method.REWIND
+                ? "; if a client writes to " + request.scope() + " meanwhile, writes are blocked on the whole cluster"
+                : "; the rest of the cluster stays live";
     }
 
     BsonDocument json() {
         Duration blocked = forecast.blocked();
+        BsonDocument others = new BsonDocument();
+        effects.forEach((heading, names) -> others.putAll(Fields.of(heading, names)));
         return Json.object(
                 "dryRun", true,
                 "time", request.time(),
+                "cluster", cluster,
                 "method", Json.label(forecast.method()),
                 "reason", forecast.reason(),
                 "collections", Lists.transform(forecast.lines(), RestorePlan::json),
+                "effects", others,
                 "unchanged", forecast.untouched(),
                 "diskBytes", forecast.diskBytes(),
                 "seconds", forecast.duration().toSeconds(),

@@ -1,5 +1,11 @@
 package cutline.restore.preview;
 
+import java.util.stream.Collectors;
+import cutline.restore.target.Expiry;
+import com.google.common.collect.Maps;
+import cutline.past.CollectionAt.Sharding;
+import cutline.past.CollectionAt;
+import cutline.fold.Definitions;
 import cutline.fold.CatalogEntry;
 import cutline.past.CollectionAt.Part;
 import cutline.restore.plan.Blueprint;
@@ -64,7 +70,9 @@ final class Draft {
         if (collection.isRenamed()) {
             workload.swap(collection.wanted().isSharded());
             details.add("rename back from " + collection.name());
+            lines.add(new Line(collection.name(), Action.RENAME, 0, 0, "back to " + collection.wanted().name()));
         }
+        details.addAll(settingsWork(collection.wanted().source(), collection.now()));
         account(collection.name());
         if (total.documents() == 0 && details.isEmpty()) {
             untouched++;
@@ -78,7 +86,8 @@ final class Draft {
         workload.decode(shard, bytes);
     }
 
-    Forecast finish(Request.Method method) {
+    /** {@code contended} is whether clients are writing to what would be rewound. */
+    Forecast finish(Request.Method method, boolean contended) {
         live.collections().keySet().stream()
                 .filter(name -> name.ordinary() && isSurplus(name))
                 .toList()
@@ -88,8 +97,9 @@ final class Draft {
                     lines.add(new Line(name.visible(), Action.DROP, 0, 0, "it did not exist then"));
                 });
         addViews();
+        addScripts();
         lines.sort(Comparator.comparing(Line::name));
-        Duration blocked = blueprint.scope().whole() ? workload.live() : null;
+        Duration blocked = blueprint.scope().whole() || contended ? workload.live() : null;
         return new Forecast(method, "", lines, untouched, workload.diskBytes(), workload.total(), blocked);
     }
 
@@ -104,10 +114,48 @@ final class Draft {
         return work;
     }
 
+    /** What a rewind sets after the documents and indexes. */
+    private static List<String> settingsWork(CollectionAt then, CollectionAt now) {
+        List<String> work = new ArrayList<>();
+        if (!expiryTimes(then).equals(expiryTimes(now))) {
+            work.add("set expiry times");
+        }
+        Sharding wanted = then.sharding();
+        Sharding present = now.sharding();
+        if (wanted != null && present != null) {
+            if (!Set.copyOf(wanted.zones()).equals(Set.copyOf(present.zones()))) {
+                work.add("set zone ranges");
+            }
+            if (!settings(wanted).equals(settings(present))) {
+                work.add("set balancer settings");
+            }
+        }
+        return work;
+    }
+
+    /** Without what a rename changes. */
+    private static Map<String, ?> settings(Sharding sharding) {
+        return Maps.filterKeys(sharding.config(), field -> !field.matches("_id|lastmod.*|timestamp"));
+    }
+
+    private static Set<String> expiryTimes(CollectionAt collection) {
+        return Expiry.rulesOf(collection).stream()
+                .map(rule -> rule.index() + " " + rule.seconds())
+                .collect(Collectors.toSet());
+    }
+
+    private void addScripts() {
+        blueprint.scripts().keySet().forEach(name -> lines.add(new Line(name, Action.REPLACE, 0, 0, "stored scripts")));
+        live.collections().keySet().stream()
+                .filter(name -> name.collection().equals(Blueprint.SCRIPTS))
+                .filter(name -> isSurplus(name) && !blueprint.scripts().containsKey(name))
+                .forEach(name -> lines.add(new Line(name, Action.DROP, 0, 0, "stored scripts")));
+    }
+
     private void addViews() {
         blueprint.views().forEach((name, view) -> {
             BsonDocument present = live.views().get(name);
-            if (!view.options().equals(present)) {
+            if (present == null || !Definitions.sameView(view.options(), present)) {
                 lines.add(new Line(name, present == null ? Action.CREATE : Action.REDEFINE, 0, 0, "a view"));
             }
         });

@@ -28,6 +28,7 @@ public record Forecast(
         REWIND,
         LOAD,
         REPLACE,
+        RENAME,
         CREATE,
         REDEFINE,
         DROP
@@ -35,6 +36,10 @@ public record Forecast(
 
     /** @param documents how many would be rewritten or loaded */
     public record Line(Name name, Action action, long documents, long bytes, String detail) {}
+
+    Forecast with(List<Line> others) {
+        return new Forecast(method, reason, others, untouched, diskBytes, duration, blocked);
+    }
 
     Forecast because(String why) {
         return new Forecast(method, why, lines, untouched, diskBytes, duration, blocked);

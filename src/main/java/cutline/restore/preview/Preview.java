@@ -99,7 +99,7 @@ public final class Preview {
     private Forecast load() {
         Draft draft = draft();
         blueprint.collections().forEach(collection -> draft.load(collection, ""));
-        return draft.finish(Method.LOAD);
+        return draft.finish(Method.LOAD, false);
     }
 
     private Rewind rewind() {
@@ -126,7 +126,7 @@ public final class Preview {
         boolean inUse = changes.values().stream()
                 .anyMatch(count -> !count.documents().isEmpty()
                         && now.horizon().seconds() - count.newest().seconds() < IN_USE_SECONDS);
-        return new Rewind(draft.finish(Method.REWIND), inUse);
+        return new Rewind(draft.finish(Method.REWIND, inUse), inUse);
     }
 
     private Map<String, ChangeCount> countChanges(Present now, List<Kept> kept) {

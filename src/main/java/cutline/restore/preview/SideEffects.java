@@ -1,0 +1,152 @@
+package cutline.restore.preview;
+
+import cutline.base.Failure;
+import com.google.common.collect.MapDifference;
+import com.google.common.collect.Maps;
+import cutline.bson.Fields;
+import cutline.bson.RawDocument;
+import cutline.inspect.TypedId;
+import cutline.mongo.Access;
+import cutline.mongo.ErrorCodes;
+import cutline.mongo.Server;
+import cutline.past.ClusterAt;
+import cutline.past.CollectionAt;
+import cutline.restore.plan.Blueprint;
+import cutline.restore.plan.Name;
+import cutline.restore.plan.Request;
+import cutline.restore.target.AccountTables;
+import cutline.restore.target.Catalog;
+import cutline.restore.target.Hosts;
+import cutline.restore.target.Rejected;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import cutline.inspect.Lookup;
+import java.util.stream.Collectors;
+import org.bson.BsonDocument;
+
+/** What a restore would change besides collections and views: accounts, stored scripts, placement and zones. */
+public final class SideEffects {
+    private static final String UNKNOWN = "any that the backup lacks, which this login may not list";
+
+    private final Hosts hosts;
+    private final Blueprint blueprint;
+    private final Optional<ClusterAt> newest;
+    private final Map<String, List<String>> effects = new LinkedHashMap<>();
+
+    private SideEffects(Hosts hosts, Blueprint blueprint, Optional<ClusterAt> newest) {
+        this.hosts = hosts;
+        this.blueprint = blueprint;
+        this.newest = newest;
+    }
+
+    /**
+     * Names, under headings such as "users dropped". {@code newest} is the target as its own store last saw it, which
+     * stands in for the tables that an operator's login may not read.
+     */
+    public static Map<String, List<String>> of(
+            Hosts hosts, Request request, Blueprint blueprint, Optional<ClusterAt> newest) {
+        SideEffects found = new SideEffects(hosts, blueprint, newest);
+        if (request.method() != Request.Method.DOCUMENTS) {
+            found.placement();
+            found.scripts();
+        }
+        if (request.users()) {
+            found.accounts();
+        }
+        return found.effects;
+    }
+
+    private void placement() {
+        Set<String> holding = blueprint.collections().stream()
+                .flatMap(collection -> collection.source().parts().stream())
+                .map(CollectionAt.Part::shard)
+                .collect(Collectors.toSet());
+        add(
+                "data placed",
+                blueprint.placement().moves().stream()
+                        .filter(move -> holding.contains(move.source()) && !move.source().equals(move.target()))
+                        .map(move -> move.source() + " on " + move.target())
+                        .toList());
+    }
+
+    private void scripts() {
+        Map<String, BsonDocument> wanted = new HashMap<>();
+        blueprint.scripts().forEach((name, table) -> addScripts(wanted, name, documents(blueprint.past(), table)));
+        Map<String, BsonDocument> live = new HashMap<>();
+        for (Name name : Catalog.read(hosts, blueprint.scope()::touches).collections().keySet()) {
+            if (name.collection().equals(Blueprint.SCRIPTS) && blueprint.scope().covers(name)) {
+                live(name, cluster -> cluster.collection(name.db(), name.collection())
+                                .map(table -> documents(cluster, table))
+                                .orElse(List.of()))
+                        .ifPresentOrElse(
+                                scripts -> addScripts(live, name, scripts),
+                                () -> add("scripts dropped", List.of("in " + name.db() + ", " + UNKNOWN)));
+            }
+        }
+        compare("scripts", live, wanted);
+    }
+
+    private void accounts() {
+        Optional<List<BsonDocument>> users = live(
+                new Name(Server.ADMIN, "system.users"),
+                cluster -> List.copyOf(AccountTables.at(cluster).users().values()));
+        Optional<List<BsonDocument>> roles = live(
+                new Name(Server.ADMIN, "system.roles"),
+                cluster -> List.copyOf(AccountTables.at(cluster).roles().values()));
+        if (users.isEmpty() || roles.isEmpty()) {
+            add("users dropped", List.of(UNKNOWN));
+            add("roles dropped", List.of(UNKNOWN));
+            return;
+        }
+        AccountTables live = AccountTables.of(users.get(), roles.get());
+        AccountTables wanted = live.restoredTo(
+                AccountTables.at(blueprint.past()), Set.of(), Set.of(Server.ADMIN + "." + Access.ACCOUNTS.role()));
+        compare("users", live.users(), wanted.users());
+        compare("roles", live.roles(), wanted.roles());
+    }
+
+    private Optional<List<BsonDocument>> live(Name table, Function<ClusterAt, List<BsonDocument>> stored) {
+        List<BsonDocument> documents = new ArrayList<>();
+        boolean read = Rejected.unless(
+                () -> documents.addAll(hosts.router().find(table.db(), table.collection(), new BsonDocument())),
+                ErrorCodes.UNAUTHORIZED);
+        try {
+            return read ? Optional.of(documents) : newest.map(stored);
+        } catch (Failure unreadable) {
+            return Optional.empty();
+        }
+    }
+
+    private void compare(String what, Map<String, BsonDocument> live, Map<String, BsonDocument> wanted) {
+        MapDifference<String, BsonDocument> difference = Maps.difference(live, wanted);
+        add(what + " dropped", difference.entriesOnlyOnLeft().keySet());
+        add(what + " reset", difference.entriesDiffering().keySet());
+        add(what + " added", difference.entriesOnlyOnRight().keySet());
+    }
+
+    private void add(String heading, Collection<String> names) {
+        names.stream()
+                .sorted()
+                .forEach(name -> effects.computeIfAbsent(heading, _ -> new ArrayList<>()).add(name));
+    }
+
+    private static void addScripts(Map<String, BsonDocument> all, Name table, List<BsonDocument> scripts) {
+        for (BsonDocument script : scripts) {
+            String name = script.isString("_id") ? Fields.text(script, "_id") : TypedId.show(Lookup.id(script));
+            all.put(table.db() + "." + name, script);
+        }
+    }
+
+    private static List<BsonDocument> documents(ClusterAt cluster, CollectionAt table) {
+        return cluster.documents(table, table.parts().getFirst())
+                .map(script -> RawDocument.of(script.bytes()).decode())
+                .toList();
+    }
+}

@@ -1,0 +1,120 @@
+package cutline.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ObjectArrays;
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoClients;
+import cutline.kit.Lab;
+import cutline.lab.judge.Judge;
+import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Sandbox;
+import cutline.mongo.Access;
+import java.util.List;
+import org.bson.BsonDocument;
+import org.bson.Document;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A plan says all that a restore will do, and the result's advice takes all of it back. Each test has a database of its own. */
+final class PlanAndUndoIT {
+    @RegisterExtension
+    static final Lab LAB = new Lab();
+
+    private static Sandbox sandbox;
+    private static MongoClient administrator;
+
+    @BeforeAll
+    static void start() {
+        sandbox = LAB.sandbox(ClusterSpec.sharded(2).members(1));
+        sandbox.cluster().setAgentsLevel(Access.ACCOUNTS);
+        administrator = LAB.closing(MongoClients.create(sandbox.cluster().administratorUri()));
+        Rewinding.backedUp(sandbox);
+    }
+
+    @Test
+    void thePlanNamesItsClusterAndCountsWhatComesAndGoes() {
+        Rewinding db = Rewinding.in(sandbox, "counts");
+        db.insert("books", 431, _ -> "{text: '%s'}".formatted("x".repeat(5000)));
+        db.insert("codes", 248, _ -> "{}");
+        db.insert("system.js", 2, i -> "{_id: 'f%d', value: 1}".formatted(i));
+        Snapshot good = db.remember();
+        db.insert("codes", 2, _ -> "{}");
+        db.insert("later", 7, _ -> "{}");
+        db.insert("system.js", 1, _ -> "{_id: 'newer', value: 1}");
+        db.update("system.js", "{_id: 'f1'}", "{$set: {value: 2}}");
+        db.remember();
+
+        assertThat(plan(good, "--only=counts", "--method=load"))
+                .contains("Cluster to change: " + sandbox.cluster().routers().getFirst().address(), "shard0/")
+                .containsPattern("counts.books +load +431 ")
+                .containsPattern("counts.codes +load +248 .* discards 250 live documents")
+                .containsPattern("counts.later +drop .* discards 7 live documents")
+                .contains("Scripts dropped: counts.newer.", "Scripts reset: counts.f1.")
+                .contains("is invalidated", "cutline.staging.", "the rest of the cluster stays live");
+        assertThat(plan(good, "--only=counts.codes", "--method=rewind"))
+                .containsPattern("blocked .*on the whole cluster")
+                .doesNotContain("stays live", "Scripts", "invalidated");
+    }
+
+    @Test
+    void puttingBackADroppedCollectionCanBeUndoneAsPrinted() {
+        Rewinding db = Rewinding.in(sandbox, "dropped");
+        List.of("orders", "notes").forEach(name -> db.insert(name, 3, _ -> "{}"));
+        Snapshot good = db.remember();
+        db.run("{drop: 'orders'}");
+        Snapshot before = db.remember();
+
+        Document done = Attempts.restore(sandbox, good, "--only=dropped.orders").succeeded().json();
+
+        assertThat(done.getString("reason")).endsWith("with the same --only.");
+        Attempts.assertRefused(Attempts.restore(sandbox, before, "--only=dropped.orders"), "did not exist");
+        Attempts.undo(sandbox, done, "--only=dropped.orders");
+        db.restoring().assertHolds(before);
+    }
+
+    @Test
+    void accountsAreNamedInThePlanGainNoCutlineRoleAndComeBackAsPrinted() {
+        Rewinding db = Rewinding.in(sandbox, "staff");
+        db.insert("rota", 1, _ -> "{}");
+        admin("{createUser: 'leaver', pwd: 'a', roles: ['cutlineOperator']}");
+        admin("{createUser: 'both', pwd: 'a', roles: ['cutlineOperator', 'read']}");
+        admin("{createUser: 'ada', pwd: 'a', roles: []}");
+        Snapshot good = db.remember();
+        admin("{dropUser: 'leaver'}");
+        admin("{dropUser: 'both'}");
+        admin("{updateUser: 'ada', pwd: 'b'}");
+        admin("{createRole: 'clerk', privileges: [], roles: []}");
+        admin("{createUser: 'eve', pwd: 'c', roles: ['clerk']}");
+        Snapshot before = db.remember();
+        Snapshot accounts = new Judge(administrator).accounts();
+        String[] options = {"--only=staff", "--as=staff_copy", "--users"};
+
+        String plan = plan(good, options);
+        Document done = Attempts.restore(sandbox, good, options).succeeded().json();
+
+        assertThat(plan)
+                .contains("Users dropped: admin.eve.", "Users reset: admin.ada.", "Users added: admin.both.")
+                .contains("Roles dropped: admin.clerk.");
+        assertThat(admin("{usersInfo: ['leaver', 'both', 'eve']}").toJson())
+                .contains("admin.both")
+                .doesNotContain("leaver", "admin.eve", "cutlineOperator");
+        assertThat(done.getString("reason")).endsWith("with --only staff_copy and --users.");
+        Attempts.undo(sandbox, done, "--only=staff_copy", "--users");
+        assertThat(accounts.differencesTo(new Judge(administrator).accounts())).isEmpty();
+        db.restoring().assertHolds(before);
+    }
+
+    private static String plan(Snapshot to, String... options) {
+        return sandbox.cli()
+                .run(ObjectArrays.concat(Rewinding.restore(to, options), "--dry-run"))
+                .succeeded()
+                .out();
+    }
+
+    private static BsonDocument admin(String command) {
+        return Menagerie.run(administrator, "admin", command);
+    }
+}
