@@ -1,25 +1,23 @@
 package cutline.cli;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CompletableFuture;
-import cutline.restore.preview.SideEffects;
-import cutline.restore.preview.Counts;
-import cutline.past.ClusterAt;
-import cutline.archive.ArchiveView;
 import cutline.archive.Archive;
+import cutline.archive.ArchiveView;
 import cutline.base.ClusterTime;
 import cutline.base.SystemClock;
 import cutline.cli.input.WrongUsage;
 import cutline.cli.output.Output;
 import cutline.control.Operation;
 import cutline.mongo.Cluster;
+import cutline.past.ClusterAt;
 import cutline.restore.Restores;
 import cutline.restore.plan.Blueprint;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
 import cutline.restore.preflight.Preflight;
+import cutline.restore.preview.Counts;
 import cutline.restore.preview.Forecast;
 import cutline.restore.preview.Preview;
+import cutline.restore.preview.SideEffects;
 import cutline.restore.steps.UndoPoint;
 import cutline.restore.target.Catalog;
 import cutline.restore.target.Hosts;
@@ -30,6 +28,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -236,8 +236,8 @@ final class RestoreCommand implements Callable<Integer> {
         if (noWait) {
             return Outcomes.running(output, restore.id(), request.time());
         }
-        output.note("Started restore " + restore.id() + " to " + request.time().describe()
-                + " on " + String.join(",", request.routers()) + ". It goes on if you stop waiting.");
+        output.note("Started restore " + restore.id() + " to " + request.time().describe() + " on "
+                + String.join(",", request.routers()) + ". It goes on if you stop waiting.");
         return Outcomes.await(output, cluster.control(), restore.id(), null);
     }
 }

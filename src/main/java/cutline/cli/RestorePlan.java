@@ -1,30 +1,30 @@
 package cutline.cli;
 
-import java.util.stream.Collectors;
-import java.util.Set;
-import java.util.Map;
-import java.util.List;
-import java.util.Collections;
-import java.util.ArrayList;
-import cutline.restore.preview.SideEffects;
-import cutline.restore.preview.Forecast.Action;
-import cutline.oplog.Namespaces;
-import cutline.mongo.Shard;
-import cutline.mongo.Server;
-import cutline.mongo.Cluster;
-import cutline.control.Rows;
-import cutline.bson.Fields;
 import com.google.common.base.CaseFormat;
 import com.google.common.collect.Lists;
 import cutline.base.Units;
+import cutline.bson.Fields;
 import cutline.cli.output.Columns;
 import cutline.cli.output.Json;
 import cutline.cli.output.Output;
+import cutline.control.Rows;
+import cutline.mongo.Cluster;
+import cutline.mongo.Server;
+import cutline.mongo.Shard;
+import cutline.oplog.Namespaces;
 import cutline.restore.plan.Request;
 import cutline.restore.preview.Forecast;
+import cutline.restore.preview.Forecast.Action;
 import cutline.restore.preview.Forecast.Line;
+import cutline.restore.preview.SideEffects;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.bson.BsonDocument;
 
 /**
@@ -98,7 +98,8 @@ record RestorePlan(Request request, String cluster, Forecast forecast, Map<Strin
         if (actions.contains(Action.REWIND) || !request.ids().isEmpty()) {
             seen.add("documents that are put back in place show as ordinary writes");
         }
-        if (request.scope().as() == null && !Collections.disjoint(actions, Set.of(Action.LOAD, Action.DROP, Action.RENAME))) {
+        if (request.scope().as() == null
+                && !Collections.disjoint(actions, Set.of(Action.LOAD, Action.DROP, Action.RENAME))) {
             seen.add("a stream on a collection that is loaded, renamed or dropped is invalidated");
         }
         if (actions.contains(Action.LOAD)) {

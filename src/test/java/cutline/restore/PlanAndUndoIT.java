@@ -48,7 +48,10 @@ final class PlanAndUndoIT {
         db.remember();
 
         assertThat(plan(good, "--only=counts", "--method=load"))
-                .contains("Cluster to change: " + sandbox.cluster().routers().getFirst().address(), "shard0/")
+                .contains(
+                        "Cluster to change: "
+                                + sandbox.cluster().routers().getFirst().address(),
+                        "shard0/")
                 .containsPattern("counts.books +load +431 ")
                 .containsPattern("counts.codes +load +248 .* discards 250 live documents")
                 .containsPattern("counts.later +drop .* discards 7 live documents")
@@ -67,7 +70,9 @@ final class PlanAndUndoIT {
         db.run("{drop: 'orders'}");
         Snapshot before = db.remember();
 
-        Document done = Attempts.restore(sandbox, good, "--only=dropped.orders").succeeded().json();
+        Document done = Attempts.restore(sandbox, good, "--only=dropped.orders")
+                .succeeded()
+                .json();
 
         assertThat(done.getString("reason")).endsWith("with the same --only.");
         Attempts.assertRefused(Attempts.restore(sandbox, before, "--only=dropped.orders"), "did not exist");

@@ -1,8 +1,8 @@
 package cutline.restore.preview;
 
-import cutline.base.Units;
 import cutline.base.Failure;
 import cutline.base.Parallel;
+import cutline.base.Units;
 import cutline.fold.Folded;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
@@ -60,7 +60,9 @@ public final class Counts {
         try {
             return live.collection(name.db(), name.collection())
                     .map(collection -> "discards "
-                            + Units.count(count(live, collection).documents(), collection.isTimeSeries() ? "live bucket" : "live document"));
+                            + Units.count(
+                                    count(live, collection).documents(),
+                                    collection.isTimeSeries() ? "live bucket" : "live document"));
         } catch (Failure unreadable) {
             return Optional.empty();
         }
@@ -73,7 +75,11 @@ public final class Counts {
             try (Cursor<Folded> stored = cluster.documents(collection, part)) {
                 for (; stored.hasNext(); documents++) {
                     if (bytes > SAMPLE_BYTES) {
-                        long all = Math.max(bytes, collection.parts().stream().mapToLong(cluster::estimateBytes).sum());
+                        long all = Math.max(
+                                bytes,
+                                collection.parts().stream()
+                                        .mapToLong(cluster::estimateBytes)
+                                        .sum());
                         return new Amount(Math.round((double) all * documents / bytes), all);
                     }
                     bytes += stored.next().bytes().length;

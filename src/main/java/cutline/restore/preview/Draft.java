@@ -1,13 +1,11 @@
 package cutline.restore.preview;
 
-import java.util.stream.Collectors;
-import cutline.restore.target.Expiry;
 import com.google.common.collect.Maps;
-import cutline.past.CollectionAt.Sharding;
-import cutline.past.CollectionAt;
-import cutline.fold.Definitions;
 import cutline.fold.CatalogEntry;
+import cutline.fold.Definitions;
+import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Part;
+import cutline.past.CollectionAt.Sharding;
 import cutline.restore.plan.Blueprint;
 import cutline.restore.plan.Name;
 import cutline.restore.plan.Planned;
@@ -17,6 +15,7 @@ import cutline.restore.preview.Forecast.Line;
 import cutline.restore.rewind.IndexChanges;
 import cutline.restore.rewind.Kept;
 import cutline.restore.target.Catalog;
+import cutline.restore.target.Expiry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.bson.BsonDocument;
 
 /** Puts one route's {@link Forecast} together, a collection at a time. */
@@ -70,7 +70,12 @@ final class Draft {
         if (collection.isRenamed()) {
             workload.swap(collection.wanted().isSharded());
             details.add("rename back from " + collection.name());
-            lines.add(new Line(collection.name(), Action.RENAME, 0, 0, "back to " + collection.wanted().name()));
+            lines.add(new Line(
+                    collection.name(),
+                    Action.RENAME,
+                    0,
+                    0,
+                    "back to " + collection.wanted().name()));
         }
         details.addAll(settingsWork(collection.wanted().source(), collection.now()));
         account(collection.name());

@@ -1,10 +1,11 @@
 package cutline.restore.preview;
 
-import cutline.base.Failure;
 import com.google.common.collect.MapDifference;
 import com.google.common.collect.Maps;
+import cutline.base.Failure;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
+import cutline.inspect.Lookup;
 import cutline.inspect.TypedId;
 import cutline.mongo.Access;
 import cutline.mongo.ErrorCodes;
@@ -27,7 +28,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import cutline.inspect.Lookup;
 import java.util.stream.Collectors;
 import org.bson.BsonDocument;
 
@@ -71,7 +71,8 @@ public final class SideEffects {
         add(
                 "data placed",
                 blueprint.placement().moves().stream()
-                        .filter(move -> holding.contains(move.source()) && !move.source().equals(move.target()))
+                        .filter(move -> holding.contains(move.source())
+                                && !move.source().equals(move.target()))
                         .map(move -> move.source() + " on " + move.target())
                         .toList());
     }
@@ -80,11 +81,14 @@ public final class SideEffects {
         Map<String, BsonDocument> wanted = new HashMap<>();
         blueprint.scripts().forEach((name, table) -> addScripts(wanted, name, documents(blueprint.past(), table)));
         Map<String, BsonDocument> live = new HashMap<>();
-        for (Name name : Catalog.read(hosts, blueprint.scope()::touches).collections().keySet()) {
+        for (Name name :
+                Catalog.read(hosts, blueprint.scope()::touches).collections().keySet()) {
             if (name.collection().equals(Blueprint.SCRIPTS) && blueprint.scope().covers(name)) {
-                live(name, cluster -> cluster.collection(name.db(), name.collection())
-                                .map(table -> documents(cluster, table))
-                                .orElse(List.of()))
+                live(
+                                name,
+                                cluster -> cluster.collection(name.db(), name.collection())
+                                        .map(table -> documents(cluster, table))
+                                        .orElse(List.of()))
                         .ifPresentOrElse(
                                 scripts -> addScripts(live, name, scripts),
                                 () -> add("scripts dropped", List.of("in " + name.db() + ", " + UNKNOWN)));
@@ -134,7 +138,8 @@ public final class SideEffects {
     private void add(String heading, Collection<String> names) {
         names.stream()
                 .sorted()
-                .forEach(name -> effects.computeIfAbsent(heading, _ -> new ArrayList<>()).add(name));
+                .forEach(name ->
+                        effects.computeIfAbsent(heading, _ -> new ArrayList<>()).add(name));
     }
 
     private static void addScripts(Map<String, BsonDocument> all, Name table, List<BsonDocument> scripts) {
