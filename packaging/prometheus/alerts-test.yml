@@ -8,6 +8,7 @@ tests:
       - {series: 'cutline_oplog_headroom_seconds{instance="a",group="s0"}', values: 7200x40}
       - {series: 'cutline_backup_overdue_seconds{instance="a",group="s0"}', values: 0x40}
       - {series: 'cutline_log_token{instance="a",group="s0"}', values: 3x20 4x20}
+      - {series: 'cutline_last_check_failure_timestamp_seconds{instance="a",group="s0"}', values: 0x40}
       - {series: 'cutline_operation_token{instance="a",group="s0"}', values: 3x20 1x20}
       - {series: 'cutline_log_held{instance="a",group="s0"}', values: 1x20 0x1 1x20}
       # Its first image takes hours.
@@ -25,6 +26,9 @@ tests:
       - {series: 'cutline_backup_overdue_seconds{instance="c",group="s1"}', values: 0+60x400}
       - {series: 'cutline_last_backup_timestamp_seconds{instance="a",group="s0"}', values: 0x400}
       - {series: 'cutline_last_backup_failed{instance="a",group="s0"}', values: 1x400}
+      - {series: 'cutline_history_bad{instance="a",group="s0"}', values: 1x400}
+      - {series: 'cutline_last_check_failure_timestamp_seconds{instance="a",group="s0"}', values: 60x400}
+      - {series: 'cutline_check_overdue{instance="a",group="s0"}', values: 1x400}
       - {series: 'cutline_dirty{instance="a",group="s0"}', values: 1x400}
       - {series: 'cutline_log_token{instance="a",group="s0"}', values: 1+1x400}
       - {series: 'cutline_failed_attempts{instance="a",group="s0"}', values: 3x400}
@@ -43,6 +47,9 @@ tests:
           - {labels: '{alertname="CutlineBackupOverdue"}', value: 1}
           - {labels: '{alertname="CutlineNoGoodBackup"}', value: 1}
           - {labels: '{alertname="CutlineLastBackupFailed"}', value: 1}
+          - {labels: '{alertname="CutlineHistoryBad"}', value: 1}
+          - {labels: '{alertname="CutlineSelfCheckFailed"}', value: 1}
+          - {labels: '{alertname="CutlineSelfCheckOverdue"}', value: 1}
           - {labels: '{alertname="CutlineRestoreUnfinished"}', value: 1}
           - {labels: '{alertname="CutlineFrequentTakeovers"}', value: 1}
           - {labels: '{alertname="CutlineJobKeepsFailing"}', value: 1}

@@ -40,6 +40,29 @@ groups:
           summary: "The last backup failed."
           action: "'cutline list' gives the reason."
 
+      - alert: CutlineHistoryBad
+        expr: max without (instance) (cutline_history_bad) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "What is stored of {{ $labels.group }} is damaged or wrong, and it has no new image yet."
+          action: "'cutline status' says what was found. The agents start the backup themselves."
+
+      - alert: CutlineSelfCheckFailed
+        # A small group has its new image before the next scrape.
+        expr: time() - max without (instance) (cutline_last_check_failure_timestamp_seconds > 0) < 24 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "The history of {{ $labels.group }} was found damaged or wrong in the last day."
+          action: "'cutline events' says what was found, and 'cutline list' which times are withdrawn."
+
+      - alert: CutlineSelfCheckOverdue
+        expr: max without (instance) (cutline_check_overdue) == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.group }} is no longer being checked."
+          action: "Unless a restore is running, read the log of the agent that holds its compaction."
+
       - alert: CutlineRestoreUnfinished
         expr: max without (instance, group) (cutline_dirty) == 1
         for: 15m

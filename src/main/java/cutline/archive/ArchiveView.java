@@ -68,10 +68,15 @@ public final class ArchiveView {
 
     /**
      * For a reader of only {@code names}, each {@code DB} or {@code DB.COLLECTION}: its window keeps the times that are
-     * withdrawn for something else. No names means everything.
+     * withdrawn for something else. It keeps damaged ones too: such a reader may not need the bad object, and fails on it if it does. No names means everything.
      */
     public ArchiveView about(List<String> names) {
-        return new ArchiveView(archive, ledger, members, withdrawals, heeded.and(each -> each.concerns(names)));
+        return new ArchiveView(
+                archive,
+                ledger,
+                members,
+                withdrawals,
+                heeded.and(each -> names.isEmpty() || (each.concerns(names) && !each.isForDamage())));
     }
 
     /** Its window has all that is stored, withdrawn or not. */
@@ -85,6 +90,11 @@ public final class ArchiveView {
                 .map(each -> Withdrawals.ended(each, this))
                 .filter(each -> !each.isEmpty() && !each.through().isBefore(ledger.floor()))
                 .toList();
+    }
+
+    /** See {@link Withdrawals#awaitingImage}. */
+    public List<Withdrawal> awaitingImage(GroupView group) {
+        return Withdrawals.awaitingImage(withdrawals.get(), group, ledger.floor());
     }
 
     /** If the group's history is bad, the time after which a new image must start. */

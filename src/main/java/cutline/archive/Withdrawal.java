@@ -30,6 +30,10 @@ public record Withdrawal(
         return !through.isAfter(after);
     }
 
+    public boolean isForDamage() {
+        return cause != null && cause.kind() == BadHistory.Kind.DAMAGED;
+    }
+
     public Span span() {
         return new Span(after.next(), through);
     }

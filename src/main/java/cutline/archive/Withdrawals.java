@@ -59,6 +59,11 @@ public final class Withdrawals {
                 .toList());
     }
 
+    /** Drops what was withdrawn for these causes, as for objects that have been put back. */
+    public void forget(List<BadHistory> causes) {
+        update(all -> LedgerState.without(all, each -> each.cause() != null && causes.contains(each.cause())));
+    }
+
     /** Drops those that ended before the floor. */
     public void forgetExpired(ArchiveView view) {
         update(all -> LedgerState.without(
@@ -70,12 +75,23 @@ public final class Withdrawals {
         return imageWantedAfter(read(), group, floor);
     }
 
-    static Optional<ClusterTime> imageWantedAfter(List<Withdrawal> all, GroupView group, ClusterTime floor) {
+    /** Those that last until the group has a new image, whether or not an operator has put their times back. */
+    public List<Withdrawal> awaitingImage(GroupView group, ClusterTime floor) {
+        return awaitingImage(read(), group, floor);
+    }
+
+    public static List<Withdrawal> awaitingImage(List<Withdrawal> all, GroupView group, ClusterTime floor) {
         return all.stream()
+                .filter(each -> each.cause() != null
+                        && each.cause().group().equals(group.group().id())
+                        && each.cause().mendedAt(group, floor).isEmpty())
+                .toList();
+    }
+
+    static Optional<ClusterTime> imageWantedAfter(List<Withdrawal> all, GroupView group, ClusterTime floor) {
+        return awaitingImage(all, group, floor).stream()
                 .map(Withdrawal::cause)
                 .filter(Objects::nonNull)
-                .filter(bad -> bad.group().equals(group.group().id())
-                        && bad.mendedAt(group, floor).isEmpty())
                 .map(BadHistory::latest)
                 .max(Comparator.naturalOrder());
     }

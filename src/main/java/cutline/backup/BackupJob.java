@@ -1,8 +1,11 @@
 package cutline.backup;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import cutline.archive.Archive;
 import cutline.archive.Base;
 import cutline.archive.Epoch;
+import cutline.archive.Group;
 import cutline.archive.GroupView;
 import cutline.archive.LedgerState;
 import cutline.archive.Outcome;
@@ -16,7 +19,10 @@ import cutline.image.ImageRequest;
 import cutline.job.Hold;
 import cutline.job.Job;
 import cutline.job.Patience;
+import cutline.selfcheck.DamageSearch;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** One group's part of a backup. The leading group's holder goes on to choose the cut and end the backup. */
 public record BackupJob(Operation operation, Source source, Control control, Archive archive, Clock clock)
@@ -44,10 +50,11 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
         Backups.requireClean(control);
         archive.begin(operation.id());
         new Orphans(this, hold).endOperations();
+        Multiset<Group> recopied = HashMultiset.create();
         Optional<Outcome> outcome;
         do {
             doPart(hold);
-            outcome = new Cut(this, hold).attempt();
+            outcome = new Cut(this, hold, recopied).attempt();
         } while (outcome.isEmpty());
         new Ending(control, archive).end(outcome.get());
     }
@@ -59,8 +66,17 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
         GroupView stored = new GroupView(archive, source.group(), ledger.backups());
         source.requireRestorable(hold);
         ClusterTime fresh = source.freshTime();
+        List<Base> bases = stored.coverage().basesIn(epoch);
         Optional<ClusterTime> badUntil = archive.withdrawals().imageWantedAfter(stored, ledger.floor());
-        if (request.full() || stored.coverage().basesIn(epoch).isEmpty() || badUntil.isPresent()) {
+        if (!request.full() && !bases.isEmpty() && badUntil.isEmpty()) {
+            check(hold, () -> {
+                List<String> missing = missingSince(bases.getLast());
+                return missing.isEmpty() ? source.compareCatalog() : missing;
+            });
+            badUntil = archive.withdrawals().imageWantedAfter(stored, ledger.floor());
+        }
+
+        if (request.full() || bases.isEmpty() || badUntil.isPresent()) {
             // Retention keeps the log from the last good backup on, so a base that starts there cannot lose its own.
             ClusterTime notBefore = ledger.lastDone()
                     .map(Outcome::time)
@@ -71,6 +87,7 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
             Base base = source.copy(
                     new ImageRequest(operation.id(), epoch.number(), notBefore, request.bytesPerSecond()), hold);
             source.requireRestorable(hold); // A copy can take hours.
+            check(hold, () -> missingSince(base));
             hold.note("copied");
             hold.save(new Part(base, fresh.max(base.time())));
         } else {
@@ -78,6 +95,16 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
             hold.note("nothing to copy");
             hold.save(new Part(null, fresh));
         }
+    }
+
+    /** What a check finds is noted in the store, where this part and the cut see that the group needs a new image. */
+    private static void check(Hold hold, Supplier<List<String>> check) {
+        hold.note("checking");
+        hold.waiting(check).forEach(hold::post);
+    }
+
+    private List<String> missingSince(Base base) {
+        return new DamageSearch(archive, source.group(), clock).missingSince(base);
     }
 
     /** The log must be running before any document is read. */

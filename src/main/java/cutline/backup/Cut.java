@@ -2,6 +2,7 @@ package cutline.backup;
 
 import static cutline.base.Units.some;
 
+import com.google.common.collect.Multiset;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.Base;
@@ -29,13 +30,18 @@ import java.util.stream.Stream;
 
 /** The leader's one try at choosing the backup's time, and at seeing every group's log stored through it. */
 final class Cut {
+    private static final int MOST_RECOPIES = 5;
+
     private final BackupJob job;
     private final String id;
     private final Archive archive;
     private final Hold hold;
+    private final Multiset<Group> recopied;
     private final Map<String, LogState> logs = new HashMap<>();
 
-    Cut(BackupJob job, Hold hold) {
+    /** {@code recopied} counts, over all of a leader's tries, how often each group had to be copied again. */
+    Cut(BackupJob job, Hold hold, Multiset<Group> recopied) {
+        this.recopied = recopied;
         this.job = job;
         this.id = job.operation().id();
         this.archive = job.archive();
@@ -142,16 +148,30 @@ final class Cut {
     }
 
     private void reopenUncovered(List<Row<Lease>> shardParts, Window window, ClusterTime time) {
+        if (!covers(window, job.source().group(), time)) {
+            countRecopy(job.source().group());
+        }
         for (Row<Lease> part : shardParts) {
-            Group group = part.value().group();
-            if (window.groups().stream()
-                    .noneMatch(has ->
-                            has.group().equals(group) && has.baseFor(time).isPresent())) {
-                hold.post("the log of " + group.name() + " broke or its history is bad, so it is copied again");
+            if (!covers(window, part.value().group(), time)) {
+                countRecopy(part.value().group());
                 job.control().leases().reopen(part);
             }
         }
         job.control().operations().publishCut(id, null);
+    }
+
+    private void countRecopy(Group group) {
+        if (recopied.add(group, 1) >= MOST_RECOPIES) {
+            throw new Failure(
+                    group.name() + " was copied again " + MOST_RECOPIES + " times, and each time its log broke or"
+                            + " its objects went missing; check what removes objects from the store, and the oplog's size");
+        }
+        hold.post("the log of " + group.name() + " broke or its history is bad, so it is copied again");
+    }
+
+    private static boolean covers(Window window, Group group, ClusterTime time) {
+        return window.groups().stream()
+                .anyMatch(has -> has.group().equals(group) && has.baseFor(time).isPresent());
     }
 
     private Outcome done(ClusterTime time, List<Lease> parts, List<Base> bases, LedgerState ledger) {

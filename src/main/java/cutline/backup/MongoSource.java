@@ -17,6 +17,7 @@ import cutline.mongo.Server;
 import cutline.mongo.Shard;
 import cutline.oplog.Unsupported;
 import cutline.owner.Lineage;
+import cutline.selfcheck.CatalogCheck;
 import java.util.List;
 import org.bson.BsonDocument;
 import org.bson.RawBsonDocument;
@@ -42,6 +43,11 @@ public record MongoSource(Site site, Archive archive) implements Source {
                 hold.progressed();
             });
         }
+    }
+
+    @Override
+    public List<String> compareCatalog() {
+        return new CatalogCheck(site, archive).run();
     }
 
     @Override

@@ -17,6 +17,9 @@ public interface Source {
     /** Throws {@link cutline.base.Failure} if the group holds something that no restore could bring back. */
     void requireRestorable(Hold hold);
 
+    /** Asks for a new image if the folded catalog is not the database's. Returns what there is to tell. */
+    List<String> compareCatalog();
+
     /** Takes over the group's image chain and finishes the copy. */
     Base copy(ImageRequest request, Hold hold);
 

@@ -47,6 +47,10 @@ final class Past {
 
     static ClusterTime newest(ArchiveView view) {
         List<Span> spans = view.window().spans();
+        if (spans.isEmpty() && !view.withdrawn().isEmpty()) {
+            throw new Refused("every stored time is withdrawn ("
+                    + view.withdrawn().getLast().reason() + "); see 'cutline list'");
+        }
         if (spans.isEmpty()) {
             throw new Refused("the store holds no finished backup; run 'cutline backup'");
         }

@@ -32,6 +32,8 @@ final class StatusJson {
         // spotless:off
         return Json.object(
                 "restorable", spans(status.stored().restorable()),
+                "withdrawn", ListCommand.json(status.checks().withdrawn()),
+                "checked", Json.object("store", status.checks().readThrough(), "cluster", status.checks().comparedAt()),
                 "operation", status.running() == null ? null : operation(status.running()),
                 "attention", attention.findings().stream().map(StatusJson::finding).toList(),
                 "groups", status.groups().stream().map(group -> group(group, status, attention)).toList(),

@@ -2,6 +2,7 @@ package cutline.cli;
 
 import com.google.common.collect.Lists;
 import cutline.archive.Span;
+import cutline.base.ClusterTime;
 import cutline.base.Units;
 import cutline.cli.input.Times;
 import cutline.cli.output.Columns;
@@ -78,6 +79,12 @@ final class StatusScreen {
         status.stored()
                 .lastGoodBackup()
                 .ifPresent(backup -> summary.row("Last backup", backup.id() + ", " + since(backup.endedAt()) + " ago"));
+        if (running == null && status.stored().lastGoodBackup().isPresent()) {
+            summary.row(
+                    "Checked",
+                    "store read " + ago(status.checks().readThrough()) + ", compared with cluster "
+                            + ago(status.checks().comparedAt()));
+        }
         if (status.settings() != null) {
             summary.row("Store", describe(status.settings()));
         }
@@ -166,6 +173,10 @@ final class StatusScreen {
 
     private @Nullable String lag(GroupStatus group) {
         return group.lag(status.at()).map(Units::span).orElse(null);
+    }
+
+    private String ago(@Nullable ClusterTime time) {
+        return time == null ? "not yet" : since(time.instant()) + " ago";
     }
 
     private String since(Instant instant) {

@@ -2,8 +2,12 @@ package cutline.cli;
 
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
+import cutline.archive.BadHistory;
+import cutline.archive.Group;
 import cutline.archive.Span;
+import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
+import cutline.base.Refused;
 import cutline.base.SystemClock;
 import cutline.base.Units;
 import cutline.cli.output.Json;
@@ -16,10 +20,17 @@ import cutline.inspect.TrialFold;
 import cutline.mongo.Cluster;
 import cutline.mongo.Server;
 import cutline.past.ClusterAt;
+import cutline.selfcheck.DamageSearch;
 import cutline.store.ObjectStore;
+import cutline.store.StoreUnavailable;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -73,10 +84,11 @@ final class VerifyCommand implements Callable<Integer> {
 
     private boolean checkObjects(Archive archive, Progress progress) {
         ObjectCheck check = new ObjectCheck((done, total) -> progress.update("reading the store", done, total));
-        ArchiveView view = archive.view();
+        ArchiveView view = archive.view().ignoringWithdrawals();
+        List<Withdrawal> known = view.withdrawn();
         List<Damage> damage = check.check(view, times(view));
         if (!damage.isEmpty()) { // Compaction may only have replaced what seems to be missing.
-            view = archive.view();
+            view = archive.view().ignoringWithdrawals();
             damage = check.check(view, times(view));
         }
         json.putAll(Json.object(
@@ -94,9 +106,76 @@ final class VerifyCommand implements Callable<Integer> {
                             + span.to().describe()));
         }
         if (!damage.isEmpty()) {
-            lines.add("Run 'cutline backup --full', so that later times do not depend on what is damaged.");
+            withdraw(damage, view);
+        }
+        if (id == null) {
+            putBackMended(known, damage);
+        }
+        if (id != null && damage.isEmpty()) {
+            archive.view().groupsAt(times(view).getFirst().to()); // Refuses a backup whose time is withdrawn.
         }
         return damage.isEmpty();
+    }
+
+    private void withdraw(List<Damage> damage, ArchiveView view) {
+        record("Those times are withdrawn, and the agents copy again whatever has no sound image.", own -> {
+            for (Group group : view.ledger().groups()) {
+                Set<String> objects = damage.stream()
+                        .filter(each -> each.group().equals(group.name()))
+                        .map(Damage::object)
+                        .collect(Collectors.toSet());
+                if (!objects.isEmpty()) {
+                    new DamageSearch(own, group, new SystemClock()).among(objects);
+                }
+            }
+        });
+    }
+
+    /** {@code known} were withdrawn before every object was read, and {@code damage} is what that found. */
+    private void putBackMended(List<Withdrawal> known, List<Damage> damage) {
+        List<BadHistory> mended = new ArrayList<>();
+        for (Withdrawal withdrawn : known) {
+            BadHistory cause = withdrawn.cause();
+            if (cause != null
+                    && withdrawn.isForDamage()
+                    && damage.stream()
+                            .flatMap(each -> each.times().stream())
+                            .noneMatch(span -> span.to().isAfter(cause.after())
+                                    && !span.from().isAfter(withdrawn.through()))) {
+                mended.add(cause);
+            }
+        }
+        if (!mended.isEmpty()) {
+            record(
+                    "Times that were withdrawn as damaged are sound, and can be restored again.",
+                    own -> own.withdrawals().forget(mended));
+        }
+    }
+
+    /** One router's word withdraws nothing: that takes a second member's, which the agents ask for. */
+    private void askForImages(Map<Group, ClusterTime> groups) {
+        record(
+                "The agents copy those groups again. Use 'cutline withdraw' for the times before that.",
+                own -> groups.forEach((group, time) -> own.withdrawals()
+                        .report(
+                                new BadHistory(group.id(), BadHistory.Kind.WRONG, ClusterTime.MAX, time),
+                                null,
+                                "'cutline verify' found that the store differs from " + group.name(),
+                                Instant.now())));
+    }
+
+    /** Notes a result in the cluster's own store. One that is named by {@code --from} is only read. */
+    private void record(String outcome, Consumer<Archive> change) {
+        if (store.from().isPresent()) {
+            lines.add("With --from, the store's window is left as it is.");
+            return;
+        }
+        try (ObjectStore own = store.openToChange()) {
+            change.accept(new Archive(own));
+            lines.add(outcome);
+        } catch (StoreUnavailable | Refused e) {
+            lines.add("This could not be noted in the store: " + e.getMessage());
+        }
     }
 
     private void fold(ObjectStore opened, Progress progress) {
@@ -113,9 +192,9 @@ final class VerifyCommand implements Callable<Integer> {
     private boolean compare(Archive archive, Progress progress) {
         try (Cluster cluster = store.cluster().connect()) {
             Server router = cluster.router(cluster.connector().hosts());
-            LiveComparison.Result result = new LiveComparison(
-                            archive, router, new SystemClock(), LiveComparison.PIECE_BYTES)
-                    .run(name -> progress.update("comparing " + name, 0, 0));
+            LiveComparison comparison =
+                    new LiveComparison(archive, router, new SystemClock(), LiveComparison.PIECE_BYTES);
+            LiveComparison.Result result = comparison.run(name -> progress.update("comparing " + name, 0, 0));
             json.put(
                     "live",
                     Json.object(
@@ -128,6 +207,9 @@ final class VerifyCommand implements Callable<Integer> {
             lines.add(result.documents() + " documents equal the cluster's own snapshot, byte for byte.");
             result.skipped().forEach(skipped -> lines.add("Not compared: " + skipped));
             result.differences().forEach(difference -> lines.add("DIFFERENT: " + difference));
+            if (!comparison.differingGroups().isEmpty()) {
+                askForImages(comparison.differingGroups());
+            }
             return result.differences().isEmpty();
         }
     }

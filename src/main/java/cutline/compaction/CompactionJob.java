@@ -9,7 +9,9 @@ import cutline.job.Hold;
 import cutline.job.Job;
 import cutline.job.Site;
 import cutline.retention.Retention;
+import cutline.selfcheck.SelfCheck;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -17,7 +19,7 @@ import java.util.function.Supplier;
 
 /**
  * A group's standing duty to keep its part of the store in shape. Layers, bases and retention each have a thread, so that
- * a base that takes hours holds up neither of the others.
+ * a base that takes hours holds up neither of the others. The self-check runs beside them.
  */
 public final class CompactionJob implements Job {
     /** The most work that a change of holder can cost. */
@@ -42,10 +44,12 @@ public final class CompactionJob implements Job {
         LayerMerger merger = new LayerMerger(archive, group, writer, PIECE_BYTES);
         BaseWriter bases = new BaseWriter(archive, site.group(), writer, PIECE_BYTES);
         Retention retention = new Retention(archive, site.group());
-        List<Runnable> loops = List.of(
-                () -> repeat(hold, "merge the log", () -> merger.step(tiers()), () -> tiers().small()),
-                () -> repeat(hold, "write a new image", bases::step, () -> tiers().small()),
-                () -> repeat(hold, "remove old objects", () -> retain(retention), () -> tiers().grace()));
+        SelfCheck check = new SelfCheck(site, initial.store(), hold, this::retain);
+        List<Runnable> loops = new ArrayList<>(List.of(
+                () -> repeat(hold, check, "merge the log", () -> merger.step(tiers()), () -> tiers().small()),
+                () -> repeat(hold, check, "write a new image", bases::step, () -> tiers().small()),
+                () -> repeat(hold, check, "remove old objects", () -> retain(retention), () -> tiers().grace())));
+        loops.addAll(check.loops());
         Parallel.forEach(loops.size(), loops, Runnable::run);
     }
 
@@ -58,7 +62,7 @@ public final class CompactionJob implements Job {
     }
 
     /** Takes steps while they find work, and rests in between. Damage that stops one loop must not stop the others. */
-    private void repeat(Hold hold, String task, BooleanSupplier step, Supplier<Duration> rest) {
+    private void repeat(Hold hold, SelfCheck check, String task, BooleanSupplier step, Supplier<Duration> rest) {
         while (true) {
             try {
                 if (!hold.waiting(step::getAsBoolean)) {
@@ -66,6 +70,7 @@ public final class CompactionJob implements Job {
                 }
             } catch (Failure failure) {
                 hold.post("cannot " + task + ": " + failure.getMessage());
+                check.followUp(failure);
                 rest(hold, () -> tiers().medium());
             }
         }

@@ -1,17 +1,23 @@
 package cutline.inspect;
 
+import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Ordering;
+import com.google.common.collect.Table;
 import com.mongodb.MongoCommandException;
+import com.mongodb.MongoExecutionTimeoutException;
 import com.mongodb.MongoNamespace;
 import com.mongodb.MongoSocketReadTimeoutException;
 import com.mongodb.client.model.Filters;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
+import cutline.archive.Group;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.InFlight;
 import cutline.base.Parallel;
+import cutline.bson.Fields;
 import cutline.bson.Fingerprint;
 import cutline.fold.Folded;
 import cutline.mongo.ErrorCodes;
@@ -21,21 +27,27 @@ import cutline.oplog.Namespaces;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.run.Cursor;
+import cutline.selfcheck.CatalogComparison;
+import cutline.selfcheck.MemberSnapshot;
 import cutline.store.MissingObject;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
 
 /**
- * Compares the fold with snapshot reads of the live cluster, byte for byte. A snapshot lasts five minutes, so each
+ * Compares the fold with snapshot reads of the live cluster, byte for byte, and its indexes and options. A snapshot lasts five minutes, so each
  * piece of a collection is compared at a recent restorable time of its own. For one use.
  */
 public final class LiveComparison {
@@ -56,6 +68,7 @@ public final class LiveComparison {
     private final List<String> differences = Collections.synchronizedList(new ArrayList<>());
     private final List<String> skipped = Collections.synchronizedList(new ArrayList<>());
     private final LongAdder documents = new LongAdder();
+    private final Map<Group, ClusterTime> differingGroups = new ConcurrentHashMap<>();
     private ClusterAt recent;
     private Duration takenAt;
 
@@ -72,6 +85,7 @@ public final class LiveComparison {
     }
 
     public Result run(Consumer<String> onCollection) {
+        compareCatalogs();
         try (InFlight<Boolean> comparisons = new InFlight<>(RANGES_AT_ONCE, _ -> {})) {
             for (String namespace : namespaces()) {
                 onCollection.accept(namespace);
@@ -94,6 +108,61 @@ public final class LiveComparison {
                 documents.sum(),
                 Ordering.natural().sortedCopy(differences),
                 Ordering.natural().sortedCopy(skipped));
+    }
+
+    /** After {@link #run}: the groups that hold what differs, and a time at which it did. */
+    public Map<Group, ClusterTime> differingGroups() {
+        return differingGroups;
+    }
+
+    /** Only what differs at two times counts, as a router may show a DDL command half done. */
+    private void compareCatalogs() {
+        Table<Group, UUID, String> earlier = null;
+        String obstacle = "";
+        for (int attempt = 0; attempt <= TRIES; attempt++) {
+            if (attempt > 0) {
+                refreshLater();
+            }
+            try {
+                ClusterAt cluster = recent();
+                Table<Group, UUID, String> found = catalogDifferences(cluster);
+                if (earlier != null || found.isEmpty()) {
+                    for (Table.Cell<Group, UUID, String> each : found.cellSet()) {
+                        if (earlier != null && earlier.contains(each.getRowKey(), each.getColumnKey())) {
+                            differences.add("in " + each.getRowKey().name() + ", " + each.getValue());
+                            differingGroups.put(each.getRowKey(), cluster.time());
+                        }
+                    }
+                    return;
+                }
+                earlier = found;
+            } catch (MongoCommandException
+                    | MongoExecutionTimeoutException
+                    | MongoSocketReadTimeoutException
+                    | MissingObject e) {
+                obstacle = e instanceof MongoCommandException refusal
+                        ? refusal.getErrorMessage()
+                        : String.valueOf(e.getMessage());
+            }
+        }
+        skipped.add("indexes and options: " + obstacle);
+    }
+
+    private Table<Group, UUID, String> catalogDifferences(ClusterAt cluster) {
+        Map<String, Group> groups = Maps.uniqueIndex(cluster.groups(), Group::shard);
+        BsonString leading = new BsonString(cluster.groups().getFirst().shard());
+        Map<Group, CatalogComparison> comparisons = new HashMap<>();
+        new MemberSnapshot(router, cluster.time()).listCatalog(listing -> {
+            Group group = groups.get(listing.getString("shard", leading).getValue());
+            if (group != null) {
+                comparisons
+                        .computeIfAbsent(group, _ -> new CatalogComparison(cluster.group(group.shard())))
+                        .add(listing);
+            }
+        });
+        Table<Group, UUID, String> found = HashBasedTable.create();
+        comparisons.forEach((group, comparison) -> found.row(group).putAll(comparison.differences()));
+        return found;
     }
 
     /** The live names too, so that a collection which the store lacks altogether is noticed. */
@@ -125,10 +194,18 @@ public final class LiveComparison {
     private Optional<String> compareOnce(MongoNamespace name, IdRange range) {
         try {
             ClusterAt cluster = recent();
-            Optional<String> difference = compare(cluster, name, range);
+            Optional<String> difference = compare(cluster, name, range).flatMap(_ -> {
+                awaitTransactions(name, range, cluster.time());
+                return compare(cluster, name, range);
+            });
             Optional<String> ddl = difference.flatMap(_ -> ddlSince(cluster, name));
-            if (ddl.isEmpty()) {
-                difference.ifPresent(differences::add);
+            if (ddl.isEmpty() && difference.isPresent()) {
+                differences.add(difference.get());
+                find(cluster, name).stream()
+                        .flatMap(collection -> collection.parts().stream())
+                        .flatMap(part -> cluster.groups().stream()
+                                .filter(group -> group.shard().equals(part.shard())))
+                        .forEach(group -> differingGroups.put(group, cluster.time()));
             }
             return ddl;
         } catch (MongoCommandException e) {
@@ -194,6 +271,16 @@ public final class LiveComparison {
         }
     }
 
+    /**
+     * Only a cursor's first batch waits for a prepared transaction; later ones give the old document. A filter that
+     * matches nothing makes the whole range the first batch.
+     */
+    private void awaitTransactions(MongoNamespace name, IdRange range, ClusterTime time) {
+        BsonDocument find = Fields.of("find", name.getCollectionName(), "readConcern", Server.snapshotAt(time));
+        range.limit(find).putIfAbsent("filter", Fields.of("no such field", UUID.randomUUID()));
+        router.open(name.getDatabaseName(), find).close();
+    }
+
     private static Optional<CollectionAt> find(ClusterAt cluster, MongoNamespace name) {
         return cluster.collection(name.getDatabaseName(), name.getCollectionName());
     }
@@ -216,7 +303,7 @@ public final class LiveComparison {
     }
 
     private ClusterAt newest() {
-        ArchiveView view = archive.view();
+        ArchiveView view = archive.view().ignoringWithdrawals();
         return ClusterAt.of(view, view.window().spans().getLast().to());
     }
 }

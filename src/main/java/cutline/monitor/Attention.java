@@ -37,6 +37,7 @@ public final class Attention {
         checkCut();
         findings.addAll(new AgentFindings(status.groups()).findings());
         checkPastGaps();
+        findings.addAll(status.checks().findings(status));
         findings.sort(Comparator.comparing(Finding::level));
     }
 

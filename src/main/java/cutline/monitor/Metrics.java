@@ -7,14 +7,18 @@ import cutline.archive.Archive;
 import cutline.archive.GroupView;
 import cutline.archive.LedgerState;
 import cutline.archive.Outcome;
+import cutline.archive.Withdrawal;
+import cutline.archive.Withdrawals;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.control.AgentInfo;
 import cutline.control.Lease;
 import cutline.control.Leases;
+import cutline.control.Row;
 import cutline.control.Schedule;
 import cutline.control.Settings;
 import cutline.job.Site;
+import cutline.selfcheck.CheckProgress;
 import cutline.store.StoreUnavailable;
 import cutline.store.Stores;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -109,8 +113,8 @@ public final class Metrics {
         Optional.ofNullable(state.board().operation())
                 .flatMap(operation -> state.board().lease(operation.id()))
                 .ifPresent(part -> addPart(part.value()));
-        Optional<ClusterTime> storedThrough = Optional.ofNullable(state.board().settings())
-                .flatMap(settings -> addStore(state.site(), settings.value()));
+        Optional<ClusterTime> storedThrough =
+                Optional.ofNullable(state.board().settings()).flatMap(settings -> addStore(state, settings.value()));
         if (state.member() != null) {
             addOplog(state.site(), storedThrough);
         }
@@ -132,13 +136,24 @@ public final class Metrics {
     }
 
     /** Returns how far the group's log is stored, if it is being kept. */
-    private Optional<ClusterTime> addStore(Site site, Settings settings) {
+    private Optional<ClusterTime> addStore(AgentState state, Settings settings) {
+        Site site = state.site();
         String help = "Whether the agent can read the store.";
         try {
             Archive archive = site.archive(settings.store());
             LedgerState ledger = archive.contents();
             GroupView view = new GroupView(archive, site.group(), ledger.backups());
+            List<Withdrawal> withdrawn = archive.withdrawals().read();
             flag("store_up", help, true);
+            addChecks(
+                    view,
+                    withdrawn,
+                    Withdrawals.awaitingImage(withdrawn, view, ledger.floor()),
+                    Checks.progressOf(
+                            view,
+                            state.board().leases().stream().map(Row::value).toList(),
+                            settings),
+                    settings);
             flag("store_encrypted", "Whether the store is encrypted.", Stores.encrypts());
             flag(
                     "log_restorable",
@@ -151,6 +166,39 @@ public final class Metrics {
             flag("store_up", help, false);
             return Optional.empty();
         }
+    }
+
+    private void addChecks(
+            GroupView view,
+            List<Withdrawal> withdrawn,
+            List<Withdrawal> unmended,
+            Optional<CheckProgress> progress,
+            Settings settings) {
+        flag(
+                "history_bad",
+                "Whether the group's history is damaged or wrong, and has no new image yet.",
+                !unmended.isEmpty());
+        gauge(
+                "last_check_failure_timestamp_seconds",
+                "When the group's history was last found damaged or wrong; 0 if none that is kept was.",
+                withdrawn.stream()
+                        .filter(each -> each.cause() != null
+                                && each.cause().group().equals(view.group().id()))
+                        .mapToLong(each -> each.madeAt().getEpochSecond())
+                        .max()
+                        .orElse(0));
+        flag(
+                "check_overdue",
+                "Whether the group's self-check has stopped.",
+                Checks.isOverdue(progress, view, settings));
+        gauge(
+                "store_check_timestamp_seconds",
+                "All of the group's objects from before this have been read; 0 before the first pass ends.",
+                progress.map(CheckProgress::readThrough).orElse(ClusterTime.MIN).seconds());
+        gauge(
+                "cluster_check_timestamp_seconds",
+                "When the group's documents were last compared with the cluster's; 0 if never.",
+                progress.map(CheckProgress::comparedAt).orElse(ClusterTime.MIN).seconds());
     }
 
     private void addBackups(LedgerState ledger, Settings settings, Instant now) {

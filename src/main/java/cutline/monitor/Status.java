@@ -24,7 +24,8 @@ public record Status(
         List<GroupStatus> groups,
         @Nullable Running running,
         @Nullable DirtyMark dirty,
-        @Nullable Result lastResult) {
+        @Nullable Result lastResult,
+        Checks checks) {
 
     /** Both lists are oldest first. They are empty, {@code encrypted} means nothing, and {@code error} says why, if the store could not be read. */
     public record Stored(

@@ -36,9 +36,9 @@ import org.jspecify.annotations.Nullable;
 public record StatusReader(Cluster cluster, Function<StoreAddress, Archive> archives, Clock clock) {
     private static final int STORE_PATIENCE_SECONDS = 8;
 
-    private record Reading(Status.Stored stored, List<GroupView> groups) {
+    private record Reading(Status.Stored stored, List<GroupView> groups, Optional<ArchiveView> view) {
         static Reading nothing(@Nullable String error) {
-            return new Reading(new Status.Stored(List.of(), List.of(), false, error), List.of());
+            return new Reading(new Status.Stored(List.of(), List.of(), false, error), List.of(), Optional.empty());
         }
     }
 
@@ -69,7 +69,16 @@ public record StatusReader(Cluster cluster, Function<StoreAddress, Archive> arch
                 control.operations().results().list().stream()
                         .max(Comparator.comparing(Row::writtenAt))
                         .map(Row::value)
-                        .orElse(null));
+                        .orElse(null),
+                store.view()
+                        .map(view -> Checks.of(
+                                view,
+                                sets.stream()
+                                        .flatMap(set -> storedAs(set.name(), store.groups()).stream())
+                                        .toList(),
+                                leases.stream().map(Row::value).toList(),
+                                settings.orElseThrow().value()))
+                        .orElse(Checks.NONE));
     }
 
     private Reading readStore(StoreAddress address) {
@@ -81,7 +90,8 @@ public record StatusReader(Cluster cluster, Function<StoreAddress, Archive> arch
                     .join();
             return new Reading(
                     new Status.Stored(view.window().spans(), view.ledger().backups(), Stores.encrypts(), null),
-                    view.groups());
+                    view.groups(),
+                    Optional.of(view));
         } catch (CompletionException e) {
             Throwable cause = Throwables.getCausalChain(e).get(1);
             return Reading.nothing(
@@ -101,10 +111,7 @@ public record StatusReader(Cluster cluster, Function<StoreAddress, Archive> arch
                         set.members().stream(), agents.stream().map(AgentInfo::host))
                 .distinct()
                 .toList();
-        // The ledger lists groups in the order they came, so of two sets with one name the later is today's.
-        Optional<GroupView> view = stored.reversed().stream()
-                .filter(group -> group.group().name().equals(name))
-                .findFirst();
+        Optional<GroupView> view = storedAs(name, stored);
         return new GroupStatus(
                 name,
                 members,
@@ -116,6 +123,13 @@ public record StatusReader(Cluster cluster, Function<StoreAddress, Archive> arch
                         .map(Row::value)
                         .filter(lease -> lease.group().name().equals(name) && lease.keepsFailing())
                         .toList());
+    }
+
+    /** The ledger lists groups in the order they came, so of two sets with one name the later is today's. */
+    private static Optional<GroupView> storedAs(String name, List<GroupView> stored) {
+        return stored.reversed().stream()
+                .filter(group -> group.group().name().equals(name))
+                .findFirst();
     }
 
     private static Optional<Holder> logHolder(String group, List<Row<Lease>> leases) {

@@ -91,7 +91,14 @@ public final class BigCluster {
         Settings settings = new Settings(
                 new StoreAddress("backups", "prod", null), Schedule.HOURLY, Duration.ofDays(7), true, null);
         return new Status(
-                NOW, settings, new Status.Stored(spans, backups, false, null), groups, running, dirty, lastResult);
+                NOW,
+                settings,
+                new Status.Stored(spans, backups, false, null),
+                groups,
+                running,
+                dirty,
+                lastResult,
+                Checks.NONE);
     }
 
     private BigCluster backingUp(ClusterTime cut) {

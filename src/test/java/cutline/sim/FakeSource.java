@@ -48,6 +48,11 @@ record FakeSource(World world, FakeGroup source, SimProcess process) implements 
     public void requireRestorable(Hold hold) {}
 
     @Override
+    public List<String> compareCatalog() {
+        return List.of();
+    }
+
+    @Override
     public Base copy(ImageRequest request, Hold hold) {
         Chain<ImageState, Chunk> chain = ImageCopy.chain(process.archive, request.backup(), group().id());
         ChainWriter<ImageState, Chunk> writer = hold.takeOver(chain);

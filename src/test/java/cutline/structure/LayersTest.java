@@ -29,6 +29,7 @@ class LayersTest {
             "owner",
             "log",
             "image",
+            "selfcheck",
             "backup",
             "retention",
             "compaction",

@@ -1,0 +1,121 @@
+package cutline.monitor;
+
+import static cutline.base.Units.some;
+import static cutline.monitor.Finding.problem;
+import static cutline.monitor.Finding.warning;
+
+import cutline.archive.ArchiveView;
+import cutline.archive.GroupView;
+import cutline.archive.Withdrawal;
+import cutline.base.ClusterTime;
+import cutline.control.Lease;
+import cutline.control.Settings;
+import cutline.selfcheck.CheckProgress;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the agents' self-check has found, and how far it has got.
+ *
+ * @param unmended what is wrong with today's groups, and lasts until each has a new image
+ * @param withdrawn all the times that are withdrawn, by anyone
+ * @param readThrough every group's objects from before this have been read; null until each has finished a pass
+ * @param comparedAt the oldest of the groups' last comparisons with the cluster; null until each has had one
+ * @param overdue the names of the groups whose checks have stopped
+ */
+public record Checks(
+        List<Withdrawal> unmended,
+        List<Withdrawal> withdrawn,
+        @Nullable ClusterTime readThrough,
+        @Nullable ClusterTime comparedAt,
+        List<String> overdue) {
+    public static final Checks NONE = new Checks(List.of(), List.of(), null, null, List.of());
+
+    /** How long a withdrawal is news after its group has a sound image again. */
+    static final Duration RECENT = Duration.ofDays(1);
+
+    static Checks of(ArchiveView view, List<GroupView> today, List<Lease> leases, Settings settings) {
+        List<Optional<CheckProgress>> progress = new ArrayList<>();
+        List<String> overdue = new ArrayList<>();
+        for (GroupView group : today) {
+            progress.add(progressOf(group, leases, settings));
+            if (isOverdue(progress.getLast(), group, settings)) {
+                overdue.add(group.group().name());
+            }
+        }
+        return new Checks(
+                today.stream()
+                        .flatMap(group -> view.awaitingImage(group).stream())
+                        .toList(),
+                view.withdrawn(),
+                oldest(progress, CheckProgress::readThrough),
+                oldest(progress, CheckProgress::comparedAt),
+                overdue);
+    }
+
+    static Optional<CheckProgress> progressOf(GroupView group, List<Lease> leases, Settings settings) {
+        return leases.stream()
+                .filter(lease ->
+                        lease.job().equals(Lease.COMPACTION) && lease.group().equals(group.group()))
+                .flatMap(lease -> CheckProgress.in(lease, settings.store()).stream())
+                .findAny();
+    }
+
+    static boolean isOverdue(Optional<CheckProgress> progress, GroupView group, Settings settings) {
+        return progress.filter(saved -> saved.isOverdue(group.log().settled(), settings.retain()))
+                .isPresent();
+    }
+
+    List<Finding> findings(Status status) {
+        List<Finding> findings = new ArrayList<>();
+        if (!unmended.isEmpty()) {
+            findings.add(
+                    problem(
+                            "The store's history is bad: " + reasons(unmended) + ".",
+                            "Agents take a new image themselves; 'cutline list' shows the times that are withdrawn until then."));
+        }
+        List<Withdrawal> mended = withdrawn.stream()
+                .filter(each -> each.cause() != null && isRecent(each, status.at()))
+                .filter(each -> unmended.stream().noneMatch(open -> Objects.equals(open.cause(), each.cause())))
+                .toList();
+        if (!mended.isEmpty()) {
+            findings.add(warning(
+                    "Some earlier times are withdrawn: " + reasons(mended) + ".", "'cutline list' shows which."));
+        }
+        // The checks rest while a restore runs.
+        if (!overdue.isEmpty() && status.running() == null) {
+            findings.add(warning(
+                    "The self-check of " + some(overdue) + " is overdue.",
+                    "The log of the agent that holds its compaction says why."));
+        }
+        return findings;
+    }
+
+    private static boolean isRecent(Withdrawal withdrawal, Instant now) {
+        return withdrawal.madeAt().plus(RECENT).isAfter(now)
+                || withdrawal.through().instant().plus(RECENT).isAfter(now);
+    }
+
+    private static String reasons(List<Withdrawal> withdrawals) {
+        return some(withdrawals.reversed().stream()
+                .map(Withdrawal::reason)
+                .distinct()
+                .toList());
+    }
+
+    private static @Nullable ClusterTime oldest(
+            List<Optional<CheckProgress>> progress, Function<CheckProgress, @Nullable ClusterTime> time) {
+        return progress.stream()
+                .map(group -> group.map(time).orElse(ClusterTime.MIN))
+                .min(Comparator.naturalOrder())
+                .filter(earliest -> earliest.isAfter(ClusterTime.MIN))
+                .orElse(null);
+    }
+}

@@ -1,0 +1,68 @@
+package cutline.selfcheck;
+
+import com.mongodb.MongoException;
+import cutline.archive.Archive;
+import cutline.archive.BadHistory;
+import cutline.base.ClusterTime;
+import cutline.base.Units;
+import cutline.job.Site;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Has a group copied again if its folded catalog is not its members'. A difference counts if every member that answers has
+ * it, at two times: while an index is built on one member after another, no copy would be right. It withdraws no time, as
+ * the documents are not in doubt.
+ */
+public record CatalogCheck(Site site, Archive archive) {
+    private static final Logger LOG = LoggerFactory.getLogger(CatalogCheck.class);
+
+    /** Returns a line about what differs, if anything does. */
+    public List<String> run() {
+        Optional<Moment> newest = Moment.newest(archive, site.group());
+        try {
+            return newest.map(this::run).orElse(List.of());
+        } catch (MongoException unanswered) {
+            LOG.debug("the catalog will be compared at a later time", unanswered);
+        }
+        // A member that has just started has no snapshot of the time before.
+        try {
+            return newest.flatMap(moment -> moment.later(site.clock()))
+                    .map(this::run)
+                    .orElse(List.of());
+        } catch (MongoException unanswered) {
+            return List.of("the catalog of " + site.group().name() + " was not compared: " + unanswered.getMessage());
+        }
+    }
+
+    private List<String> run(Moment first) {
+        Witnesses members = Witnesses.of(site);
+        Map<UUID, String> lasting = differences(members, first);
+        Optional<Moment> second = lasting.isEmpty() ? Optional.empty() : first.later(site.clock());
+        lasting.keySet()
+                .retainAll(second.map(moment -> differences(members, moment).keySet())
+                        .orElse(Set.of()));
+        if (lasting.isEmpty()) {
+            return List.of();
+        }
+
+        String reason = "in " + site.group().name() + ", "
+                + Units.some(lasting.values().stream().sorted().toList());
+        BadHistory bad = new BadHistory(site.group().id(), BadHistory.Kind.WRONG, ClusterTime.MAX, first.time());
+        archive.withdrawals().report(bad, null, reason, site.clock().now());
+        return List.of(reason);
+    }
+
+    private static Map<UUID, String> differences(Witnesses members, Moment moment) {
+        return members.agreeOn(moment.time(), member -> {
+            CatalogComparison comparison = new CatalogComparison(moment.state());
+            member.listCatalog(comparison::add);
+            return comparison.differences();
+        });
+    }
+}

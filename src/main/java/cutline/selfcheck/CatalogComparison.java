@@ -1,0 +1,68 @@
+package cutline.selfcheck;
+
+import cutline.fold.CatalogEntry;
+import cutline.fold.Definitions;
+import cutline.oplog.Namespaces;
+import cutline.past.GroupAt;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import org.bson.BsonDocument;
+
+/**
+ * Compares one group's folded catalog with its server's, at the same time: which collections there are, and their names,
+ * options and indexes. What was changed on members while they ran on their own is in no log, and shows only here.
+ */
+public final class CatalogComparison {
+    private final GroupAt stored;
+    private final Set<UUID> listed = new HashSet<>();
+    private final Map<UUID, String> differences = new HashMap<>();
+
+    public CatalogComparison(GroupAt stored) {
+        this.stored = stored;
+    }
+
+    /** Takes one collection that {@link MemberSnapshot#listCatalog} gave. */
+    public void add(BsonDocument listing) {
+        if (!listing.getDocument("md").getDocument("options").containsKey("uuid")) {
+            return; // Only a member's own tables have none.
+        }
+        CatalogEntry live = CatalogEntry.fromListCatalog(listing);
+        if (counts(live)) {
+            listed.add(live.uuid());
+            stored.collection(live.uuid())
+                    .map(folded -> difference(live, folded))
+                    .orElse(Optional.of("is not in the store"))
+                    .ifPresent(how -> differences.put(live.uuid(), live.namespace() + " " + how));
+        }
+    }
+
+    /** A sentence about each collection that differs. Ask once all have been added. */
+    public Map<UUID, String> differences() {
+        stored.catalog().stream()
+                .filter(folded -> counts(folded) && !listed.contains(folded.uuid()))
+                .forEach(folded -> differences.put(folded.uuid(), folded.namespace() + " is only in the store"));
+        return differences;
+    }
+
+    /** Whether a restore brings it back. */
+    static boolean counts(CatalogEntry collection) {
+        return !collection.isTemporary()
+                && (Namespaces.isUserCollection(collection.db(), collection.name())
+                        || (Namespaces.isUserDatabase(collection.db())
+                                && collection.name().equals("system.views")));
+    }
+
+    private static Optional<String> difference(CatalogEntry live, CatalogEntry folded) {
+        if (!live.namespace().equals(folded.namespace())) {
+            return Optional.of("is stored as " + folded.namespace());
+        }
+        return Definitions.differentOption(live.options(), folded.options())
+                .map(option -> "differs from the store in its option " + option)
+                .or(() -> Definitions.differentIndex(live.indexes(), folded.indexes())
+                        .map(index -> "differs from the store in its index " + index));
+    }
+}

@@ -1,0 +1,58 @@
+package cutline.selfcheck;
+
+import cutline.base.ClusterTime;
+import cutline.control.Lease;
+import cutline.store.StoreAddress;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far a group's self-check has got. It is saved in the group's compaction lease. Its times are those of the stored log,
+ * so no agent's clock has a say.
+ *
+ * @param since when the checks of this store began
+ * @param reading where the pass that is under way has got to
+ * @param readThrough the start of the last finished pass, which read everything that was stored by then
+ * @param comparedAt the last time at which documents were compared with the cluster's
+ * @param comparisonDue when comparing last finished, or had to be put off for a good reason
+ */
+public record CheckProgress(
+        StoreAddress store,
+        ClusterTime since,
+        @Nullable Place reading,
+        @Nullable ClusterTime readThrough,
+        @Nullable ClusterTime comparedAt,
+        ClusterTime comparisonDue) {
+    private static final Duration LONGEST_WITHOUT_COMPARING = Duration.ofMinutes(30);
+
+    /** A pass that began at {@code start} has read all before this run, of this page, of this manifest. */
+    public record Place(ClusterTime start, String manifest, int page, int run) {}
+
+    public static Optional<CheckProgress> in(Lease compaction, StoreAddress store) {
+        return compaction.saved(CheckProgress.class).filter(saved -> saved.store.equals(store));
+    }
+
+    /** Whether an object can have stayed unread for the whole of its life, or comparing has stopped. */
+    public boolean isOverdue(ClusterTime logEnd, Duration retain) {
+        long unread = logEnd.seconds() - (readThrough == null ? since : readThrough).seconds();
+        return unread > retain.plus(LONGEST_WITHOUT_COMPARING).toSeconds()
+                || logEnd.seconds() - comparisonDue.seconds() > LONGEST_WITHOUT_COMPARING.toSeconds();
+    }
+
+    CheckProgress at(Place place) {
+        return new CheckProgress(store, since, place, readThrough, comparedAt, comparisonDue);
+    }
+
+    CheckProgress read(ClusterTime through) {
+        return new CheckProgress(store, since, null, through, comparedAt, comparisonDue);
+    }
+
+    CheckProgress compared(ClusterTime time) {
+        return new CheckProgress(store, since, reading, readThrough, time, time);
+    }
+
+    CheckProgress comparisonPutOff(ClusterTime time) {
+        return new CheckProgress(store, since, reading, readThrough, comparedAt, time);
+    }
+}

@@ -1,0 +1,227 @@
+package cutline.selfcheck;
+
+import com.google.common.collect.Comparators;
+import cutline.archive.Archive;
+import cutline.archive.BadHistory;
+import cutline.archive.GroupView;
+import cutline.archive.Withdrawal;
+import cutline.base.Clock;
+import cutline.base.ClusterTime;
+import cutline.base.Damaged;
+import cutline.base.Failure;
+import cutline.base.Fenced;
+import cutline.control.Operation;
+import cutline.fold.CatalogEntry;
+import cutline.fold.Unfoldable;
+import cutline.job.Hold;
+import cutline.job.Site;
+import cutline.run.Key;
+import cutline.run.RunReader;
+import cutline.selfcheck.CheckProgress.Place;
+import cutline.store.MissingObject;
+import cutline.store.StoreAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CancellationException;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The checks that a group's compactor runs beside its own work, each in a loop and at its own pace. They rest while a
+ * restore runs. No error of theirs ends the compactor's turn: a check that keeps failing shows as overdue.
+ */
+public final class SelfCheck {
+    private static final Logger LOG = LoggerFactory.getLogger(SelfCheck.class);
+    private static final Duration SHORTEST_REST = Duration.ofSeconds(15);
+    private static final Duration BETWEEN_PASSES = Duration.ofMinutes(1);
+
+    /** Comparing rests this many times as long as it worked, which keeps it under 2% of one core. */
+    private static final int REST_FOR_WORK = 50;
+
+    private static final Duration LONGEST_REST = Duration.ofMinutes(5);
+    private static final Duration OLDEST_RECENT_WRITE = Duration.ofMinutes(10);
+    private static final Duration LONGEST_BETWEEN_LISTINGS = Duration.ofHours(1);
+
+    private final Site site;
+    private final Clock clock;
+    private final StoreAddress address;
+    private final Archive archive;
+    private final Hold hold;
+    private final Supplier<Duration> retain;
+    private final DamageSearch damage;
+    private @Nullable CheckProgress progress;
+
+    public SelfCheck(Site site, StoreAddress address, Hold hold, Supplier<Duration> retain) {
+        this.site = site;
+        this.clock = site.clock();
+        this.address = address;
+        this.archive = site.archive(address);
+        this.hold = hold;
+        this.retain = retain;
+        this.damage = new DamageSearch(archive, site.group(), clock);
+        this.progress = CheckProgress.in(hold.lease(), address).orElse(null);
+    }
+
+    /** Each runs until the lease is lost. */
+    public List<Runnable> loops() {
+        return List.of(() -> repeat(this::listObjects), () -> repeat(this::readObjects), () -> repeat(this::compare));
+    }
+
+    /** Withdraws the times that are spoiled by whatever made a reader of this group fail, if that is in the store. */
+    public void followUp(Failure failure) {
+        attempt(() -> {
+            suspect(failure);
+            return Duration.ZERO;
+        });
+    }
+
+    private void suspect(Failure failure) {
+        switch (failure) {
+            case Damaged damaged -> suspect(damaged.key());
+            case MissingObject missing -> suspect(missing.key());
+            case Unfoldable unfoldable -> withdraw(unfoldable);
+            default -> {}
+        }
+    }
+
+    private void suspect(String object) {
+        damage.among(Set.of(object)).forEach(this::announce);
+    }
+
+    /** Finds what a bucket's expiry rule or a person has removed, long before its turn to be read. */
+    private Duration listObjects() {
+        Duration start = clock.uptime();
+        damage.missing().forEach(this::announce);
+        if (site.group().leads() && !archive.withdrawals().read().isEmpty()) {
+            archive.withdrawals().forgetExpired(archive.viewOnDemand());
+        }
+        return restAfter(clock.since(start).multipliedBy(10), BETWEEN_PASSES, LONGEST_BETWEEN_LISTINGS);
+    }
+
+    private Duration readObjects() {
+        GroupView view = archive.group(site.group(), archive.contents());
+        if (view.bases().isEmpty()) {
+            return SHORTEST_REST;
+        }
+        ClusterTime now = view.log().settled();
+        Place from = Optional.ofNullable(save(now, UnaryOperator.identity()).reading())
+                .orElse(StorePass.beginning(now));
+        Optional<Place> next = new StorePass(archive.store(), retain.get(), this::rest, this::suspect).step(view, from);
+        save(now, saved -> next.map(saved::at).orElse(saved.read(from.start())));
+        return next.isPresent() ? Duration.ZERO : BETWEEN_PASSES;
+    }
+
+    private Duration compare() {
+        Duration start = clock.uptime();
+        try {
+            Moment.newest(archive, site.group()).ifPresent(this::compare);
+        } catch (Damaged | MissingObject | Unfoldable unreadable) {
+            suspect(unreadable);
+        }
+        return restAfter(clock.since(start), SHORTEST_REST, LONGEST_REST);
+    }
+
+    private void compare(Moment moment) {
+        ClusterTime now = moment.time();
+        if (moment.awaitsSorting()) {
+            save(now, saved -> saved.comparisonPutOff(now));
+            return;
+        }
+        ClusterTime after = Optional.ofNullable(
+                        save(now, UnaryOperator.identity()).comparedAt())
+                .orElse(ClusterTime.MIN)
+                .max(ClusterTime.of(now.seconds() - OLDEST_RECENT_WRITE.toSeconds(), 0));
+        List<Withdrawal> known = archive.withdrawals()
+                .awaitingImage(moment.view(), archive.contents().floor());
+        new ClusterCheck(site, moment, known).run(after, this::announce);
+        save(now, saved -> saved.compared(now));
+    }
+
+    /** A catalog entry that cannot be folded stops only its own collection's readers, and they say so. */
+    private void withdraw(Unfoldable unfoldable) {
+        GroupView view = archive.group(site.group(), archive.contents());
+        Moment.at(archive, view, new RunReader(archive.store()), unfoldable.time())
+                .ifPresent(moment -> {
+                    Key key = unfoldable.key();
+                    Optional<CatalogEntry> collection = key.collection().equals(Key.CATALOG)
+                            ? Optional.empty()
+                            : moment.state().collection(key.collection());
+                    ClusterTime lastGood = collection
+                            .filter(ClusterCheck::counts)
+                            .map(_ -> Onset.beforeLastWholeVersions(moment, List.of(key), new TreeSet<>()))
+                            .orElse(ClusterTime.MAX);
+                    String reason = "in %s, what is stored of %s cannot be folded"
+                            .formatted(
+                                    site.group().name(),
+                                    collection.map(CatalogEntry::namespace).orElse("the catalog"));
+                    BadHistory bad = new BadHistory(
+                            site.group().id(),
+                            BadHistory.Kind.WRONG,
+                            lastGood,
+                            moment.base().time());
+                    if (archive.withdrawals()
+                            .report(bad, collection.map(ClusterCheck::scopeOf).orElse(null), reason, clock.now())) {
+                        announce(reason);
+                    }
+                });
+    }
+
+    private void announce(String finding) {
+        LOG.warn("the self-check failed: {}", finding);
+        hold.post("the self-check failed: " + finding);
+    }
+
+    private synchronized CheckProgress save(ClusterTime now, UnaryOperator<CheckProgress> change) {
+        CheckProgress changed =
+                change.apply(progress != null ? progress : new CheckProgress(address, now, null, null, null, now));
+        if (!changed.equals(progress)) {
+            progress = changed;
+            hold.save(changed);
+        }
+        return changed;
+    }
+
+    /** {@code check} returns how long to rest. The first rest leaves a takeover to the work that cannot wait. */
+    private void repeat(Supplier<Duration> check) {
+        Duration rest = SHORTEST_REST;
+        while (true) {
+            rest(rest);
+            rest = attempt(check);
+        }
+    }
+
+    private Duration attempt(Supplier<Duration> check) {
+        Duration start = clock.uptime();
+        try {
+            return hold.waiting(check);
+        } catch (Fenced | CancellationException over) {
+            throw over;
+        } catch (RuntimeException e) {
+            LOG.info("a self-check will be tried again: {}", e.toString());
+            LOG.debug("its trace", e);
+            return restAfter(clock.since(start), SHORTEST_REST, LONGEST_REST);
+        }
+    }
+
+    private void rest(Duration length) {
+        hold.pause(length);
+        while (isRestoring()) {
+            hold.pause(SHORTEST_REST);
+        }
+    }
+
+    private boolean isRestoring() {
+        Operation running = site.board().get().operation();
+        return running != null && running.kind() != Operation.Kind.BACKUP;
+    }
+
+    private static Duration restAfter(Duration work, Duration least, Duration most) {
+        return Comparators.min(most, Comparators.max(least, work.multipliedBy(REST_FOR_WORK)));
+    }
+}

@@ -1,0 +1,100 @@
+package cutline.selfcheck;
+
+import cutline.archive.GroupView;
+import cutline.archive.Manifest;
+import cutline.base.ClusterTime;
+import cutline.base.Damaged;
+import cutline.run.RunRef;
+import cutline.selfcheck.CheckProgress.Place;
+import cutline.store.MissingObject;
+import cutline.store.ObjectStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Reads every byte of a group's bases and layers, in order of their manifests' keys, so that a place in that order is all
+ * the progress to save. What compaction writes meanwhile has later keys.
+ *
+ * @param pause is told how long to rest after each read
+ * @param suspect is told of each object that cannot be read
+ */
+record StorePass(ObjectStore store, Duration retain, Consumer<Duration> pause, Consumer<String> suspect) {
+    /** An object that comes just too late for one pass is then read by the next, well before it expires. */
+    private static final int PASSES_IN_THE_WINDOW = 3;
+
+    private static final long LEAST_BYTES_PER_SECOND = 256 << 10;
+    private static final long MOST_BYTES_PER_SECOND = 64 << 20;
+
+    /** A request counts as this many bytes at least, which keeps a small store to four a second. */
+    private static final long BYTES_OF_A_REQUEST = 64 << 10;
+
+    private static final Duration STEP = Duration.ofSeconds(20);
+
+    static Place beginning(ClusterTime now) {
+        return new Place(now, "", 0, 0);
+    }
+
+    /** Reads on for about twenty seconds. Returns where to go on from, or nothing if the pass is finished. */
+    Optional<Place> step(GroupView group, Place from) {
+        List<Dependency> all = Dependency.of(group, group.bases());
+        long bytes = all.stream().mapToLong(Dependency::storedBytes).sum();
+        Step step = new Step(Math.clamp(
+                PASSES_IN_THE_WINDOW * bytes / Math.max(1, retain.toSeconds()),
+                LEAST_BYTES_PER_SECOND,
+                MOST_BYTES_PER_SECOND));
+
+        for (Dependency dependency : all) {
+            int order = dependency.manifest().compareTo(from.manifest());
+            if (order >= 0 && !dependency.firstUse().isAfter(from.start())) {
+                Optional<Place> stopped =
+                        step.read(dependency, order == 0 ? from : new Place(from.start(), dependency.manifest(), 0, 0));
+                if (stopped.isPresent()) {
+                    return stopped;
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    private final class Step {
+        private final long bytesPerSecond;
+        private long bytesRead;
+
+        Step(long bytesPerSecond) {
+            this.bytesPerSecond = bytesPerSecond;
+        }
+
+        /** Returns where it stopped, if the step ended first. One bad object spoils the rest, which is then left. */
+        Optional<Place> read(Dependency dependency, Place from) {
+            try {
+                Manifest manifest = new Manifest(store, dependency.manifest());
+                rest(0);
+                for (int page = from.page(); page < manifest.pages().size(); page++) {
+                    List<RunRef> runs = manifest.runsOn(manifest.pages().get(page));
+                    for (int run = page == from.page() ? from.run() : 0; run < runs.size(); run++) {
+                        if (bytesRead > bytesPerSecond * STEP.toSeconds()) {
+                            return Optional.of(new Place(from.start(), from.manifest(), page, run));
+                        }
+                        if (dependency.needs(runs.get(run))) {
+                            DamageSearch.read(store, runs.get(run));
+                            rest(runs.get(run).storedBytes());
+                        }
+                    }
+                }
+            } catch (Damaged damaged) {
+                suspect.accept(damaged.key());
+            } catch (MissingObject missing) {
+                suspect.accept(missing.key());
+            }
+            return Optional.empty();
+        }
+
+        private void rest(long bytes) {
+            long charged = Math.max(bytes, BYTES_OF_A_REQUEST);
+            bytesRead += charged;
+            pause.accept(Duration.ofSeconds(charged).dividedBy(bytesPerSecond));
+        }
+    }
+}

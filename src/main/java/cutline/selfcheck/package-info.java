@@ -1,0 +1,5 @@
+/** Checks what a group has stored, against the store and against the cluster, and withdraws what fails. */
+@NullMarked
+package cutline.selfcheck;
+
+import org.jspecify.annotations.NullMarked;
