@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -63,19 +64,18 @@ final class ExportCommand implements Runnable {
             if (time != null) {
                 Past.awaitIfRecent(new Archive(opened), time);
             }
-            export(new Archive(opened).view());
+            export(new Archive(opened));
         }
     }
 
-    private void export(ArchiveView view) {
+    private void export(Archive archive) {
+        ArchiveView view = archive.view();
         ClusterTime given = backup != null ? Past.timeOfBackup(view.ledger(), backup) : time;
         only.replaceAll(typed -> new TypedName("--only", typed)
                 .among(() -> TypedName.namesAt(view, given == null ? List.of() : List.of(given))));
         ArchiveView narrowed = view.about(only);
         ClusterAt cluster = ClusterAt.of(narrowed, given != null ? given : Past.newest(narrowed));
-        List<CollectionAt> collections = cluster.collections().stream()
-                .filter(collection -> isWanted(collection.db(), collection.visibleName()))
-                .toList();
+        List<CollectionAt> collections = cluster.collections(this::isWanted);
         List<ViewAt> views = cluster.views().stream()
                 .filter(each -> isWanted(each.db(), each.name()))
                 .toList();
@@ -85,9 +85,11 @@ final class ExportCommand implements Runnable {
                 .mapToLong(cluster::estimateBytes)
                 .sum();
         AtomicLong bytes = new AtomicLong();
+        Supplier<ClusterAt> afresh = () -> ClusterAt.of(archive.view().about(only), cluster.time());
         long documents;
         try (Progress progress = output.progress()) {
-            documents = new Export(cluster, out, more -> progress.update("exporting", bytes.addAndGet(more), total))
+            documents = new Export(
+                            cluster, afresh, out, more -> progress.update("exporting", bytes.addAndGet(more), total))
                     .write(collections, views);
         }
         output.result(

@@ -78,7 +78,7 @@ final class TypedName {
                 .filter(stored.window()::contains)
                 .map(time -> ClusterAt.of(stored, time))
                 .forEach(cluster -> {
-                    cluster.collections().forEach(each -> add(names, List.of(new Name(each.db(), each.name()))));
+                    cluster.soundCollections().forEach(each -> add(names, List.of(new Name(each.db(), each.name()))));
                     cluster.views().forEach(each -> add(names, List.of(new Name(each.db(), each.name()))));
                 });
         return names;

@@ -136,7 +136,7 @@ final class WithdrawCommand implements Runnable {
 
     private static Stream<String> namesAt(ClusterAt cluster) {
         return Stream.concat(
-                cluster.collections().stream().map(collection -> collection.namespace()),
+                cluster.soundCollections().stream().map(collection -> collection.namespace()),
                 cluster.views().stream().map(view -> view.db() + "." + view.name()));
     }
 }

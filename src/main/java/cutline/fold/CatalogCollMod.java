@@ -1,9 +1,8 @@
 package cutline.fold;
 
-import cutline.base.Failure;
-import cutline.bson.Fields;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
@@ -14,7 +13,7 @@ import org.bson.BsonValue;
 
 /** What {@code collMod} does to a collection's options and indexes, defaults and side effects included. */
 final class CatalogCollMod {
-    private static final String TTL = "expireAfterSeconds";
+    private static final String TTL = IndexSpecs.TTL;
     private static final String SPAN = "bucketMaxSpanSeconds";
     private static final String ROUNDING = "bucketRoundingSeconds";
     private static final String GRANULARITY = "granularity";
@@ -29,6 +28,7 @@ final class CatalogCollMod {
             "changeStreamPreAndPostImages",
             "cappedSize",
             "cappedMax",
+            "recordIdsReplicated",
             "dryRun");
     private static final Set<String> INDEX_FIELDS =
             Set.of("name", TTL, "hidden", "unique", "prepareUnique", "forceNonUnique");
@@ -52,7 +52,8 @@ final class CatalogCollMod {
                 entry.indexes().stream().map(BsonDocument::clone).toList();
         command.forEach((field, value) -> {
             switch (field) {
-                case "index" -> editIndex(indexNamed(indexes, value.asDocument(), entry), value.asDocument());
+                case "index" ->
+                    indexNamed(indexes, value.asDocument()).ifPresent(spec -> editIndex(spec, value.asDocument()));
                 case "validator", "validationLevel", "validationAction" -> editValidation(options, field, value);
                 case TTL -> setIf(value.isNumber(), options, TTL, value);
                 case "timeseries" -> editBucketing(options.getDocument(field), value.asDocument());
@@ -60,25 +61,26 @@ final class CatalogCollMod {
                     setIf(isOn(value.asDocument(), "enabled"), options, field, value);
                 case "cappedSize" -> options.put("size", narrowest(value));
                 case "cappedMax" -> options.put("max", cappedMax(value));
+                case "recordIdsReplicated" -> setIf(isOn(command, field), options, field, value);
                 default -> {}
             }
         });
         return new CatalogEntry(entry.db(), entry.name(), entry.uuid(), options, indexes);
     }
 
-    private static BsonDocument indexNamed(List<BsonDocument> indexes, BsonDocument change, CatalogEntry entry) {
+    /** Empty for an index that was built on each member standalone, which is in no oplog. */
+    private static Optional<BsonDocument> indexNamed(List<BsonDocument> indexes, BsonDocument change) {
         String name = CatalogEntry.indexName(change);
         return indexes.stream()
                 .filter(spec -> CatalogEntry.indexName(spec).equals(name))
-                .findFirst()
-                .orElseThrow(() -> new Failure("collMod names an index that " + entry.namespace() + " lacks: " + name));
+                .findFirst();
     }
 
     /** The server moves each field that it changes to the end of the spec, in this order. */
     private static void editIndex(BsonDocument spec, BsonDocument change) {
         if (change.containsKey(TTL)) {
             long seconds = change.getNumber(TTL).longValue();
-            if (!spec.containsKey(TTL) || spec.getNumber(TTL).longValue() != seconds) {
+            if (!spec.isNumber(TTL) || spec.getNumber(TTL).doubleValue() != (double) seconds) {
                 spec.remove(TTL);
                 spec.put(TTL, new BsonInt64(seconds));
             }
@@ -137,7 +139,7 @@ final class CatalogCollMod {
     }
 
     private static boolean isOn(BsonDocument document, String flag) {
-        return Fields.flag(document, flag, false);
+        return IndexSpecs.isOn(document, flag);
     }
 
     private static void setIf(boolean present, BsonDocument document, String field, BsonValue value) {

@@ -1,7 +1,9 @@
 package cutline.fold;
 
+import cutline.bson.Fields;
 import cutline.bson.RawDocument;
 import cutline.run.Key;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
@@ -58,12 +60,24 @@ public record CatalogEntry(String db, String name, UUID uuid, BsonDocument optio
 
     public static CatalogEntry fromBytes(byte[] bytes) {
         BsonDocument stored = RawDocument.of(bytes).decode();
+        BsonDocument options = stored.getDocument("options");
+        List<BsonDocument> indexes = new ArrayList<>();
+        stored.getArray("indexes").forEach(spec -> indexes.add(spec.asDocument()));
+        if (lacksIdIndex(options, indexes) && Fields.flag(options, "autoIndexId", true)) {
+            // A logged create names its _id index unless that is of version 1.
+            indexes.add(Fields.of("v", 1, "key", Fields.of("_id", 1), "name", ID_INDEX));
+        }
         return new CatalogEntry(
                 stored.getString("db").getValue(),
                 stored.getString("name").getValue(),
                 stored.getBinary("_id").asUuid(),
-                stored.getDocument("options"),
-                stored.getArray("indexes").stream().map(BsonValue::asDocument).toList());
+                options,
+                indexes);
+    }
+
+    public static boolean lacksIdIndex(BsonDocument options, List<BsonDocument> indexes) {
+        return !options.containsKey("clusteredIndex")
+                && indexes.stream().map(CatalogEntry::indexName).noneMatch(ID_INDEX::equals);
     }
 
     public static String indexName(BsonDocument spec) {

@@ -15,7 +15,6 @@ import java.util.TreeMap;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
-import org.bson.BsonString;
 import org.bson.BsonValue;
 
 /**
@@ -24,7 +23,7 @@ import org.bson.BsonValue;
  * that it stored and ignores, and whatever a newer release adds. The order of fields inside a value counts.
  */
 public final class Definitions {
-    private static final String TTL = "expireAfterSeconds";
+    private static final String TTL = IndexSpecs.TTL;
     private static final String COLLATION = "collation";
     private static final BsonDocument NONE = new BsonDocument();
     private static final BsonDocument SIMPLE = Fields.of("locale", "simple");
@@ -43,7 +42,8 @@ public final class Definitions {
             "off");
     private static final List<String> SERIES_SETTINGS = List.of("timeField", "metaField", "bucketMaxSpanSeconds");
     private static final List<String> INDEX_FLAGS = List.of("unique", "sparse", "hidden", "prepareUnique");
-    private static final List<String> INDEX_SETTINGS = List.of("key", "partialFilterExpression", TTL);
+    private static final List<String> INDEX_SETTINGS =
+            List.of("key", "partialFilterExpression", "wildcardProjection", TTL);
 
     /** Settings that only one kind of index heeds, by the word that its key has. Any other may store them, to no effect. */
     private static final Map<String, List<String>> SETTINGS_BY_KIND = Map.of(
@@ -125,17 +125,19 @@ public final class Definitions {
         return meanings;
     }
 
-    private static BsonDocument ofIndex(BsonDocument spec, Set<String> ignored) {
+    private static BsonDocument ofIndex(BsonDocument stored, Set<String> ignored) {
+        BsonDocument spec = IndexSpecs.repaired(stored);
+        spec.computeIfPresent(
+                "bits",
+                (_, bits) -> bits.isNumber() ? new BsonInt32(bits.asNumber().intValue()) : bits);
         Map<String, BsonValue> settings = new TreeMap<>(Fields.of(COLLATION, collation(spec)));
         INDEX_FLAGS.forEach(flag -> settings.putAll(Fields.of(flag, Fields.flag(spec, flag, false))));
         INDEX_SETTINGS.forEach(setting -> settings.put(setting, spec.get(setting, NONE)));
-        BsonDocument key = spec.getDocument("key");
         SETTINGS_BY_KIND.forEach((kind, heeded) -> {
-            if (key.containsValue(new BsonString(kind))) {
+            if (IndexSpecs.isOfKind(spec, kind)) {
                 heeded.forEach(setting -> settings.put(setting, spec.get(setting, NONE)));
             }
         });
-        settings.put("wildcardProjection", spec.get("wildcardProjection", NONE));
         settings.keySet().removeAll(ignored);
         BsonDocument meaning = new BsonDocument();
         meaning.putAll(settings);

@@ -5,40 +5,54 @@ import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Striped;
 import cutline.base.Failure;
 import cutline.base.Refused;
+import cutline.bson.Fields;
 import cutline.fold.Folded;
+import cutline.mongo.Creatable;
+import cutline.mongo.Release;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.InsertionOrder;
 import cutline.past.LostOrder;
 import cutline.past.ViewAt;
 import cutline.run.Cursor;
+import cutline.store.MissingObject;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.net.URLEncoder;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.function.LongConsumer;
-import org.bson.BsonArray;
+import java.util.function.Supplier;
 import org.bson.BsonDocument;
-import org.bson.BsonString;
-import org.bson.json.JsonMode;
-import org.bson.json.JsonWriterSettings;
 
 /** Writes collections and views into a folder laid out as {@code mongodump} does it. */
-public record Export(ClusterAt cluster, Path folder, LongConsumer onBytes) {
+public final class Export {
     private static final String PARTIAL = ".partial";
     private static final int BUFFER_BYTES = 1 << 20;
-    private static final String DOCUMENTS = ".bson";
     private static final Striped<Lock> APPENDING = Striped.lock(64);
-    private static final JsonWriterSettings CANONICAL =
-            JsonWriterSettings.builder().outputMode(JsonMode.EXTENDED).build();
+
+    private final Supplier<ClusterAt> afresh;
+    private final Path folder;
+    private final DumpFiles files;
+    private final LongConsumer onBytes;
+    private final Set<String> unordered = ConcurrentHashMap.newKeySet();
+    private final Set<String> mixedSeries = ConcurrentHashMap.newKeySet();
+    private volatile ClusterAt cluster;
+
+    /** {@code afresh} gives the same time from a new view of the store: an export pins nothing, and can take days. */
+    public Export(ClusterAt cluster, Supplier<ClusterAt> afresh, Path folder, LongConsumer onBytes) {
+        this.cluster = cluster;
+        this.afresh = afresh;
+        this.folder = folder;
+        this.files = new DumpFiles(folder.resolve(PARTIAL));
+        this.onBytes = onBytes;
+    }
 
     /**
      * Returns the number of documents written. A dump that was cut short would load without complaint, so its databases
@@ -47,15 +61,12 @@ public record Export(ClusterAt cluster, Path folder, LongConsumer onBytes) {
      */
     public long write(List<CollectionAt> collections, List<ViewAt> views) {
         try {
-            if (!MoreFiles.listFiles(Files.createDirectories(folder)).isEmpty()) {
+            if (!MoreFiles.listFiles(DumpFiles.createFolders(folder)).isEmpty()) {
                 throw new Refused(folder + " is not empty; choose a new folder");
             }
-            Path partial = Files.createDirectory(folder.resolve(PARTIAL));
+            Path partial = DumpFiles.createFolders(files.root());
             try {
-                views.forEach(view -> writeMetadata(view.db(), view.name(), "view", view.options(), List.of()));
-                collections.forEach(this::begin);
-                Set<String> unordered = ConcurrentHashMap.newKeySet();
-                long documents = Piece.sum(cluster, collections, piece -> write(piece, unordered));
+                long documents = writeFiles(collections, views);
                 for (Path database : MoreFiles.listFiles(partial)) {
                     Files.move(database, folder.resolve(database.getFileName()));
                 }
@@ -71,72 +82,111 @@ public record Export(ClusterAt cluster, Path folder, LongConsumer onBytes) {
         }
     }
 
-    private void begin(CollectionAt collection) {
-        if (collection.isTimeSeries()) {
-            TimeSeries series = new TimeSeries(collection);
-            writeMetadata(collection.db(), collection.visibleName(), "timeseries", series.options(), series.indexes());
-        } else {
-            writeMetadata(collection.db(), collection.name(), "collection", collection.options(), collection.indexes());
+    private long writeFiles(List<CollectionAt> collections, List<ViewAt> views) throws IOException {
+        Release release = Release.ofFeatures(cluster.version());
+        for (ViewAt view : views) {
+            writeMetadata(view.db(), view.name(), "view", Creatable.view(view.options()), List.of());
         }
-        create(collection.db(), collection.name(), DOCUMENTS, new byte[0]);
-    }
-
-    private long write(Piece piece, Set<String> unordered) {
-        long documents = 0;
-        ByteArrayOutputStream buffer = new ByteArrayOutputStream();
-        try (Cursor<Folded> cursor = piece.inLoadOrder()) {
-            for (; cursor.hasNext(); documents++) {
-                buffer.writeBytes(cursor.next().bytes());
-                if (buffer.size() >= BUFFER_BYTES || !cursor.hasNext()) {
-                    append(piece.collection(), buffer);
-                }
-            }
-            if (InsertionOrder.isLostIn(cursor)) {
-                unordered.add(piece.collection().namespace());
-            }
+        for (CollectionAt collection : collections) {
+            files.createDocuments(collection.db(), collection.name());
+        }
+        long documents = Piece.sum(cluster, collections, this::write);
+        for (CollectionAt collection : collections) {
+            writeMetadata(collection, release);
         }
         return documents;
     }
 
-    /** A collection's pieces take turns, each with whole documents. */
-    private void append(CollectionAt collection, ByteArrayOutputStream buffer) {
-        Path file = file(collection.db(), collection.name(), DOCUMENTS);
-        Lock turn = APPENDING.get(file);
-        turn.lock();
-        try (OutputStream out = Files.newOutputStream(file, StandardOpenOption.APPEND)) {
-            buffer.writeTo(out);
-        } catch (IOException e) {
-            throw cannotWrite(collection.namespace(), e);
-        } finally {
-            turn.unlock();
-        }
-        onBytes.accept(buffer.size());
-        buffer.reset();
-    }
-
-    private void writeMetadata(String db, String name, String type, BsonDocument options, List<BsonDocument> indexes) {
-        BsonDocument metadata = new BsonDocument("options", options)
-                .append("indexes", new BsonArray(indexes))
-                .append("collectionName", new BsonString(name))
-                .append("type", new BsonString(type));
-        create(db, name, ".metadata.json", metadata.toJson(CANONICAL).getBytes(StandardCharsets.UTF_8));
-    }
-
-    private void create(String db, String name, String suffix, byte[] bytes) {
-        Path file = file(db, name, suffix);
-        try {
-            MoreFiles.createParentDirectories(file);
-            Files.write(file, bytes, StandardOpenOption.CREATE_NEW);
-        } catch (IOException e) {
-            throw cannotWrite(db + "." + name, e);
+    /** Every view gives the same documents in the same order, so after a fresh one the piece goes on by their count. */
+    private long write(Piece piece) {
+        Set<String> missed = new HashSet<>();
+        Appender output = new Appender(piece.collection());
+        while (true) {
+            try (Cursor<Folded> cursor =
+                    new Piece(cluster, piece.collection(), piece.part(), piece.range()).inLoadOrder()) {
+                output.continueWith(cursor);
+                return output.documents;
+            } catch (MissingObject missing) {
+                if (!missed.add(missing.key())) {
+                    throw missing; // A fresh view still names it, so it is really gone.
+                }
+                cluster = afresh.get();
+            }
         }
     }
 
-    private Path file(String db, String name, String suffix) {
-        return folder.resolve(PARTIAL).resolve(db).resolve(URLEncoder.encode(name, StandardCharsets.UTF_8) + suffix);
+    private void writeMetadata(CollectionAt collection, Release release) throws IOException {
+        BsonDocument options = Creatable.options(collection.options(), release);
+        List<BsonDocument> indexes = collection.indexes().stream()
+                .map(spec -> Creatable.asRequested(Creatable.index(spec, collection.options())))
+                .toList();
+        if (!collection.isTimeSeries()) {
+            writeMetadata(collection.db(), collection.name(), "collection", options, indexes);
+            return;
+        }
+        if (mixedSeries.contains(collection.namespace())) {
+            TimeSeries.allowMixedTypes(options);
+        }
+        List<BsonDocument> visible =
+                indexes.stream().map(new TimeSeries(collection)::index).toList();
+        writeMetadata(collection.db(), collection.visibleName(), "timeseries", options, visible);
+    }
+
+    private void writeMetadata(String db, String name, String type, BsonDocument options, List<BsonDocument> indexes)
+            throws IOException {
+        files.writeMetadata(
+                db, name, Fields.of("options", options, "indexes", indexes, "collectionName", name, "type", type));
     }
 
     private Failure cannotWrite(String what, IOException cause) {
         return new Failure("cannot write " + what + " into " + folder + ": " + cause, cause);
+    }
+
+    /** What one piece has added to its collection's file. */
+    private final class Appender {
+        private final CollectionAt collection;
+        private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+        private long documents;
+
+        Appender(CollectionAt collection) {
+            this.collection = collection;
+        }
+
+        void continueWith(Cursor<Folded> cursor) {
+            for (long passed = 0; passed < documents; passed++) {
+                cursor.next();
+            }
+            while (cursor.hasNext()) {
+                byte[] document = cursor.next().bytes();
+                buffer.writeBytes(document);
+                documents++;
+                if (collection.isTimeSeries() && TimeSeries.mixesTypes(document)) {
+                    mixedSeries.add(collection.namespace());
+                }
+                if (buffer.size() >= BUFFER_BYTES) {
+                    flush();
+                }
+            }
+            flush();
+            if (InsertionOrder.isLostIn(cursor)) {
+                unordered.add(collection.namespace());
+            }
+        }
+
+        /** A collection's pieces take turns, each with whole documents. */
+        private void flush() {
+            Path file = files.documents(collection.db(), collection.name());
+            Lock turn = APPENDING.get(file);
+            turn.lock();
+            try (OutputStream out = Files.newOutputStream(file, StandardOpenOption.APPEND)) {
+                buffer.writeTo(out);
+            } catch (IOException e) {
+                throw cannotWrite(collection.namespace(), e);
+            } finally {
+                turn.unlock();
+            }
+            onBytes.accept(buffer.size());
+            buffer.reset();
+        }
     }
 }

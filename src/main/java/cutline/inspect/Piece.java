@@ -31,15 +31,19 @@ record Piece(ClusterAt cluster, CollectionAt collection, Part part, KeyRange ran
     static long sum(ClusterAt cluster, List<CollectionAt> collections, ToLongFunction<Piece> work) {
         Map<Boolean, List<CollectionAt>> large = collections.stream()
                 .collect(Collectors.partitioningBy(collection -> cluster.hasLargeDocuments(collection.parts())));
-        return sum(AT_ONCE, cluster, requireNonNull(large.get(false)), work)
-                + sum(LARGE_AT_ONCE, cluster, requireNonNull(large.get(true)), work);
+        // All are cut first, while the view is new.
+        List<Piece> usual = cut(cluster, requireNonNull(large.get(false)));
+        List<Piece> heavy = cut(cluster, requireNonNull(large.get(true)));
+        return sum(AT_ONCE, usual, work) + sum(LARGE_AT_ONCE, heavy, work);
     }
 
-    private static long sum(
-            int threads, ClusterAt cluster, List<CollectionAt> collections, ToLongFunction<Piece> work) {
-        List<Piece> pieces = Parallel.map(AT_ONCE, collections, collection -> cut(cluster, collection)).stream()
+    private static List<Piece> cut(ClusterAt cluster, List<CollectionAt> collections) {
+        return Parallel.map(AT_ONCE, collections, collection -> cut(cluster, collection)).stream()
                 .flatMap(List::stream)
                 .toList();
+    }
+
+    private static long sum(int threads, List<Piece> pieces, ToLongFunction<Piece> work) {
         return Parallel.map(threads, pieces, work::applyAsLong).stream()
                 .mapToLong(Long::longValue)
                 .sum();

@@ -1,24 +1,66 @@
 package cutline.inspect;
 
+import cutline.bson.Field;
+import cutline.bson.Fields;
+import cutline.bson.RawDocument;
+import cutline.bson.SortKey;
 import cutline.past.CollectionAt;
+import java.util.Iterator;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.bson.BsonDocument;
+import org.bson.BsonString;
 
-/** A time series' options and indexes in the terms of its measurements, worked out from those of its buckets. */
+/** A time series' indexes in the terms of its measurements, worked out from those of its buckets. */
 record TimeSeries(CollectionAt buckets) {
     private static final String META = "meta";
 
-    BsonDocument options() {
-        BsonDocument options = buckets.options().clone();
-        options.remove("validator");
-        options.remove("clusteredIndex");
-        return options;
+    private static final Pattern MIXED_SETTING = Pattern.compile("(?<=timeseriesBucketsMayHaveMixedSchemaData=)\\w+");
+
+    /** {@code collMod} hides only the index of the buckets, and not the definition that it keeps of the user's. */
+    BsonDocument index(BsonDocument spec) {
+        if (!spec.isDocument("originalSpec")) {
+            return translated(spec);
+        }
+        BsonDocument original = spec.getDocument("originalSpec").clone();
+        original.compute("hidden", (flag, _) -> spec.get(flag));
+        return original;
     }
 
-    List<BsonDocument> indexes() {
-        return buckets.indexes().stream()
-                .map(spec -> spec.isDocument("originalSpec") ? spec.getDocument("originalSpec") : translated(spec))
-                .toList();
+    /** Whether a bucket has two types in one field, as old servers wrote them. Its bounds then differ in type. */
+    static boolean mixesTypes(byte[] bucket) {
+        RawDocument control = RawDocument.of(bucket).require("control").document();
+        return differInType(control.require("min"), control.require("max"));
+    }
+
+    /** Edits {@code options}. The server keeps this permission among the table's settings, and logs no change to it. */
+    static void allowMixedTypes(BsonDocument options) {
+        BsonDocument settings = options;
+        for (String level : List.of("storageEngine", "wiredTiger")) {
+            settings = settings.computeIfAbsent(level, _ -> new BsonDocument()).asDocument();
+        }
+        String config = settings.getString("configString", new BsonString("")).getValue();
+        Matcher setting = MIXED_SETTING.matcher(config);
+        settings.putAll(Fields.of(
+                "configString",
+                setting.find()
+                        ? setting.replaceFirst("true")
+                        : (config.isEmpty() ? "" : config + ",")
+                                + "app_metadata=(timeseriesBucketsMayHaveMixedSchemaData=true)"));
+    }
+
+    private static boolean differInType(Field min, Field max) {
+        if (min.type().isContainer() && min.type() == max.type()) {
+            Iterator<Field> highs = max.document().iterator();
+            for (Field low : min.document()) {
+                if (!highs.hasNext() || differInType(low, highs.next())) {
+                    return true;
+                }
+            }
+            return highs.hasNext();
+        }
+        return SortKey.of(min)[0] != SortKey.of(max)[0]; // A key starts with its type's rank.
     }
 
     /** A measurement field is indexed by its bucket's minimum and maximum, which collapse into one field again. */

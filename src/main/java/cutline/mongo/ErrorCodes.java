@@ -2,6 +2,7 @@ package cutline.mongo;
 
 /** The server's error codes that Cutline acts on by name. */
 public final class ErrorCodes {
+    public static final int BAD_VALUE = 2;
     public static final int UNAUTHORIZED = 13;
     public static final int NAMESPACE_NOT_FOUND = 26;
     public static final int INDEX_NOT_FOUND = 27;

@@ -23,9 +23,11 @@ public final class Namespaces {
             "system.sharding_ddl_coordinators");
 
     /** The server's own working collections, not all of which carry the {@code temp} option. */
-    private static final Pattern TEMPORARY = Pattern.compile("system\\.(buckets\\.)?resharding\\..*"
-            + "|(system\\.buckets\\.)?tmp\\.agg_out\\..*"
-            + "|tmp\\w{5}\\.(renameCollection|convertToCapped\\..*)");
+    private static final Pattern TEMPORARY = Pattern.compile(
+            "system\\.(buckets\\.)?resharding\\..*"
+                    + "|(system\\.buckets\\.)?tmp\\.agg_out\\..*"
+                    + "|tmp\\w{5}\\.(renameCollection|convertToCapped\\..*)",
+            Pattern.DOTALL);
 
     private Namespaces() {}
 

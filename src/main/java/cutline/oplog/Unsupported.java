@@ -1,7 +1,11 @@
 package cutline.oplog;
 
 import cutline.base.Failure;
+import cutline.base.Lossless;
+import cutline.bson.Fields;
+import cutline.bson.RawDocument;
 import cutline.fold.CatalogEntry;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -11,11 +15,13 @@ import org.bson.BsonDocument;
 public final class Unsupported {
     /** Beside the server's and Cutline's own, those of mongorestore and of Percona's backup tool. */
     private static final Pattern ADMIN_BOOKKEEPING =
-            Pattern.compile("system\\.(?!js$).*|cutline\\..*|temp(users|roles)|pbm[A-Z].*");
+            Pattern.compile("system\\.(?!js$).*|cutline\\..*|temp(users|roles)|pbm[A-Z].*", Pattern.DOTALL);
 
-    private static final Pattern CONFIG_FAMILIES = Pattern.compile("(system|cache|shard|csrs)\\..*"
-            + "|(local|migration|tenantMigration|movePrimary|rangeDeletions|sampledQueries|maxKey|query|shard[A-Z]).*"
-            + "|.*_(coordinators?|critical_sections)");
+    private static final Pattern CONFIG_FAMILIES = Pattern.compile(
+            "(system|cache|shard|csrs)\\..*"
+                    + "|(local|migration|tenantMigration|movePrimary|rangeDeletions|sampledQueries|maxKey|query|shard[A-Z]).*"
+                    + "|.*_(coordinators?|critical_sections)",
+            Pattern.DOTALL);
 
     /** With the families above, what the tested releases make in {@code config}, or older ones left there. */
     private static final Set<String> CONFIG_TABLES = Set.of(
@@ -45,9 +51,16 @@ public final class Unsupported {
     private Unsupported() {}
 
     /** Throws {@link Failure} unless this result of {@code $listCatalog} is restorable, or is nobody's data. */
-    public static void refuse(BsonDocument listed) {
+    public static void refuse(BsonDocument raw) {
+        BsonDocument listed = RawDocument.of(raw).decode();
         String db = listed.getString("db").getValue();
         String name = listed.getString("name").getValue();
+        if (!Lossless.isUtf8(db)) {
+            throw refusal(
+                    db + "." + name,
+                    "its database's name is not valid UTF-8, so no driver can address it",
+                    "Rename it");
+        }
         if (isMisplaced(db, name)) {
             throw refusal(
                     db + "." + name,
@@ -55,7 +68,7 @@ public final class Unsupported {
                     "Move it to another database");
         }
         if (CatalogEntry.isCollection(listed) && Namespaces.isBackedUp(db, name)) {
-            refuse(CatalogEntry.fromListCatalog(listed));
+            refuse(CatalogEntry.fromListCatalog(raw));
         }
     }
 
@@ -71,9 +84,15 @@ public final class Unsupported {
         if (entry.options().containsKey("encryptedFields")) {
             return Optional.of("it uses Queryable Encryption");
         }
-        if (!entry.options().containsKey("clusteredIndex")
-                && entry.indexes().stream().map(CatalogEntry::indexName).noneMatch(CatalogEntry.ID_INDEX::equals)) {
+        if (CatalogEntry.lacksIdIndex(entry.options(), entry.indexes())) {
             return Optional.of("it has no _id index");
+        }
+        if (entry.isCapped() && !Fields.flag(entry.options(), "size", false)) {
+            return Optional.of("it is capped and has no size, which no server would create again");
+        }
+        BsonDocument series = entry.options().getDocument("timeseries", new BsonDocument());
+        if (series.containsKey("metaField") && Objects.equals(series.get("metaField"), series.get("timeField"))) {
+            return Optional.of("its metaField is its timeField, and no server would build its index again");
         }
         return hasReservedName(entry) ? Optional.of("the server reserves its name") : Optional.empty();
     }
@@ -96,7 +115,7 @@ public final class Unsupported {
                 && !series;
     }
 
-    private static Failure refusal(String namespace, String reason, String advice) {
+    public static Failure refusal(String namespace, String reason, String advice) {
         return new Failure(
                 "cannot back up " + namespace + ": " + reason + ". " + advice + " or drop it, then back up again");
     }

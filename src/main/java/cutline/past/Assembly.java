@@ -1,6 +1,5 @@
 package cutline.past;
 
-import cutline.base.Failure;
 import cutline.bson.RawDocument;
 import cutline.fold.CatalogEntry;
 import cutline.past.CollectionAt.Chunk;
@@ -36,7 +35,8 @@ record Assembly(Routing routing, Function<String, GroupCatalog> catalogs, Consum
         }
         BsonDocument options = entries.getFirst().options().clone();
         options.remove("temp");
-        return new CollectionAt(named.db(), named.name(), options, commonIndexes(entries), sharding, parts);
+        SharedIndexes indexes = SharedIndexes.of(entries);
+        return new CollectionAt(named.db(), named.name(), options, indexes.specs(), indexes.uneven(), sharding, parts);
     }
 
     private static List<String> owners(List<Chunk> chunks, @Nullable Sharding sharding, List<BsonValue> ids) {
@@ -62,18 +62,8 @@ record Assembly(Routing routing, Function<String, GroupCatalog> catalogs, Consum
         GroupCatalog catalog = catalogs.apply(shard);
         return catalog.entry(named.uuid())
                 .or(() -> catalog.entry(named.namespace()).filter(_ -> onOneShard))
-                .orElseThrow(() -> new Failure("shard " + shard + " owned part of " + named.namespace()
+                .orElseThrow(() -> new CatalogConflict("shard " + shard + " owned part of " + named.namespace()
                         + " at that time, but had no collection with its UUID " + named.uuid()));
-    }
-
-    /** Shards finish a build one by one, and a unique index may fail on the last of them. */
-    private static List<BsonDocument> commonIndexes(List<CatalogEntry> entries) {
-        return entries.getFirst().indexes().stream()
-                .filter(spec -> entries.stream()
-                        .allMatch(entry -> entry.indexes().stream()
-                                .map(CatalogEntry::indexName)
-                                .anyMatch(CatalogEntry.indexName(spec)::equals)))
-                .toList();
     }
 
     /** The config group lists an unsharded collection once it has been moved or unsharded. */

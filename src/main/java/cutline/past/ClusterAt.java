@@ -18,6 +18,7 @@ import cutline.run.KeyRange;
 import cutline.run.RunReader;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
@@ -125,8 +126,24 @@ public final class ClusterAt {
 
     /** In order of namespace. A time series is here as its buckets collection. */
     public List<CollectionAt> collections() {
+        return collections((_, _) -> true);
+    }
+
+    /** Those that {@code wanted} accepts by database and name. What is wrong with any other is no obstacle. */
+    public List<CollectionAt> collections(BiPredicate<String, String> wanted) {
+        return describe(wanted).stream()
+                .filter(collection -> wanted.test(collection.db(), collection.name()))
+                .toList();
+    }
+
+    /** Without those that the groups contradict each other about, such as one that was dropped on one shard alone. */
+    public List<CollectionAt> soundCollections() {
+        return describe((_, _) -> false);
+    }
+
+    private List<CollectionAt> describe(BiPredicate<String, String> required) {
         return outline == null
-                ? listing.collections()
+                ? listing.collections(required)
                 : outline.collections().stream()
                         .map(entry -> entry.expand(groups.routing()))
                         .toList();

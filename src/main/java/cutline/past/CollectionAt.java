@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param name for a time series, the name of its buckets collection
  * @param options as {@code listCollections} shows them for {@code name}
  * @param indexes those that every part had finished, {@code _id_} included; a clustered index is an option instead
+ * @param unevenIndexes names of those that the parts did not agree on, which are left out or in their weakest form
  * @param sharding null unless it has a shard key
  * @param parts the groups that own its documents; exactly one if it has no shard key, not always the primary shard
  */
@@ -25,6 +26,7 @@ public record CollectionAt(
         String name,
         BsonDocument options,
         List<BsonDocument> indexes,
+        List<String> unevenIndexes,
         @Nullable Sharding sharding,
         List<Part> parts) {
 

@@ -1,5 +1,9 @@
 package cutline.past;
 
+import cutline.bson.Fields;
+import cutline.bson.RawDocument;
+import cutline.fold.Folded;
+import cutline.fold.Position;
 import cutline.oplog.Namespaces;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,14 +17,14 @@ import org.bson.BsonDocument;
 import org.bson.BsonString;
 
 /**
- * The drops and renames that one primary shard was in the middle of. They change the groups one after another, so once
+ * The drops, renames and creations that one primary shard was in the middle of. They change the groups one after another, so once
  * one has passed its point of no return it is shown as finished, and until then as not begun.
  */
 final class DdlInFlight {
     /** Before these phases a rename has changed nothing, and after them everything. Both names are locked meanwhile. */
     private static final Set<String> RENAMING = Set.of("blockCRUDAndRename", "renameMetadata");
 
-    private final Set<UUID> dropping = new HashSet<>();
+    private final Set<UUID> incomplete = new HashSet<>();
     private final Map<String, String> renamedTo = new HashMap<>();
     private final Map<String, UUID> heirs = new HashMap<>();
     private final Map<String, String> dataShards = new HashMap<>();
@@ -28,8 +32,9 @@ final class DdlInFlight {
     private final Map<String, String> commands = new HashMap<>();
 
     DdlInFlight(GroupCatalog primary) {
-        for (BsonDocument coordinator :
-                primary.scan("config.system.sharding_ddl_coordinators").toList()) {
+        for (Folded stored :
+                primary.documents("config.system.sharding_ddl_coordinators").toList()) {
+            BsonDocument coordinator = RawDocument.of(stored.bytes()).decode();
             BsonDocument id = coordinator.getDocument("_id");
             String operation = id.getString("operationType").getValue(); // Such as dropCollection_V2.
             String namespace = id.getString("namespace").getValue();
@@ -40,13 +45,15 @@ final class DdlInFlight {
                 commands.put(coordinator.getString("to").getValue(), command);
             }
             if (operation.startsWith("dropCollection") && coordinator.isDocument("collInfo")) {
-                dropping.add(Routing.uuid(coordinator.getDocument("collInfo")));
+                incomplete.add(Routing.uuid(coordinator.getDocument("collInfo")));
             } else if (operation.startsWith("dropDatabase") && phase.equals("drop")) {
                 droppedDatabases.put(namespace, coordinator);
             } else if (operation.startsWith("renameCollection") && RENAMING.contains(phase)) {
                 addRename(namespace, coordinator.getString("to").getValue(), primary);
             } else if (operation.startsWith("convertToCapped") && coordinator.isString("dataShard")) {
                 dataShards.put(namespace, coordinator.getString("dataShard").getValue());
+            } else if (operation.startsWith("createCollection") && !Fields.flag(coordinator, "unsplittable", false)) {
+                addCreation(namespace, stored.position(), primary);
             }
         }
     }
@@ -59,9 +66,9 @@ final class DdlInFlight {
                 .findFirst();
     }
 
-    /** Whether a local collection that the config group does not list is the remains of a sharded one. */
-    boolean isRemnant(UUID collection) {
-        return dropping.contains(collection);
+    /** Whether a local collection that the config group does not list is the remains or the start of a sharded one. */
+    boolean isIncomplete(UUID collection) {
+        return incomplete.contains(collection);
     }
 
     /** Whether the collection is losing its name to another. */
@@ -92,6 +99,14 @@ final class DdlInFlight {
         }
         BsonDocument version = database.getDocument("version");
         return Routing.uuid(coordinator.getDocument("databaseVersion", version)).equals(Routing.uuid(version));
+    }
+
+    /** {@code shardCollection} first makes an unsharded collection if there is none. One that a client has written to stays. */
+    private void addCreation(String namespace, Position begun, GroupCatalog primary) {
+        primary.entry(namespace)
+                .or(() -> primary.entry(namespace.replaceFirst("\\.", "." + Namespaces.BUCKETS_PREFIX)))
+                .filter(entry -> primary.isCreatedAfter(entry, begun) && primary.isEmpty(entry))
+                .ifPresent(entry -> incomplete.add(entry.uuid()));
     }
 
     /** The primary shard holds the source under one name or the other. Across databases, the UUID changes with it. */

@@ -2,6 +2,8 @@ package cutline.past;
 
 import cutline.bson.RawDocument;
 import cutline.fold.CatalogEntry;
+import cutline.fold.Folded;
+import cutline.fold.Position;
 import cutline.run.Cursor;
 import cutline.run.KeyRange;
 import java.util.Collection;
@@ -36,9 +38,25 @@ final class GroupCatalog {
 
     /** Empty if there is no such collection. */
     Cursor<BsonDocument> scan(String namespace) {
+        return documents(namespace).map(folded -> RawDocument.of(folded.bytes()).decode());
+    }
+
+    /** Whether the log has the collection's creation, and has it after {@code insert}. */
+    boolean isCreatedAfter(CatalogEntry entry, Position insert) {
+        return group.lookup(List.of(entry.key())).toList().stream()
+                .map(Folded::position)
+                .anyMatch(created -> created.isLogged() && created.compareTo(insert) > 0);
+    }
+
+    boolean isEmpty(CatalogEntry entry) {
+        try (Cursor<Folded> documents = documents(entry.namespace())) {
+            return !documents.hasNext();
+        }
+    }
+
+    Cursor<Folded> documents(String namespace) {
         return entry(namespace)
                 .map(entry -> group.documents(KeyRange.of(entry.uuid())))
-                .orElseGet(() -> Cursor.of(List.of()))
-                .map(folded -> RawDocument.of(folded.bytes()).decode());
+                .orElseGet(() -> Cursor.of(List.of()));
     }
 }

@@ -95,7 +95,7 @@ final class Home {
     private void addLocal(Collection<CatalogEntry> entries) {
         for (CatalogEntry entry : entries) {
             boolean temporary = entry.isTemporary() && !inFlight.isRenamed(entry.uuid());
-            if (!temporary && !inFlight.isRemnant(entry.uuid())) {
+            if (!temporary && !inFlight.isIncomplete(entry.uuid())) {
                 add(entry.namespace(), entry.uuid(), null);
             }
         }

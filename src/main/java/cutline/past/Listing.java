@@ -2,9 +2,11 @@ package cutline.past;
 
 import cutline.base.Parallel;
 import cutline.oplog.Namespaces;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import org.bson.BsonValue;
 
 /** Finds the databases, collections and views that users saw, from the catalogs of the databases' primary shards. */
@@ -19,16 +21,26 @@ record Listing(GroupsAt groups) {
                 .toList();
     }
 
-    List<CollectionAt> collections() {
+    /** A collection that the groups contradict each other about is a failure if it is {@code required}, and otherwise left out. */
+    List<CollectionAt> collections(BiPredicate<String, String> required) {
         // Listing the databases reads every catalog.
         Assembly assembly = new Assembly(groups.routing(), groups::catalog, _ -> {});
-        return databases().stream()
-                .map(DatabaseAt::primaryShard)
-                .distinct()
-                .map(groups::home)
-                .flatMap(home -> home.collections().stream().map(named -> assembly.describe(named, home, List.of())))
-                .sorted(Comparator.comparing(CollectionAt::namespace))
-                .toList();
+        List<CollectionAt> collections = new ArrayList<>();
+        for (String shard :
+                databases().stream().map(DatabaseAt::primaryShard).distinct().toList()) {
+            Home home = groups.home(shard);
+            for (Home.Named named : home.collections()) {
+                try {
+                    collections.add(assembly.describe(named, home, List.of()));
+                } catch (CatalogConflict conflict) {
+                    if (required.test(named.db(), named.name())) {
+                        throw conflict;
+                    }
+                }
+            }
+        }
+        collections.sort(Comparator.comparing(CollectionAt::namespace));
+        return collections;
     }
 
     Optional<CollectionAt> collectionHolding(String db, String name, List<BsonValue> ids) {

@@ -6,12 +6,13 @@ import cutline.past.CollectionAt.Chunk;
 import cutline.past.CollectionAt.Part;
 import cutline.past.CollectionAt.Sharding;
 import java.util.List;
+import java.util.Objects;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What it takes every group's catalog to find out about one time. A reader that is given it needs only the leading group,
- * for the chunks, and the groups whose documents it wants.
+ * for the chunks, and the groups whose documents it wants. It holds only {@link ClusterAt#soundCollections}.
  */
 public record Outline(
         ClusterTime time, List<Group> groups, List<DatabaseAt> databases, List<Entry> collections, List<ViewAt> views) {
@@ -25,6 +26,7 @@ public record Outline(
             String name,
             BsonDocument options,
             List<BsonDocument> indexes,
+            @Nullable List<String> unevenIndexes,
             @Nullable BsonDocument config,
             Part first) {
         static Entry of(CollectionAt collection) {
@@ -34,13 +36,15 @@ public record Outline(
                     collection.name(),
                     collection.options(),
                     collection.indexes(),
+                    collection.unevenIndexes(),
                     sharding == null ? null : sharding.config(),
                     collection.parts().getFirst());
         }
 
         CollectionAt expand(Routing routing) {
+            List<String> uneven = Objects.requireNonNullElse(unevenIndexes, List.of());
             if (config == null) {
-                return new CollectionAt(db, name, options, indexes, null, List.of(first));
+                return new CollectionAt(db, name, options, indexes, uneven, null, List.of(first));
             }
             Sharding sharding = new Sharding(config, routing.chunks(config), routing.zones(config));
             List<Part> parts = sharding.chunks().stream()
@@ -48,7 +52,7 @@ public record Outline(
                     .distinct()
                     .map(shard -> new Part(shard, first.uuid()))
                     .toList();
-            return new CollectionAt(db, name, options, indexes, sharding, parts);
+            return new CollectionAt(db, name, options, indexes, uneven, sharding, parts);
         }
     }
 
@@ -57,7 +61,7 @@ public record Outline(
                 cluster.time(),
                 cluster.groups(),
                 cluster.databases(),
-                cluster.collections().stream().map(Entry::of).toList(),
+                cluster.soundCollections().stream().map(Entry::of).toList(),
                 cluster.views());
     }
 }

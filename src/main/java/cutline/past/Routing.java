@@ -3,7 +3,6 @@ package cutline.past;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
-import cutline.base.Failure;
 import cutline.base.Lossless;
 import cutline.bson.ShardKey;
 import cutline.past.CollectionAt.Chunk;
@@ -76,7 +75,8 @@ final class Routing {
                                         next, key.ofBound(chunk.getValue().max())))
                                 .orElse(true));
         if (!whole) {
-            throw new Failure("config.chunks does not cover " + id(collection) + " at that time; try another time");
+            throw new CatalogConflict(
+                    "config.chunks does not cover " + id(collection) + " at that time; try another time");
         }
         return List.copyOf(sorted.values());
     }

@@ -25,7 +25,12 @@ import org.junit.jupiter.api.Test;
 
 class GroupAtTest {
     private static final byte[] EMPTY_DOCUMENT = {5, 0, 0, 0, 0};
-    private static final CatalogEntry ENTRY = new CatalogEntry("db", "c", collection(0), new BsonDocument(), List.of());
+    private static final CatalogEntry ENTRY = new CatalogEntry(
+            "db",
+            "c",
+            collection(0),
+            new BsonDocument(),
+            List.of(BsonDocument.parse("{v: 2, key: {_id: 1}, name: '_id_'}")));
 
     private final MemoryStore store = new MemoryStore();
     private final RunRef base = put(

@@ -11,6 +11,7 @@ import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonString;
 import org.bson.BsonTimestamp;
+import org.bson.BsonValue;
 import org.bson.RawBsonDocument;
 
 /** Reads with one read concern, and hands over each document as the bytes that the server sent. */
@@ -27,7 +28,7 @@ record Reader(MongoClient client, BsonDocument readConcern) {
 
     List<BsonDocument> all(String database, String command) {
         List<BsonDocument> documents = new ArrayList<>();
-        read(database, BsonDocument.parse(command), documents::add);
+        read(database, BsonDocument.parse(command), document -> documents.add(Verbatim.read(document)));
         return documents;
     }
 
@@ -46,15 +47,15 @@ record Reader(MongoClient client, BsonDocument readConcern) {
             BsonDocument request = command.append("readConcern", readConcern);
             String batch = "firstBatch";
             while (true) {
-                BsonDocument cursor = database.runCommand(session, request, RawBsonDocument.class)
+                BsonDocument cursor = database.runCommand(session, Verbatim.write(request), RawBsonDocument.class)
                         .getDocument("cursor");
                 cursor.getArray(batch).forEach(document -> each.accept((RawBsonDocument) document));
                 if (cursor.getInt64("id").getValue() == 0) {
                     return;
                 }
-                String collection = cursor.getString("ns").getValue().substring(databaseName.length() + 1);
-                request =
-                        new BsonDocument("getMore", cursor.get("id")).append("collection", new BsonString(collection));
+                BsonValue subject = command.values().iterator().next();
+                BsonValue collection = subject.isString() ? subject : new BsonString("$cmd." + command.getFirstKey());
+                request = new BsonDocument("getMore", cursor.get("id")).append("collection", collection);
                 batch = "nextBatch";
             }
         }

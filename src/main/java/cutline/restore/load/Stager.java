@@ -5,6 +5,7 @@ import com.google.common.collect.ImmutableSetMultimap;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
 import cutline.bson.ShardKey;
+import cutline.fold.CatalogEntry;
 import cutline.mongo.Creatable;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Release;
@@ -17,9 +18,12 @@ import cutline.restore.plan.Name;
 import cutline.restore.plan.Planned;
 import cutline.restore.target.Assignment;
 import cutline.restore.target.Balancing;
+import cutline.restore.target.Catalog;
+import cutline.restore.target.Creation;
 import cutline.restore.target.Endpoint;
 import cutline.restore.target.Furnishing;
 import cutline.restore.target.Hosts;
+import cutline.restore.target.Indexes;
 import cutline.restore.target.Rejected;
 import cutline.restore.target.Zones;
 import java.util.Arrays;
@@ -27,16 +31,23 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Supplier;
 import org.bson.BsonDocument;
+import org.bson.BsonInt32;
 
 /** Creates empty staging collections, with each range on the shard that will fill it and migrations forbidden. */
 final class Stager {
     /** The largest cap there is. A time just before an eviction holds more than the real cap allows. */
     private static final long NO_CAP = 1L << 50;
 
+    private static final BsonInt32 OLD_VERSION = new BsonInt32(1);
+    private static final BsonDocument OLD_ID_INDEX =
+            Fields.of("v", OLD_VERSION, "key", Fields.of("_id", 1), "name", CatalogEntry.ID_INDEX);
+
     private final Assignment job;
     private final Hosts hosts;
+    private final Creation creation;
     private final Zones zones;
     private final Balancing balancing;
     private final String prefix;
@@ -46,6 +57,7 @@ final class Stager {
     Stager(Assignment job, String task) {
         this.job = job;
         this.hosts = job.hosts();
+        this.creation = new Creation(hosts);
         this.zones = new Zones(hosts);
         this.balancing = new Balancing(hosts);
         this.prefix = Name.stagingPrefix(job.operation());
@@ -74,19 +86,19 @@ final class Stager {
 
     private void stage(Planned collection) {
         Name staging = collection.staging(job.operation());
-        BsonDocument create = Fields.of("create", staging.visible().collection());
-        create.putAll(options(collection.source()));
+        BsonDocument options = options(collection.source());
+        BsonDocument stored = collection.source().options();
         if (collection.source().isCapped() && !collection.source().keepsInsertionOrder()) {
-            createClusteredCapped(staging, create);
+            createClusteredCapped(staging, options);
             return;
         }
         if (!collection.isSharded()) {
-            create(staging, create);
+            creation.create(staging.visible(), options, stored);
             return;
         }
         StagingKey key = new StagingKey(collection.source());
         if (hosts.config("collections", Fields.of("_id", staging)).isEmpty()) {
-            create(staging, create);
+            creation.create(staging.visible(), options, stored);
             shard(collection, staging, key);
         }
         zones.clear(staging, () -> true);
@@ -96,18 +108,11 @@ final class Stager {
         balancing.pin(staging);
     }
 
-    private void create(Name staging, BsonDocument create) {
-        // The cluster keeps no record of a new unsharded collection, so there is nothing for a router to coordinate.
-        Endpoint endpoint = staging.holdsBuckets() ? hosts.router() : hosts.homeOf(staging.db());
-        Rejected.unless(() -> endpoint.change(staging.db(), create), ErrorCodes.NAMESPACE_EXISTS);
-    }
-
     /** Only a conversion makes these. That is done under another name, so that a late one cannot replace a filled copy. */
-    private void createClusteredCapped(Name staging, BsonDocument create) {
+    private void createClusteredCapped(Name staging, BsonDocument options) {
         Name mould = new Name(staging.db(), staging.collection() + ".mould");
-        create.keySet().removeAll(List.of("capped", "size"));
-        create.putAll(Fields.of("create", mould.collection()));
-        create(mould, create);
+        options.keySet().removeAll(List.of("capped", "size"));
+        creation.create(mould, options, options);
         Endpoint router = hosts.router();
         Endpoint home = hosts.homeOf(mould.db());
         Endpoint converter = Release.of(home.server()).convertsToCappedByRouter() ? router : home;
@@ -125,6 +130,9 @@ final class Stager {
 
     /** Zones that cover every value give exactly those ranges on those shards, and no migration runs. */
     private void shard(Planned collection, Name staging, StagingKey key) {
+        if (staging.holdsBuckets()) {
+            dropDefaultIndex(collection, staging);
+        }
         key.index(prefix)
                 .ifPresent(index -> hosts.homeOf(staging.db())
                         .change(
@@ -138,6 +146,15 @@ final class Stager {
                             .toList());
         }
         hosts.router().change(Server.ADMIN, key.shardCollection(staging));
+    }
+
+    /** The server gives a new time series an index, which may stand in the way of the source's own on the same fields. */
+    private void dropDefaultIndex(Planned collection, Name staging) {
+        Endpoint home = hosts.homeOf(staging.db());
+        UUID uuid = Catalog.read(home, staging.db()::equals).collections().get(staging);
+        if (uuid != null) {
+            new Indexes(home, staging, uuid).dropOthers(Indexes.stagingSpecsOf(collection.source()));
+        }
     }
 
     /** The slow way, for a key that zones cannot lay out: each empty range is split off and moved. */
@@ -183,6 +200,10 @@ final class Stager {
     private BsonDocument options(CollectionAt source) {
         BsonDocument options = Creatable.options(source.options(), release.get());
         options.remove("expireAfterSeconds");
+        source.indexes().stream()
+                .filter(spec ->
+                        CatalogEntry.indexName(spec).equals(CatalogEntry.ID_INDEX) && OLD_VERSION.equals(spec.get("v")))
+                .forEach(_ -> options.put("idIndex", OLD_ID_INDEX));
         if (source.isCapped()) {
             options.remove("max");
             options.putAll(Fields.of("size", NO_CAP));

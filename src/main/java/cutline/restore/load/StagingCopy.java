@@ -6,6 +6,8 @@ import cutline.base.Failure;
 import cutline.base.Refused;
 import cutline.bson.Fields;
 import cutline.bson.Fingerprint;
+import cutline.bson.Ids;
+import cutline.bson.RawDocument;
 import cutline.fold.Definitions;
 import cutline.mongo.ErrorCodes;
 import cutline.past.ClusterAt;
@@ -33,7 +35,6 @@ import java.util.Set;
 import java.util.UUID;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
-import org.bson.BsonValue;
 import org.bson.RawBsonDocument;
 
 /**
@@ -171,10 +172,10 @@ record StagingCopy(Assignment job, String shard, Endpoint group, Planned planned
 
     /** A duplicate is usually an earlier try's work, but two shards may each have had a document with one id. */
     private void requireSame(List<RawBsonDocument> refused) {
-        List<BsonValue> ids =
-                refused.stream().map(document -> document.get("_id")).toList();
+        List<byte[]> documents =
+                Lists.transform(refused, document -> RawDocument.of(document).copy());
         Set<ByteBuffer> held = new HashSet<>();
-        BsonDocument find = command("find").append("filter", Fields.of("_id", Fields.of("$in", ids)));
+        BsonDocument find = command("find").append("filter", Fields.of("_id", Ids.among(documents)));
         group.scan(name().db(), find, document -> held.add(ByteBuffer.wrap(document)));
         for (RawBsonDocument document : refused) {
             if (!held.contains(document.getByteBuffer().asNIO())) {

@@ -12,12 +12,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.bson.BsonDocument;
+import org.bson.BsonString;
 import org.bson.BsonValue;
 
 /** How to give a staging collection the shard key of {@code source}. */
 record StagingKey(CollectionAt source) {
     private static final String BUCKET_TIME = "control.min.";
     private static final String BUCKET_META = "meta";
+    private static final BsonString HASHED = new BsonString("hashed");
     private static final BsonDocument SIMPLE = Fields.of("locale", "simple");
 
     /** The server refuses zone ranges over a time series' time. */
@@ -84,6 +86,8 @@ record StagingKey(CollectionAt source) {
                         .toList()
                         .equals(wanted)
                 && fields.stream().limit(wanted.size()).map(Map.Entry::getValue).allMatch(StagingKey::isAscending)
+                // A geo, text or wildcard field leaves documents out of the index.
+                && fields.stream().allMatch(StagingKey::indexesEveryDocument)
                 && !Fields.flag(spec, "sparse", false)
                 && !Fields.flag(spec, "hidden", false)
                 && !spec.containsKey("partialFilterExpression")
@@ -91,7 +95,12 @@ record StagingKey(CollectionAt source) {
     }
 
     private static boolean isAscending(BsonValue direction) {
-        return direction.isNumber() && direction.asNumber().intValue() == 1;
+        return direction.isNumber() && direction.asNumber().doubleValue() == 1;
+    }
+
+    private static boolean indexesEveryDocument(Map.Entry<String, BsonValue> field) {
+        return !field.getKey().endsWith("$**")
+                && (field.getValue().isNumber() || field.getValue().equals(HASHED));
     }
 
     /** A time series is sharded by the fields of its measurements, not those of its buckets. */

@@ -36,7 +36,8 @@ public record Blueprint(
         Map<Name, Planned> collections = new TreeMap<>();
         Map<Name, CollectionAt> scripts = new TreeMap<>();
         Map<Name, ViewAt> views = new TreeMap<>();
-        for (CollectionAt collection : past.collections()) {
+        for (CollectionAt collection :
+                past.collections((db, name) -> scope.place(new Name(db, name)).isPresent())) {
             scope.place(new Name(collection.db(), collection.name())).ifPresent(name -> {
                 primaries.put(name.db(), placement.targetOf(sourcePrimaries.getOrDefault(collection.db(), "")));
                 if (name.collection().equals(SCRIPTS)) {

@@ -11,6 +11,7 @@ import cutline.restore.plan.Name;
 import cutline.restore.plan.Planned;
 import cutline.restore.target.Assignment;
 import cutline.restore.target.Catalog;
+import cutline.restore.target.Creation;
 import cutline.restore.target.Endpoint;
 import cutline.restore.target.Expiry;
 import cutline.restore.target.Furnishing;
@@ -88,11 +89,9 @@ final class CatalogRehearsal {
             new Furnishing(job).createDatabases();
         }
         Name scratch = real.staging(job.operation(), UUID.randomUUID());
-        BsonDocument create = Fields.of("create", scratch.collection());
-        create.putAll(options);
         Endpoint server = options.containsKey("timeseries") ? hosts.router() : hosts.homeOf(real.db());
         try {
-            Rejected.unless(() -> server.change(real.db(), create), ErrorCodes.NAMESPACE_EXISTS);
+            new Creation(hosts).create(scratch, options, options);
             then.accept(scratch);
         } catch (Rejected rejected) {
             throw new Refused(real + " cannot be defined as it was, for in a trial " + rejected.getMessage());

@@ -36,7 +36,7 @@ public final class Comparison {
                 .map(collection -> collection.name().visible())
                 .collect(Collectors.toSet());
         Map<UUID, CollectionAt> live = new HashMap<>();
-        present.cluster().collections().forEach(collection -> live.put(collection.uuid(), collection));
+        present.cluster().soundCollections().forEach(collection -> live.put(collection.uuid(), collection));
         for (Planned wanted : blueprint.collections()) {
             CollectionAt now = live.get(wanted.source().uuid());
             if (now == null) {

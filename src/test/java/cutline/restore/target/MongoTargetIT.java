@@ -80,7 +80,7 @@ class MongoTargetIT {
         List<BsonDocument> indexes = Collections.nCopies(count, new BsonDocument());
         return new Planned(
                 name,
-                new CollectionAt(name.db(), name.collection(), new BsonDocument(), indexes, null, List.of()),
+                new CollectionAt(name.db(), name.collection(), new BsonDocument(), indexes, List.of(), null, List.of()),
                 List.of());
     }
 
