@@ -3,10 +3,12 @@ package cutline.restore;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.base.Failure;
+import cutline.base.Fenced;
 import cutline.base.Parallel;
 import cutline.base.Records;
 import cutline.base.Refused;
 import cutline.control.Operation;
+import cutline.control.Rows;
 import cutline.job.Hold;
 import cutline.job.Job;
 import cutline.job.Site;
@@ -65,7 +67,7 @@ public final class RestoreJob implements Job {
     }
 
     private void serve(Hold hold) {
-        Hosts hosts = new Hosts(site.cluster(), request.routers(), hold::progressed);
+        Hosts hosts = new Hosts(site.cluster(), request.routers(), hold::progressed, () -> requireCurrent(hold));
         History history = restores.history();
         if (site.group().leads()) {
             Leader.run(
@@ -82,6 +84,18 @@ public final class RestoreJob implements Job {
                     hold,
                     site.clock(),
                     state -> new FreshViews(() -> hold.waiting(() -> route(state, hosts, history, hold))).opened());
+        }
+    }
+
+    /** A cancel takes no lease away. */
+    private void requireCurrent(Hold hold) {
+        hold.renew();
+        if (State.rows(site.control())
+                .value(Rows.ONLY)
+                .filter(state -> state.operation().equals(operation.id())
+                        && !state.phase().isDecided())
+                .isEmpty()) {
+            throw new Fenced("restore " + operation.id() + " has ended", 0);
         }
     }
 

@@ -24,11 +24,11 @@ import cutline.restore.steps.Dirty;
 import cutline.restore.steps.Ending;
 import cutline.restore.steps.History;
 import cutline.restore.steps.State;
-import cutline.restore.target.Expiry;
 import cutline.restore.target.Fit;
 import cutline.restore.target.Hosts;
 import cutline.restore.target.MongoTarget;
 import cutline.restore.target.Rejected;
+import cutline.restore.target.TtlResumption;
 import cutline.store.MissingObject;
 import cutline.store.RememberingStore;
 import cutline.store.StoreAddress;
@@ -39,6 +39,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What commands and agents do about restores without holding a lease. {@code archives} opens a store and keeps it open. */
@@ -121,6 +122,7 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
         State.rows(control())
                 .value(Rows.ONLY)
                 .ifPresent(state -> ending(state.request()).repair());
+        expiry().resumeDue();
     }
 
     /** See {@link History#unpinEnded}. */
@@ -128,10 +130,15 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
         history().unpinEnded();
     }
 
-    /** Lets documents expire again after a restore that kept expiry paused. Returns the collections concerned. */
-    public List<Name> resumeExpiry() {
+    /** Lets the documents of the {@code chosen} collections expire again. Returns those on which expiry was paused. */
+    public List<Name> resumeExpiry(Predicate<Name> chosen) {
         requireIdle();
-        return new Expiry(hosts(cluster.connector().hosts()), control()).resume();
+        return expiry().askAndAwait(chosen, clock);
+    }
+
+    /** See {@link TtlResumption#endOrphans}. */
+    public void tidyExpiryPauses() {
+        expiry().endOrphans();
     }
 
     /** The store to read: {@code from}, or else the cluster's own. */
@@ -183,6 +190,10 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
 
     private Ending ending(Request request) {
         return new Ending(new MongoTarget(hosts(request.routers())), history());
+    }
+
+    private TtlResumption expiry() {
+        return new TtlResumption(hosts(cluster.connector().hosts()));
     }
 
     private Hosts hosts(List<String> routers) {

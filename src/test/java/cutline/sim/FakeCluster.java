@@ -30,6 +30,8 @@ final class FakeCluster {
     private int term;
     private int counter;
     boolean blocked;
+    private final Map<UUID, ClusterTime> blockRequests = new HashMap<>();
+    private ClusterTime blockChanged = ClusterTime.MIN;
 
     /** {@code restore} is null for a client's change, and {@code written} unless it wrote a collection's documents. */
     record Change(Contents result, String restore, UUID written) {}
@@ -123,6 +125,20 @@ final class FakeCluster {
                         && collections.contains(change.getValue().written()))
                 .map(change -> "a write at " + change.getKey())
                 .findFirst();
+    }
+
+    boolean block(boolean wanted, UUID request) {
+        blockRequests.put(request, tick());
+        if (blocked != wanted) {
+            blocked = wanted;
+            blockChanged = tick();
+        }
+        return blocked;
+    }
+
+    Optional<ClusterTime> lastBlockChangeSince(UUID request) {
+        return Optional.ofNullable(blockRequests.get(request))
+                .map(arrival -> blockChanged.isAfter(arrival) ? blockChanged : ClusterTime.MIN);
     }
 
     boolean seal(int shard, Rank rank) {

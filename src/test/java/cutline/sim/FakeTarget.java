@@ -31,10 +31,27 @@ record FakeTarget(World world, SimProcess process, String restore) implements Ta
     }
 
     @Override
-    public void blockWrites(boolean blocked) {
+    public void blockWrites(boolean blocked, UUID request) {
         awaitMajority();
-        process.riskyCall(RISK_OF_A_CHANGE, () -> world.cluster.blocked = blocked, FakeTarget::lost);
+        process.riskyCall(RISK_OF_A_CHANGE, () -> world.cluster.block(blocked, request), FakeTarget::lost);
     }
+
+    @Override
+    public Optional<Delivery> delivery(UUID request) {
+        return call(() -> world.cluster.lastBlockChangeSince(request).map(change -> new Delivery(true, change)));
+    }
+
+    @Override
+    public ClusterTime leadingTime() {
+        return now();
+    }
+
+    /** The fake route sends no fenced command. */
+    @Override
+    public void revokeCommands() {}
+
+    @Override
+    public void resumeExpiry() {}
 
     @Override
     public ClusterTime now() {

@@ -1,5 +1,6 @@
 package cutline.restore.rewind;
 
+import com.google.common.collect.Maps;
 import cutline.bson.Fields;
 import cutline.fold.CatalogEntry;
 import cutline.past.CollectionAt;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.bson.BsonDocument;
 
 /**
@@ -41,6 +43,14 @@ public record IndexChanges(
         }
         changes.surplus.addAll(unmatched.keySet());
         return changes;
+    }
+
+    Set<String> toHide() {
+        return Maps.filterValues(toggled, hidden -> hidden).keySet();
+    }
+
+    Set<String> toUnhide() {
+        return Maps.filterValues(toggled, hidden -> !hidden).keySet();
     }
 
     public boolean isEmpty() {

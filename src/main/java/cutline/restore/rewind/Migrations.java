@@ -2,9 +2,9 @@ package cutline.restore.rewind;
 
 import cutline.base.Parallel;
 import cutline.bson.Fields;
-import cutline.mongo.Server;
 import cutline.past.CollectionAt.Chunk;
 import cutline.past.CollectionAt.Sharding;
+import cutline.restore.target.Balancing;
 import cutline.restore.target.Hosts;
 import java.util.List;
 
@@ -21,8 +21,7 @@ record Migrations(Hosts hosts) {
         if (sharding == null) {
             return true;
         }
-        hosts.router()
-                .change(Server.ADMIN, Fields.of("setAllowMigrations", collection.name(), "allowMigrations", false));
+        new Balancing(hosts).pin(collection.name(), collection.uuid());
         List<Chunk> live = hosts.config("chunks", Fields.of("uuid", collection.uuid())).stream()
                 .map(chunk ->
                         new Chunk(chunk.getDocument("min"), chunk.getDocument("max"), Fields.text(chunk, "shard")))

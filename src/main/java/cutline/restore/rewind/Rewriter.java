@@ -9,7 +9,9 @@ import cutline.restore.load.Throttle;
 import cutline.restore.rewind.Finding.Remedy;
 import cutline.restore.steps.Shift;
 import cutline.restore.target.Assignment;
+import cutline.restore.target.CommandFence;
 import cutline.restore.target.Endpoint;
+import cutline.restore.target.IndexBuilds;
 import cutline.restore.target.Indexes;
 import cutline.run.Key;
 import cutline.run.LargeDocuments;
@@ -29,6 +31,7 @@ final class Rewriter {
     private static final int BATCH_DOCUMENTS = 500;
     private static final int BATCH_BYTES = 1 << 20;
     private static final int INDEX_BUILDS_AT_ONCE = 3;
+    private static final String LATE_BUILD = "a stalled agent may still send a command to build one of its indexes";
     private static final Duration SAVE_EVERY = Duration.ofSeconds(1);
 
     private final Assignment job;
@@ -39,6 +42,9 @@ final class Rewriter {
     private final Transactions transactions;
     private final Replacements replacements;
     private final Throttle throttle;
+    private final Reloads reloads;
+    private final CommandFence commands;
+    private final List<UUID> collections;
     private final Map<UUID, Kept> damaged;
     private final Set<UUID> hasRivals;
     private Duration lastSaved;
@@ -66,6 +72,9 @@ final class Rewriter {
         this.transactions = new Transactions(fence, job.hold());
         this.replacements = new Replacements(transactions);
         this.throttle = new Throttle(job, group, "rewriting documents");
+        this.reloads = new Reloads(shift);
+        this.commands = job.hosts().fence();
+        this.collections = collections;
         this.damaged = survey.damage().collections().stream()
                 .filter(Set.copyOf(collections)::contains)
                 .collect(Collectors.toMap(Function.identity(), survey::collection));
@@ -78,10 +87,14 @@ final class Rewriter {
         Optional<Position> saved = shift.saved(Position.class);
         saved.ifPresent(_ -> job.hold().post("continuing the rewind of " + job.shard() + " from saved progress"));
         Position from = saved.orElse(new Position(Pass.CLEAR, null));
-        damaged.values().forEach(this::dropSurplusIndexes);
+        shutOutEarlierCommands();
+        damaged.values().forEach(collection -> reloads.attempt(collection, () -> dropSurplusIndexes(collection)));
         job.hold().note("rewriting documents");
         LargeDocuments.runInTurnIf(survey.foundLargeDocuments(), job.hold()::progressed, () -> rewriteDocuments(from));
-        Parallel.forEach(INDEX_BUILDS_AT_ONCE, damaged.values(), this::restoreIndexes);
+        Parallel.forEach(
+                INDEX_BUILDS_AT_ONCE,
+                damaged.values(),
+                collection -> reloads.attempt(collection, () -> restoreIndexes(collection)));
     }
 
     private void rewriteDocuments(Position from) {
@@ -136,11 +149,14 @@ final class Rewriter {
         List<byte[]> bodies = Lists.transform(batch, Finding::body);
         job.hold().addBytesRead(bodies.stream().mapToLong(body -> body.length).sum());
         BooleanSupplier replacing = replacements.of(collection, batch);
-        return throttle.admit(bodies, () -> {
-            if (!replacing.getAsBoolean()) {
-                transactions.renew(collection, pass == Pass.CLEAR ? Lists.transform(batch, Finding::cleared) : batch);
-            }
-        });
+        return throttle.admit(
+                bodies,
+                () -> reloads.attempt(collection, () -> {
+                    if (!replacing.getAsBoolean()) {
+                        transactions.renew(
+                                collection, pass == Pass.CLEAR ? Lists.transform(batch, Finding::cleared) : batch);
+                    }
+                }));
     }
 
     private void reached(Pass pass, Key key) {
@@ -150,25 +166,36 @@ final class Rewriter {
         }
     }
 
-    private void dropSurplusIndexes(Kept collection) {
-        for (String index : collection.indexChanges(job.shard()).surplus()) {
-            indexes(collection).drop(index);
+    /** The {@link Fence} covers only documents. An earlier restore's holder counts too, so undamaged collections do. */
+    private void shutOutEarlierCommands() {
+        CommandFence.revoke(group);
+        for (UUID reachable : IndexBuilds.unanswered(group, commands)) {
+            if (collections.contains(reachable)) {
+                reloads.add(survey.collection(reachable), LATE_BUILD);
+            }
         }
     }
 
+    private void dropSurplusIndexes(Kept collection) {
+        indexes(collection).drop(commands, collection.indexChanges(job.shard()).surplus());
+    }
+
+    /** Hiding comes last, as the server keeps one index visible that can serve the shard key. */
     private void restoreIndexes(Kept collection) {
         IndexChanges changes = collection.indexChanges(job.shard());
-        changes.toggled().forEach((index, hidden) -> indexes(collection).hide(index, hidden));
+        Indexes indexes = indexes(collection);
+        indexes.hide(commands, changes.toUnhide(), false);
         if (!changes.missing().isEmpty()) {
             job.hold().note("building indexes");
-            indexes(collection).build(changes.missing());
+            if (!new IndexBuilds(indexes, commands).build(changes.missing(), "rewind")) {
+                reloads.add(collection, LATE_BUILD);
+                return;
+            }
         }
-        dropSurplusIndexes(collection); // The shard key may have needed one until now.
+        indexes.hide(commands, changes.toHide(), true);
     }
 
-    /** The fence does not cover index commands, so each follows a proof that this holder is still current. */
     private Indexes indexes(Kept collection) {
-        job.hold().renew();
         return new Indexes(group, collection.name(), collection.uuid());
     }
 }

@@ -2,14 +2,13 @@ package cutline.restore.rewind;
 
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
-import cutline.base.Parallel;
 import cutline.past.CollectionAt;
 import cutline.restore.steps.Crew;
 import cutline.restore.steps.Orders;
 import cutline.restore.steps.Orders.Order;
 import cutline.restore.target.Assignment;
 import cutline.restore.target.Expiry;
-import cutline.restore.target.Hosts;
+import cutline.restore.target.TtlChanges;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalInt;
@@ -110,11 +109,8 @@ record Rounds(Assignment job, Crew crew, Orders orders, Outlook outlook, Staging
         }
         crew.check();
         List<Kept> kept = outlook.kept(order);
-        Expiry expiry = new Expiry(job.hosts(), job.site().control());
-        Parallel.forEach(
-                Hosts.SIDE_BY_SIDE,
-                kept.stream().filter(this::mustHoldExpiry).toList(),
-                collection -> expiry.hold(collection.now()));
+        new TtlChanges(job.hosts(), job.hosts().fence())
+                .hold(kept.stream().filter(this::mustHoldExpiry).map(Kept::now).toList());
         Set<UUID> damaged = Set.copyOf(damage.collections());
         boolean shardsChanged = outlook.present(order.horizon())
                 .shardsChangedSince(job.blueprint().past().time());

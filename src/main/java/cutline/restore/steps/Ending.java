@@ -77,6 +77,7 @@ public final class Ending {
             history.mirror(state);
         } else if (state.phase().isDecided() && row.age().compareTo(SWEEP_AFTER) > 0) {
             complete(state.operation());
+            target.revokeCommands();
             dropStaging(state);
             release(state);
             advance(state, Phase.ENDED, Phase.SWEPT);
@@ -109,7 +110,10 @@ public final class Ending {
         }
         try {
             if (verdict.cleanAt() == null) {
+                target.revokeCommands();
                 dropStaging(state);
+            } else {
+                target.resumeExpiry();
             }
             release(state);
         } catch (Failure | StoreUnavailable e) {

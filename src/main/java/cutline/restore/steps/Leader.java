@@ -63,6 +63,7 @@ public final class Leader {
 
     private void decide() {
         try {
+            target.revokeCommands();
             while (!state().phase().isDecided()) {
                 switch (state().phase()) {
                     case PREPARING -> prepare();
@@ -167,7 +168,10 @@ public final class Leader {
 
     private ClusterTime switchAndProve(Switch swaps, State.Frozen frozen) {
         swaps.perform();
+        // A command that was sent twice may still be on its way, and the next step takes some of them back.
+        target.revokeCommands();
         route.finish(crew, blockedAt());
+        target.revokeCommands();
         ClusterTime cleanAt = target.now();
         route.prove(crew, blockedAt());
         if (route.blocksWrites()) {

@@ -12,13 +12,31 @@ import org.jspecify.annotations.Nullable;
 
 /** What the leader's steps need of the cluster. A call that throws may or may not take effect, then or later. */
 public interface Target {
+    /**
+     * A request for the write block that has reached the leading group.
+     *
+     * @param lastChange the block's latest change since then, in that group's time; the earliest time if there was none
+     */
+    record Delivery(boolean ended, ClusterTime lastChange) {}
+
     /** How many renames or drops to send side by side. With 1 the steps start no thread. */
     int parallelism();
 
     boolean writesBlocked();
 
     /** The server has no fence for this. Only {@link WriteBlock} may call it. */
-    void blockWrites(boolean blocked);
+    void blockWrites(boolean blocked, UUID request);
+
+    Optional<Delivery> delivery(UUID request);
+
+    /** A time after every change in the leading group. */
+    ClusterTime leadingTime();
+
+    /** Once it has returned, no fenced command that was sent before the call can take effect. */
+    void revokeCommands();
+
+    /** Lets documents expire again, where that waited for a restore's success. What it cannot do now, agents do later. */
+    void resumeExpiry();
 
     /** A time after every write that any group has acknowledged. */
     ClusterTime now();

@@ -1,97 +1,175 @@
 package cutline.restore.steps;
 
+import cutline.base.ClusterTime;
 import cutline.control.Control;
 import cutline.control.Row;
 import cutline.control.Rows;
+import cutline.restore.steps.Target.Delivery;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Keeps the cluster's write block as the {@link State} wants it. The server cannot refuse a stale sender, so each sender
- * looks again afterwards and undoes a late command of its own. One that never comes back stays on a list, and while
- * that list has an entry the agents watch the block. At other times they leave it to the operator.
+ * Sets and lifts a restore's write block, and leaves an operator's alone. The server cannot refuse a late request for the
+ * block, so each request is listed before it is sent. One that is answered in time leaves the list. For any other, its
+ * sender and the agents ask the server whether it has arrived and what it changed, and undo just that.
  */
 public final class WriteBlock {
     private static final Duration WATCHED_FOR = Duration.ofHours(1);
 
     private final Rows<State> states;
-    private final Rows<Unanswered> unanswered;
+    private final Rows<Requests> rows;
     private final Target target;
 
-    /** Senders whose command may still arrive. */
-    public record Unanswered(List<String> senders) {}
+    /** @param blocking false for a request to lift the block */
+    public record Sent(UUID id, boolean blocking) {}
+
+    /**
+     * @param open those that may be late
+     * @param liftedFor the latest restore whose block has been lifted
+     * @param settledAt no change of the block up to this time is left to undo
+     */
+    public record Requests(List<Sent> open, String liftedFor, ClusterTime settledAt) {
+        Requests with(List<Sent> nowOpen) {
+            return new Requests(nowOpen, liftedFor, settledAt);
+        }
+
+        Requests without(List<Sent> closed) {
+            return with(open.stream().filter(sent -> !closed.contains(sent)).toList());
+        }
+    }
+
+    /** The row is read first, so that its version vouches for the state. */
+    private record Seen(Row<Requests> row, State state) {
+        Requests requests() {
+            return row.value();
+        }
+
+        boolean needed() {
+            return state.wantsWritesBlocked()
+                    && !(state.block().byOperator() && state.phase().isDecided());
+        }
+
+        /** Whether the restore has ended, and has yet to lift a block that it set. */
+        boolean liftIsDue() {
+            return !needed()
+                    && state.block().asked()
+                    && !state.block().byOperator()
+                    && !requests().liftedFor().equals(state.operation());
+        }
+
+        boolean asksTheSameAs(Seen other) {
+            return needed() == other.needed()
+                    && state.operation().equals(other.state.operation())
+                    && requests().settledAt().equals(other.requests().settledAt());
+        }
+    }
 
     WriteBlock(Control control, Target target) {
         this.states = State.rows(control);
-        this.unanswered = new Rows<>(control.table(), "restore/block", Unanswered.class);
+        this.rows = new Rows<>(control.table(), "restore/write-block", Requests.class);
         this.target = target;
     }
 
+    /** Brings the block to what the {@link State} wants. */
     void apply() {
-        String sender = UUID.randomUUID().toString();
-        enlist(sender);
-        boolean sent;
-        boolean wanted = wanted();
-        do {
-            sent = wanted;
-            target.blockWrites(sent);
-            wanted = wanted();
-        } while (wanted != sent);
-        keepOnly(other -> !other.equals(sender));
+        for (Seen seen = look(); seen.needed() || seen.liftIsDue(); seen = look()) {
+            if (send(seen, seen.needed())) {
+                return;
+            }
+        }
+        repair();
     }
 
-    /** Whether writes are blocked, and that cannot be the work of a late command. */
+    /** Whether writes are blocked, and that is not the work of a late request. */
     boolean isOperators() {
         while (true) {
-            Optional<Row<Unanswered>> before = unanswered.get(Rows.ONLY);
-            if (before.filter(row -> !row.value().senders().isEmpty()).isPresent() || !target.writesBlocked()) {
+            Seen seen = look();
+            if (!target.writesBlocked()
+                    || seen.requests().open().stream()
+                            .filter(Sent::blocking)
+                            .flatMap(sent -> target.delivery(sent.id()).stream())
+                            .anyMatch(delivery -> isNews(delivery, seen))) {
                 return false;
             }
-            if (unanswered.get(Rows.ONLY).map(Row::version).equals(before.map(Row::version))) {
+            if (look().row().version().equals(seen.row().version())) {
                 return true;
             }
         }
     }
 
-    /** True if the block was wrong. */
+    /** True if it had to undo a late request. */
     boolean repair() {
-        Row<Unanswered> row = unanswered.get(Rows.ONLY).orElse(null);
-        if (row == null || row.value().senders().isEmpty()) {
+        if (rows.value(Rows.ONLY).filter(requests -> !requests.open().isEmpty()).isEmpty()) {
             return false;
         }
-        if (target.writesBlocked() != wanted()) {
-            apply();
-            return true;
+        Seen seen = look();
+        List<Sent> ended = new ArrayList<>();
+        List<Sent> effective = new ArrayList<>();
+        for (Sent sent : seen.requests().open()) {
+            Optional<Delivery> delivery = target.delivery(sent.id());
+            delivery.filter(Delivery::ended).ifPresent(_ -> ended.add(sent));
+            delivery.filter(arrived -> isNews(arrived, seen)).ifPresent(_ -> effective.add(sent));
         }
-        if (row.age().compareTo(WATCHED_FOR) > 0) {
-            unanswered.replace(row, new Unanswered(List.of()));
+        boolean blocked = target.writesBlocked();
+        boolean wrong = isWrong(seen, blocked, effective);
+        if (wrong) {
+            if (send(seen, !blocked)) {
+                rows.update(Rows.ONLY, latest -> latest.without(ended));
+            }
+        } else if (seen.row().age().compareTo(WATCHED_FOR) > 0) {
+            rows.replace(seen.row(), seen.requests().with(List.of()));
+        } else if (!ended.isEmpty()) {
+            rows.replace(seen.row(), seen.requests().without(ended));
+        }
+        return wrong;
+    }
+
+    private static boolean isWrong(Seen seen, boolean blocked, List<Sent> effective) {
+        if (seen.needed()) {
+            return !blocked;
+        }
+        boolean blockedLate = effective.stream().anyMatch(Sent::blocking);
+        boolean liftedOperators = !blockedLate && !effective.isEmpty() && !seen.liftIsDue();
+        return blocked ? blockedLate : liftedOperators;
+    }
+
+    private static boolean isNews(Delivery delivery, Seen seen) {
+        return delivery.lastChange().isAfter(seen.requests().settledAt());
+    }
+
+    /** False if {@code seen} was out of date before the answer came. The request then stays on the list, if it was sent. */
+    private boolean send(Seen seen, boolean blocking) {
+        Sent sent = new Sent(UUID.randomUUID(), blocking);
+        List<Sent> open =
+                Stream.concat(seen.requests().open().stream(), Stream.of(sent)).toList();
+        if (rows.replace(seen.row(), seen.requests().with(open)).isEmpty()) {
+            return false;
+        }
+        target.blockWrites(blocking, sent.id());
+        // A block that no restore needs is the operator's, put back. That settles the past just as lifting does.
+        ClusterTime answered = seen.needed() ? seen.requests().settledAt() : target.leadingTime();
+        for (Seen now = look(); now.asksTheSameAs(seen); now = look()) {
+            Requests rest = now.requests().without(List.of(sent));
+            String liftedFor = seen.liftIsDue() ? seen.state().operation() : rest.liftedFor();
+            if (rows.replace(now.row(), new Requests(rest.open(), liftedFor, answered))
+                    .isPresent()) {
+                return true;
+            }
         }
         return false;
     }
 
-    private void enlist(String sender) {
-        while (unanswered
-                .update(
-                        Rows.ONLY,
-                        list -> new Unanswered(Stream.concat(list.senders().stream(), Stream.of(sender))
-                                .distinct()
-                                .toList()))
-                .isEmpty()) {
-            unanswered.insert(Rows.ONLY, new Unanswered(List.of()));
+    private Seen look() {
+        while (true) {
+            Optional<Row<Requests>> row =
+                    rows.get(Rows.ONLY).or(() -> rows.insert(Rows.ONLY, new Requests(List.of(), "", ClusterTime.MIN)));
+            if (row.isPresent()) {
+                return new Seen(row.get(), states.value(Rows.ONLY).orElseThrow());
+            }
         }
-    }
-
-    private void keepOnly(Predicate<String> kept) {
-        unanswered.update(
-                Rows.ONLY,
-                list -> new Unanswered(list.senders().stream().filter(kept).toList()));
-    }
-
-    private boolean wanted() {
-        return states.value(Rows.ONLY).orElseThrow().wantsWritesBlocked();
     }
 }

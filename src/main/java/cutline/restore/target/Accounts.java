@@ -21,14 +21,15 @@ import org.bson.BsonValue;
  * Restores the cluster's users and roles. So that the agents can still log in, these stay as they are now: the
  * leader's user, the custom roles that it has, and every other user with one of those roles.
  */
-record Accounts(Hosts hosts, Runnable stillLeading) {
+record Accounts(Hosts hosts) {
     private static final String ROLES = "roles";
 
     void restore(ClusterAt past) {
         String source = past.groups().getFirst().shard();
-        SmallTable userTable = new SmallTable(hosts.leading(), new Name(Server.ADMIN, "system.users"), stillLeading);
+        SmallTable userTable = new SmallTable(hosts.leading(), new Name(Server.ADMIN, "system.users"), hosts.fence());
+        SmallTable roleTable = new SmallTable(hosts.leading(), new Name(Server.ADMIN, "system.roles"), hosts.fence());
         Map<String, BsonDocument> users = byId(userTable.read());
-        Map<String, BsonDocument> roles = byId(hosts.leading().find(Server.ADMIN, "system.roles", new BsonDocument()));
+        Map<String, BsonDocument> roles = byId(roleTable.read());
         BsonDocument login = hosts.leading()
                 .run(Server.ADMIN, Server.command("connectionStatus"))
                 .getDocument("authInfo");
@@ -43,35 +44,17 @@ record Accounts(Hosts hosts, Runnable stillLeading) {
                 user -> ownUsers.contains(user.getKey())
                         || ids(user.getValue().getArray(ROLES), "role").stream().anyMatch(ownRoles::contains)));
 
-        setRoles(roles, wantedRoles);
-        userTable.set(List.copyOf(wantedUsers.values()));
+        set(roleTable, wantedRoles);
+        set(userTable, wantedUsers);
         hosts.router().run(Server.ADMIN, Server.command("invalidateUserCache"));
     }
 
-    /** Changed roles first lose what they inherit, so that no order of updates meets a cycle or a missing role. */
-    private void setRoles(Map<String, BsonDocument> present, Map<String, BsonDocument> wanted) {
-        Map<String, BsonDocument> changed =
-                Maps.filterEntries(wanted, role -> !role.getValue().equals(present.get(role.getKey())));
-        changed.forEach((id, role) -> run(
-                present.containsKey(id) ? "updateRole" : "createRole",
-                role,
-                Fields.of("privileges", List.of(), ROLES, List.of())));
-        for (BsonDocument role : changed.values()) {
-            BsonDocument definition = Fields.of("privileges", role.getArray("privileges"), ROLES, role.getArray(ROLES));
-            definition.put("authenticationRestrictions", role.getArray("authenticationRestrictions", new BsonArray()));
-            run("updateRole", role, definition);
+    /** The commands for users and roles take no fence. */
+    private static void set(SmallTable table, Map<String, BsonDocument> wanted) {
+        if (!wanted.isEmpty() && Catalog.uuid(table.group(), table.name()).isEmpty()) {
+            table.create(new BsonDocument());
         }
-        Maps.filterKeys(present, id -> !wanted.containsKey(id))
-                .values()
-                .forEach(role -> run("dropRole", role, new BsonDocument()));
-    }
-
-    /** It is not retried, as these commands fail when repeated; a successor looks afresh at what is left to do. */
-    private void run(String verb, BsonDocument role, BsonDocument fields) {
-        BsonDocument command = Fields.of(verb, role.getString("role"));
-        command.putAll(fields);
-        stillLeading.run();
-        hosts.leading().configureOnce(Fields.text(role, "db"), command);
+        table.set(List.copyOf(wanted.values()));
     }
 
     /** Those of {@code held} that are defined in {@code roles}, and all that they inherit. */

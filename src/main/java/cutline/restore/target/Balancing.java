@@ -1,5 +1,6 @@
 package cutline.restore.target;
 
+import com.google.common.collect.Maps;
 import cutline.bson.Fields;
 import cutline.mongo.Server;
 import cutline.restore.plan.Name;
@@ -7,7 +8,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import org.bson.BsonDocument;
-import org.bson.BsonValue;
 
 /**
  * Whether and how a sharded collection's ranges may move. It edits {@code config.collections}, which is all that the
@@ -20,7 +20,12 @@ public record Balancing(Hosts hosts) {
 
     /** From now on the config group commits no migration of it, not even one that has begun. */
     public void pin(Name staging) {
-        update(Fields.of("_id", staging), List.of(Fields.of("$set", Fields.of(PERMIT, false))));
+        set(Fields.of("_id", staging), List.of(PERMIT), Fields.of(PERMIT, false));
+    }
+
+    /** The same for a live collection. */
+    public void pin(Name name, UUID uuid) {
+        set(Fields.of("_id", name, "uuid", uuid), List.of(PERMIT), Fields.of(PERMIT, false));
     }
 
     public boolean isPinned(Name staging) {
@@ -29,28 +34,25 @@ public record Balancing(Hosts hosts) {
 
     /** {@code wanted} is the entry that the collection had at the time. */
     void restore(Name name, UUID uuid, BsonDocument wanted) {
-        BsonDocument identity = Fields.of("_id", name, "uuid", uuid);
+        set(Fields.of("_id", name, "uuid", uuid), SETTINGS, wanted);
+    }
+
+    private void set(BsonDocument identity, List<String> settings, BsonDocument wanted) {
         for (BsonDocument present : hosts.config(TABLE, identity)) {
-            update(
-                    identity,
-                    SETTINGS.stream()
-                            .filter(field -> !Objects.equals(wanted.get(field), present.get(field)))
-                            .map(field -> change(field, wanted))
-                            .toList());
-        }
-    }
-
-    private static BsonDocument change(String field, BsonDocument wanted) {
-        BsonValue value = wanted.get(field);
-        return value == null ? Fields.of("$unset", Fields.of(field, true)) : Fields.of("$set", Fields.of(field, value));
-    }
-
-    private void update(BsonDocument identity, List<BsonDocument> changes) {
-        if (!changes.isEmpty()) {
-            List<BsonDocument> updates = changes.stream()
-                    .map(change -> Fields.of("q", identity, "u", change))
+            List<String> differing = settings.stream()
+                    .filter(setting -> !Objects.equals(wanted.get(setting), present.get(setting)))
                     .toList();
-            hosts.leading().configure(Server.CONFIG, Fields.of("update", TABLE, "updates", updates));
+            if (!differing.isEmpty()) {
+                BsonDocument set = new BsonDocument();
+                set.putAll(Maps.filterKeys(wanted, differing::contains));
+                List<String> unset = differing.stream()
+                        .filter(setting -> !set.containsKey(setting))
+                        .toList();
+                hosts.fence()
+                        .write(
+                                hosts.leadingPrimary(),
+                                List.of(Edit.update(new Name(Server.CONFIG, TABLE), present, set, unset)));
+            }
         }
     }
 }

@@ -7,6 +7,7 @@ import com.mongodb.ReadConcern;
 import com.mongodb.TransactionOptions;
 import com.mongodb.WriteConcern;
 import com.mongodb.client.ClientSession;
+import com.mongodb.client.MongoDatabase;
 import com.mongodb.connection.ServerDescription;
 import com.mongodb.connection.TopologyVersion;
 import cutline.base.ClusterTime;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -30,9 +32,11 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.bson.BsonBinary;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;
+import org.bson.RawBsonDocument;
 import org.bson.types.ObjectId;
 
 /**
@@ -83,9 +87,19 @@ public final class Endpoint {
 
     /** Write errors with a {@code tolerated} code are left in the reply. The command may name its own write concern. */
     public BsonDocument change(String db, BsonDocument command, Set<Integer> tolerated) {
+        BsonDocument durable = durable(command);
+        return retrying(() -> write(db, durable, tolerated));
+    }
+
+    /** For a change that must not be on its way twice. */
+    BsonDocument changeOnce(String db, BsonDocument command) {
+        return send(db, durable(command));
+    }
+
+    private BsonDocument durable(BsonDocument command) {
         BsonDocument durable = bypassing(command);
         durable.putIfAbsent("writeConcern", MAJORITY);
-        return retrying(() -> write(db, durable, tolerated));
+        return durable;
     }
 
     /** Changes, at majority, something that the write block does not cover. */
@@ -179,6 +193,24 @@ public final class Endpoint {
         }
     }
 
+    /** Like {@link #send}, in a session that has the id {@code session} and is used for nothing else. */
+    BsonDocument sendInSession(UUID session, String db, BsonDocument command) {
+        MongoDatabase untimed = server.client().getDatabase(db).withTimeout(0, TimeUnit.MILLISECONDS);
+        try {
+            return watched(() -> server.inSession(pooled -> {
+                BsonDocument identifier = pooled.getServerSession().getIdentifier();
+                BsonValue own = identifier.put("id", new BsonBinary(session));
+                try {
+                    return untimed.runCommand(pooled, command, RawBsonDocument.class);
+                } finally {
+                    identifier.put("id", own);
+                }
+            }));
+        } catch (MongoCommandException e) {
+            throw ServerErrors.judge(e, db, command);
+        }
+    }
+
     /** A frozen process would hold a call with no time limit for ever, so the call ends when another one takes its place. */
     private <T> T watched(Supplier<T> call) {
         pulse.run();
@@ -230,7 +262,7 @@ public final class Endpoint {
                 .isEmpty();
     }
 
-    private static <T> T retrying(Supplier<T> call) {
+    static <T> T retrying(Supplier<T> call) {
         return Failsafe.with(RETRY).get(call::get);
     }
 

@@ -31,7 +31,7 @@ public final class FinalCheck {
     public void run(ClusterTime exactAt) {
         Catalog live = Catalog.read(hosts, blueprint.scope()::touches);
         changedOptions(live, exactAt)
-                .or(() -> new Views(hosts, blueprint, job.operation(), () -> {})
+                .or(() -> new Views(hosts, blueprint, job.operation())
                         .firstWrong(live)
                         .map(view -> "a change to the view " + view))
                 .or(() -> changedScripts(live))
@@ -70,12 +70,10 @@ public final class FinalCheck {
         return live.collections().keySet().stream()
                 .filter(name -> name.collection().equals(Blueprint.SCRIPTS)
                         && blueprint.scope().covers(name))
-                .filter(name -> !new SmallTable(hosts.homeOf(name.db()), name, () -> {})
-                        .holds(Furnishing.scripts(blueprint, name)))
+                .filter(name -> !new Scripts(hosts, blueprint, name).areAsWanted())
                 .findFirst()
                 .or(() -> blueprint.scripts().keySet().stream()
-                        .filter(name -> !live.collections().containsKey(name)
-                                && !Furnishing.scripts(blueprint, name).isEmpty())
+                        .filter(name -> !live.collections().containsKey(name))
                         .findFirst())
                 .map(name -> "a write to " + name);
     }

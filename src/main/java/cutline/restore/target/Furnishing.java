@@ -3,9 +3,7 @@ package cutline.restore.target;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Multimap;
 import cutline.base.Parallel;
-import cutline.base.Units;
 import cutline.bson.Fields;
-import cutline.bson.RawDocument;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Server;
 import cutline.past.CollectionAt;
@@ -38,33 +36,39 @@ public final class Furnishing {
 
     /** Before the swaps: frees the names that views have taken since. */
     public void vacate(Crew crew) {
-        views(crew).removeSurplus();
+        views().removeSurplus();
     }
 
     /** After the swaps: views, stored scripts, zones, balancing, accounts if asked for, and last of all expiry. */
     public void furnish(Crew crew) {
         createDatabases();
-        Views views = views(crew);
-        views.define();
+        views().define();
+        blueprint.scripts().forEach((name, source) -> new Scripts(hosts, blueprint, name).restore(source));
         Map<Name, UUID> live = job.target().collections(blueprint.scope()::touches);
         crew.check(); // A listing from after the restore's end would name what clients have made since.
-        restoreScripts(crew);
-        dropUnusedSystemTables(live, views.wantedNames());
+        if (blueprint.scope().as() == null) {
+            dropUnusedSystemTables(live);
+        }
         if (job.request().users()) {
-            new Accounts(hosts, crew::check).restore(blueprint.past());
+            new Accounts(hosts).restore(blueprint.past());
         }
         addShardsToZones();
-        crew.check();
-        Expiry expiry = new Expiry(hosts, job.site().control());
         Parallel.forEach(Hosts.SIDE_BY_SIDE, blueprint.collections(), collection -> {
             UUID uuid = live.get(collection.name());
-            if (uuid != null) {
-                if (collection.isSharded()) {
-                    restoreBalancing(collection, uuid);
-                }
-                expiry.settle(collection, uuid, job.request().keepTtlPaused());
+            if (uuid != null && collection.isSharded()) {
+                restoreBalancing(collection, uuid);
             }
         });
+        new TtlSettlement(job).settle(live);
+    }
+
+    /** After a failed copy under a new name, once its collections are dropped: removes the views and scripts that it made. */
+    public void removeCopy() {
+        views().removeCopy();
+        blueprint.scripts().keySet().stream()
+                .filter(name ->
+                        !hosts.isSharded() || hosts.primaryShard(name.db()).isPresent())
+                .forEach(name -> new Scripts(hosts, blueprint, name).removeCopy());
     }
 
     /** A database that holds nothing is not listed, so this changes nothing that clients see. */
@@ -81,51 +85,26 @@ public final class Furnishing {
     }
 
     public List<String> remarks() {
-        long expiring = blueprint.collections().stream()
-                .filter(collection -> !Expiry.rulesOf(collection.source()).isEmpty())
-                .count();
-        if (expiring == 0) {
-            return List.of();
-        }
-        String collections = Units.count(expiring, "collection");
-        return List.of(
-                job.request().keepTtlPaused()
-                        ? "TTL expiry is paused on " + collections + " until you run 'cutline resume-ttl'."
-                        : "TTL expiry has resumed on " + collections
-                                + ": documents that are past their time go within a minute.");
+        return new TtlSettlement(job).remarks();
     }
 
-    private Views views(Crew crew) {
-        return new Views(hosts, blueprint, job.operation(), crew::check);
-    }
-
-    private void restoreScripts(Crew crew) {
-        for (Name name : blueprint.scripts().keySet()) {
-            new SmallTable(hosts.homeOf(name.db()), name, crew::check).set(scripts(blueprint, name));
-        }
-    }
-
-    /** What one database's {@code system.js} must hold. */
-    static List<BsonDocument> scripts(Blueprint blueprint, Name name) {
-        CollectionAt source = blueprint.scripts().get(name);
-        if (source == null) {
-            return List.of();
-        }
-        return blueprint.past().documents(source, source.parts().getFirst()).toList().stream()
-                .map(script -> RawDocument.of(script.bytes()).decode())
-                .toList();
+    private Views views() {
+        return new Views(hosts, blueprint, job.operation());
     }
 
     /** Even an empty one would keep a database that did not exist in the list of databases. */
-    private void dropUnusedSystemTables(Map<Name, UUID> live, Set<Name> views) {
-        Set<String> withViews = views.stream().map(Name::db).collect(Collectors.toSet());
+    private void dropUnusedSystemTables(Map<Name, UUID> live) {
+        Set<String> withViews = views().wantedNames().stream().map(Name::db).collect(Collectors.toSet());
         live.forEach((name, uuid) -> {
             boolean unused = name.collection().equals(Views.TABLE)
                     ? !withViews.contains(name.db())
                     : name.collection().equals(Blueprint.SCRIPTS)
                             && !blueprint.scripts().containsKey(name);
             if (unused && blueprint.scope().covers(name)) {
-                job.target().drop(name, uuid);
+                // Its UUID is not fence enough: should this restore fail, the next may fill the same table.
+                hosts.fence()
+                        .command(
+                                hosts.homeOf(name.db()), List.of(Edit.command("drop", name, uuid, new BsonDocument())));
             }
         });
     }

@@ -3,6 +3,7 @@ package cutline.restore.target;
 import com.google.common.base.Suppliers;
 import cutline.base.Failure;
 import cutline.bson.Fields;
+import cutline.control.Control;
 import cutline.mongo.Cluster;
 import cutline.mongo.MemberStatus;
 import cutline.mongo.Server;
@@ -22,18 +23,39 @@ public final class Hosts {
 
     private final Cluster cluster;
     private final Runnable pulse;
+    private final CommandFence fence;
     private final Endpoint leading;
+    private final Supplier<Endpoint> leadingPrimary;
     private final Supplier<Endpoint> router;
     private final Supplier<List<Shard>> shards;
     private final Map<String, Endpoint> primaries = new ConcurrentHashMap<>();
 
     /** See {@link Cluster#router} for {@code routerHints}, and {@link Endpoint} for {@code pulse}. */
     public Hosts(Cluster cluster, List<String> routerHints, Runnable pulse) {
+        this(cluster, routerHints, pulse, () -> {});
+    }
+
+    /** For a holder, which can be replaced. See {@link CommandFence} for {@code stillCurrent}. */
+    public Hosts(Cluster cluster, List<String> routerHints, Runnable pulse, Runnable stillCurrent) {
+        this.fence = new CommandFence(stillCurrent);
         this.cluster = cluster;
         this.pulse = pulse;
         this.leading = new Endpoint(cluster.config(), pulse);
+        this.leadingPrimary = Suppliers.memoize(() -> Cluster.isRouter(
+                        leading.run(Server.ADMIN, Server.command("hello")))
+                ? new Endpoint(
+                        cluster.connector().primary(cluster.leadingSeeds().toString()), pulse)
+                : leading);
         this.router = Suppliers.memoize(() -> new Endpoint(cluster.router(routerHints), pulse));
         this.shards = Suppliers.memoize(cluster::shards);
+    }
+
+    public CommandFence fence() {
+        return fence;
+    }
+
+    Control control() {
+        return cluster.control();
     }
 
     public boolean isSharded() {
@@ -47,6 +69,11 @@ public final class Hosts {
     /** Holds the {@code admin} and {@code config} databases. */
     public Endpoint leading() {
         return leading;
+    }
+
+    /** The same, but never by way of a router, which a command may have been given. */
+    Endpoint leadingPrimary() {
+        return leadingPrimary.get();
     }
 
     public List<Shard> shards() {

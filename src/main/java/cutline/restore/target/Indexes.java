@@ -10,14 +10,16 @@ import cutline.mongo.ErrorCodes;
 import cutline.mongo.Server;
 import cutline.past.CollectionAt;
 import cutline.restore.plan.Name;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 
-/** The secondary indexes of one collection on one group. Every change is fenced by {@code uuid}. */
+/** The secondary indexes of one collection on one group. Under a staging name, {@code uuid} fences every change. */
 public record Indexes(Endpoint group, Name name, UUID uuid) {
     private static final String BUILDS_PARAMETER = "maxNumActiveUserIndexBuilds";
     private static final int USUAL_BUILDS = 3;
@@ -37,22 +39,24 @@ public record Indexes(Endpoint group, Name name, UUID uuid) {
         return specsOf(source).stream().map(Expiry::staged).toList();
     }
 
-    /** Builds what is missing, and waits for any build that an earlier holder began. */
+    /** Builds what is missing, and waits for any build that an earlier holder began. On a live name, use {@link IndexBuilds}. */
     public void build(List<BsonDocument> specs) {
         if (!specs.isEmpty()) {
-            // By default a build waits for every voting member, and so for ever if one is down.
-            group.change(
-                    name.db(),
-                    Fields.of(
-                            "createIndexes",
-                            name.collection(),
-                            "indexes",
-                            specs.stream().map(Indexes::creatable).toList(),
-                            "commitQuorum",
-                            "majority",
-                            "collectionUUID",
-                            uuid));
+            group.change(name.db(), creating(specs));
         }
+    }
+
+    /** By default a build waits for every voting member, and so for ever if one is down. */
+    BsonDocument creating(List<BsonDocument> specs) {
+        return Fields.of(
+                "createIndexes",
+                name.collection(),
+                "indexes",
+                specs.stream().map(Indexes::creatable).toList(),
+                "commitQuorum",
+                "majority",
+                "collectionUUID",
+                uuid);
     }
 
     /** With an expiry time, the server refuses a text index's stored key as compound. Naming any of its fields gives the same index. */
@@ -87,7 +91,7 @@ public record Indexes(Endpoint group, Name name, UUID uuid) {
     }
 
     /** Does nothing if the shard key still needs it. */
-    public void drop(String index) {
+    private void drop(String index) {
         BsonDocument drop = Fields.of("dropIndexes", name.collection(), "index", index, "collectionUUID", uuid);
         Rejected.unless(
                 () -> group.change(name.db(), drop),
@@ -95,9 +99,31 @@ public record Indexes(Endpoint group, Name name, UUID uuid) {
                 ErrorCodes.CANNOT_DROP_SHARD_KEY_INDEX);
     }
 
-    public void hide(String index, boolean hidden) {
-        BsonDocument change = Fields.of("name", index, "hidden", hidden);
-        group.change(name.db(), Fields.of("collMod", name.collection(), "index", change, "collectionUUID", uuid));
+    /** For a live collection. The server does not ask whether the shard key needs them. */
+    public void drop(CommandFence fence, Collection<String> indexes) {
+        command(fence, "dropIndexes", indexes.stream().map(index -> Fields.of("index", index)));
+    }
+
+    /** For a live collection. */
+    public void hide(CommandFence fence, Collection<String> indexes, boolean hidden) {
+        command(
+                fence,
+                "collMod",
+                indexes.stream().map(index -> Fields.of("index", Fields.of("name", index, "hidden", hidden))));
+    }
+
+    private void command(CommandFence fence, String verb, Stream<BsonDocument> fields) {
+        fence.command(
+                group, fields.map(one -> Edit.command(verb, name, uuid, one)).toList());
+    }
+
+    /** The names of those that are still being built. */
+    public Set<String> building() {
+        return names(
+                group.all(name.db(), Fields.of("listIndexes", name.collection(), "includeBuildUUIDs", true)).stream()
+                        .filter(listed -> listed.containsKey("buildUUID"))
+                        .map(listed -> listed.getDocument("spec"))
+                        .toList());
     }
 
     /** Once {@code specs} are built: drops any index of another name, and fails unless exactly those are left. */
@@ -122,11 +148,11 @@ public record Indexes(Endpoint group, Name name, UUID uuid) {
                 .toList();
     }
 
-    private static Set<String> names(List<BsonDocument> specs) {
+    static Set<String> names(List<BsonDocument> specs) {
         return specs.stream().map(CatalogEntry::indexName).collect(Collectors.toCollection(TreeSet::new));
     }
 
-    private static boolean isSecondary(BsonDocument spec) {
+    static boolean isSecondary(BsonDocument spec) {
         return !CatalogEntry.indexName(spec).equals(CatalogEntry.ID_INDEX) && !spec.containsKey("clustered");
     }
 

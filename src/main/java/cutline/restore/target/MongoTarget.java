@@ -2,6 +2,7 @@ package cutline.restore.target;
 
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
+import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
 import cutline.mongo.ErrorCodes;
@@ -46,12 +47,37 @@ public record MongoTarget(Hosts hosts) implements Target {
     }
 
     @Override
-    public void blockWrites(boolean blocked) {
+    public void blockWrites(boolean blocked, UUID request) {
         // Also for lifting it: that has to wait for an earlier leader's request to set it.
         try (Usher _ = Usher.start(hosts, blocked)) {
             Failsafe.with(AFTER_AN_EARLIER_REQUEST)
                     .get(() -> hosts.router()
-                            .send(Server.ADMIN, Fields.of("setUserWriteBlockMode", 1, "global", blocked)));
+                            .sendInSession(
+                                    request, Server.ADMIN, Fields.of("setUserWriteBlockMode", 1, "global", blocked)));
+        }
+    }
+
+    @Override
+    public Optional<Delivery> delivery(UUID request) {
+        return new BlockRequests(hosts).delivery(request);
+    }
+
+    @Override
+    public ClusterTime leadingTime() {
+        return hosts.leading().awaitMajority();
+    }
+
+    @Override
+    public void revokeCommands() {
+        Parallel.forEach(Hosts.SIDE_BY_SIDE, hosts.allGroups(), CommandFence::revoke);
+    }
+
+    @Override
+    public void resumeExpiry() {
+        try {
+            new TtlResumption(hosts).resumeDue();
+        } catch (MongoException e) {
+            throw new Failure("TTL expiry has not resumed yet: " + e.getMessage());
         }
     }
 
@@ -101,9 +127,10 @@ public record MongoTarget(Hosts hosts) implements Target {
             dropIfPresent(name, drop);
         } else if (!Rejected.unless(() -> dropIfPresent(name, drop), ErrorCodes.INVALID_OPTIONS)
                 && uuid.equals(collections(name.db()::equals).get(name))) {
-            // A 7.0 member takes no UUID for a time series, so there it can only be checked beforehand.
-            drop.remove("collectionUUID");
-            dropIfPresent(name, drop);
+            // A 7.0 member takes a time series' UUID only in this form. Its view is removed with the others.
+            // The UUID is fence enough, and tidying up has no lease.
+            new CommandFence(() -> {})
+                    .command(hosts.homeOf(name.db()), List.of(Edit.command("drop", name, uuid, new BsonDocument())));
         }
     }
 

@@ -1,7 +1,11 @@
 package cutline.restore.target;
 
+import cutline.base.Lossless;
 import cutline.bson.Fields;
+import cutline.mongo.ErrorCodes;
+import cutline.restore.plan.Blueprint;
 import cutline.restore.plan.Name;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -9,39 +13,83 @@ import org.bson.BsonDocument;
 import org.bson.BsonValue;
 
 /** A small system collection that the server will not rename, and that is therefore rewritten where it is. */
-record SmallTable(Endpoint group, Name name, Runnable stillLeading) {
+record SmallTable(Endpoint group, Name name, CommandFence fence) {
     List<BsonDocument> read() {
         return group.find(name.db(), name.collection(), new BsonDocument());
     }
 
     boolean holds(List<BsonDocument> wanted) {
-        return Set.copyOf(read()).equals(Set.copyOf(wanted));
+        return bytesOf(read()).equals(bytesOf(wanted));
     }
 
     /** Makes {@code wanted} its only documents. */
     void set(List<BsonDocument> wanted) {
         List<BsonDocument> present = read();
-        Set<BsonDocument> unchanged = Set.copyOf(present);
-        Set<BsonValue> ids =
-                wanted.stream().map(document -> document.get("_id")).collect(Collectors.toSet());
-        for (BsonDocument document : wanted) {
-            if (!unchanged.contains(document)) {
-                write("update", Fields.of("q", byId(document), "u", document, "upsert", true));
-            }
-        }
-        for (BsonDocument document : present) {
-            if (!ids.contains(document.get("_id"))) {
-                write("delete", Fields.of("q", byId(document), "limit", 1));
+        Set<BsonValue> ids = idsOf(wanted);
+        put(wanted, present);
+        delete(present.stream()
+                .filter(document -> !ids.contains(document.get("_id")))
+                .toList());
+    }
+
+    /** Inserts those whose ids are free. */
+    void add(List<BsonDocument> documents) {
+        List<BsonDocument> present = read();
+        Set<BsonValue> taken = idsOf(present);
+        put(
+                documents.stream()
+                        .filter(document -> !taken.contains(document.get("_id")))
+                        .toList(),
+                present);
+    }
+
+    /** Deletes those of {@code documents} that it holds just as they are. */
+    void remove(List<BsonDocument> documents) {
+        Set<ByteBuffer> unwanted = bytesOf(documents);
+        delete(read().stream()
+                .filter(document -> unwanted.contains(bytesOf(document)))
+                .toList());
+    }
+
+    /** The server makes no collection for a fenced insert. A late one is empty, and changes nothing that exists. */
+    void create(BsonDocument options) {
+        BsonDocument create = Fields.of("create", name.collection());
+        create.putAll(options);
+        Rejected.unless(() -> group.change(name.db(), create), ErrorCodes.NAMESPACE_EXISTS);
+    }
+
+    private void put(List<BsonDocument> documents, List<BsonDocument> present) {
+        Set<ByteBuffer> unchanged = bytesOf(present);
+        Set<BsonValue> taken = idsOf(present);
+        // Only scripts can have a validator.
+        BsonDocument options =
+                Fields.of("bypassDocumentValidation", name.collection().equals(Blueprint.SCRIPTS));
+        for (BsonDocument document : documents) {
+            if (!unchanged.contains(bytesOf(document))) {
+                BsonDocument edit = taken.contains(document.get("_id"))
+                        ? Edit.replace(name, document)
+                        : Edit.insert(name, document);
+                fence.write(group, List.of(edit), options);
             }
         }
     }
 
-    private void write(String verb, BsonDocument statement) {
-        stillLeading.run();
-        group.change(name.db(), Fields.of(verb, name.collection(), verb + "s", List.of(statement)));
+    private void delete(List<BsonDocument> documents) {
+        fence.write(
+                group,
+                documents.stream().map(document -> Edit.delete(name, document)).toList());
     }
 
-    private static BsonDocument byId(BsonDocument document) {
-        return new BsonDocument("_id", document.get("_id"));
+    private static Set<BsonValue> idsOf(List<BsonDocument> documents) {
+        return documents.stream().map(document -> document.get("_id")).collect(Collectors.toSet());
+    }
+
+    private static Set<ByteBuffer> bytesOf(List<BsonDocument> documents) {
+        return documents.stream().map(SmallTable::bytesOf).collect(Collectors.toSet());
+    }
+
+    /** Documents that differ only in the order of their fields are equal as maps. */
+    private static ByteBuffer bytesOf(BsonDocument document) {
+        return ByteBuffer.wrap(Lossless.encode(document));
     }
 }

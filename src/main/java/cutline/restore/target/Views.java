@@ -1,7 +1,10 @@
 package cutline.restore.target;
 
 import com.google.common.collect.Sets;
+import cutline.base.Failure;
 import cutline.bson.Fields;
+import cutline.bson.RawDocument;
+import cutline.fold.Definitions;
 import cutline.mongo.Server;
 import cutline.restore.plan.Blueprint;
 import cutline.restore.plan.Name;
@@ -13,22 +16,24 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.bson.BsonDocument;
-import org.bson.BsonNull;
 import org.bson.BsonString;
-import org.bson.BsonValue;
 
 /**
- * Brings the target's views to the blueprint. A late {@code drop} of a view would remove a restored collection that has
- * taken its name, so definitions are edited in {@code system.views} with {@code applyOps}, which can touch only a view.
+ * Brings the target's views to the blueprint, by fenced edits of {@code system.views}. Unlike {@code create} and
+ * {@code drop}, these can touch only a view, and the server does not check one view against the others. So no order of them
+ * can fail half-way, and it is for the checks before the restore to refuse views that cannot exist together.
  */
-record Views(Hosts hosts, Blueprint blueprint, String operation, Runnable stillLeading) {
+record Views(Hosts hosts, Blueprint blueprint, String operation) {
     static final String TABLE = "system.views";
     private static final String COLLATION = "collation";
 
-    /** Removes the views that did not exist, which frees their names. */
+    /** Removes the views that did not exist, which frees their names. A copy under a new name removes nothing. */
     void removeSurplus() {
+        if (isCopy()) {
+            return;
+        }
         Set<Name> wanted = wantedNames();
-        for (Name view : present().keySet()) {
+        for (Name view : present(listing()).keySet()) {
             if (blueprint.scope().covers(view) && !wanted.contains(view)) {
                 remove(view);
             }
@@ -37,33 +42,38 @@ record Views(Hosts hosts, Blueprint blueprint, String operation, Runnable stillL
 
     /** Call it once the collections have their names. */
     void define() {
-        Map<Name, BsonDocument> present = present();
-        Map<Name, BsonDocument> absent = new HashMap<>();
-        blueprint.views().forEach((name, view) -> {
-            BsonDocument namesake = present.get(name);
-            if (namesake != null && meaning(namesake).equals(meaning(view.definition()))) {
-                return;
-            }
-            if (namesake != null && collation(namesake).equals(collation(view.definition()))) {
-                // The target's own version of the collation: with another, it refuses to list the database.
-                BsonDocument definition = view.definition().clone();
-                definition.computeIfPresent(COLLATION, (_, _) -> namesake.get(COLLATION));
-                replace(name, definition);
-                return;
-            }
-            if (namesake != null) {
-                remove(name);
-            }
-            absent.put(name, Indexes.withoutCollationVersion(view.options()));
-        });
-        absent.forEach(this::create);
+        Catalog live = listing();
+        Map<Name, BsonDocument> present = present(live);
+        // Renaming a time series' buckets leaves their view behind.
         for (Planned collection : blueprint.collections()) {
             Name staging = collection.staging(operation).visible();
             BsonDocument definition = present.get(staging);
             if (definition != null) {
-                moveTimeSeriesView(staging, definition, collection.name(), present);
+                Name buckets = collection.name();
+                put(
+                        buckets.visible(),
+                        definition.append("viewOn", new BsonString(buckets.collection())),
+                        present,
+                        live);
+                remove(staging);
             }
         }
+        blueprint.views().forEach((name, view) -> put(name, view.definition(), present, live));
+    }
+
+    /** Takes back what {@link #define} made for a copy, once its collections are dropped. */
+    void removeCopy() {
+        Catalog live = listing();
+        Set<Name> wanted = wantedNames();
+        present(live).forEach((name, definition) -> {
+            boolean ours = blueprint.views().containsKey(name)
+                    ? isAsWanted(name, definition)
+                    : Fields.text(definition, "viewOn").equals(name.buckets().collection())
+                            && !live.collections().containsKey(name.buckets());
+            if (wanted.contains(name) && ours) {
+                remove(name);
+            }
+        });
     }
 
     /** After {@link #define}: a view that is missing, surplus or defined otherwise. */
@@ -71,27 +81,9 @@ record Views(Hosts hosts, Blueprint blueprint, String operation, Runnable stillL
         Set<Name> present = Sets.filter(live.views().keySet(), blueprint.scope()::covers);
         return Sets.symmetricDifference(present, wantedNames()).stream()
                 .findFirst()
-                .or(() -> blueprint.views().entrySet().stream()
-                        .filter(view -> !meaning(view.getValue().options())
-                                .equals(meaning(live.views().getOrDefault(view.getKey(), new BsonDocument()))))
-                        .map(Map.Entry::getKey)
+                .or(() -> blueprint.views().keySet().stream()
+                        .filter(name -> !isAsWanted(name, live.views().getOrDefault(name, new BsonDocument())))
                         .findFirst());
-    }
-
-    /** As text, because the order of a pipeline's fields counts. */
-    private static String meaning(BsonDocument options) {
-        return Fields.of(
-                        "on",
-                        options.get("viewOn", BsonNull.VALUE),
-                        "by",
-                        options.get("pipeline", BsonNull.VALUE),
-                        COLLATION,
-                        collation(options))
-                .toJson();
-    }
-
-    private static BsonValue collation(BsonDocument options) {
-        return Indexes.withoutCollationVersion(options).get(COLLATION, BsonNull.VALUE);
     }
 
     Set<Name> wantedNames() {
@@ -103,52 +95,63 @@ record Views(Hosts hosts, Blueprint blueprint, String operation, Runnable stillL
         return wanted;
     }
 
-    /** Renaming buckets leaves their view behind. */
-    private void moveTimeSeriesView(
-            Name staging, BsonDocument definition, Name buckets, Map<Name, BsonDocument> present) {
-        BsonDocument moved =
-                identified(buckets.visible(), definition).append("viewOn", new BsonString(buckets.collection()));
-        if (present.containsKey(buckets.visible())) {
-            replace(buckets.visible(), moved);
-        } else {
-            edit(staging.db(), Fields.of("op", "i", "o", moved));
+    private boolean isAsWanted(Name name, BsonDocument definition) {
+        return Optional.ofNullable(blueprint.views().get(name))
+                .filter(view -> Definitions.sameView(view.definition(), definition))
+                .isPresent();
+    }
+
+    private void put(Name view, BsonDocument definition, Map<Name, BsonDocument> present, Catalog live) {
+        BsonDocument namesake = present.get(view);
+        if (namesake != null && Definitions.sameView(namesake, definition)) {
+            return;
         }
-        remove(staging);
+        if (live.collections().containsKey(view)) {
+            throw new Failure("something else created the collection " + view + ", where a view belongs");
+        }
+        if (namesake != null && isCopy()) {
+            throw new Failure(view + " exists, and --as never overwrites");
+        }
+        Endpoint home = hosts.homeOf(view.db());
+        Name table = new Name(view.db(), TABLE);
+        if (!live.collections().containsKey(table)) {
+            new SmallTable(home, table, hosts.fence()).create(new BsonDocument());
+        }
+        BsonDocument stored = definition.clone().append("_id", new BsonString(view.toString()));
+        stored.computeIfPresent(COLLATION, (_, _) -> collationOn(home, definition));
+        hosts.fence().write(home, List.of(namesake == null ? Edit.insert(table, stored) : Edit.replace(table, stored)));
     }
 
-    private void create(Name view, BsonDocument options) {
-        BsonDocument create = Fields.of("create", view.collection());
-        create.putAll(options);
-        stillLeading.run();
-        hosts.router().change(view.db(), create);
-    }
-
-    private void replace(Name view, BsonDocument definition) {
-        edit(view.db(), Fields.of("op", "u", "o2", Fields.of("_id", view), "o", identified(view, definition)));
+    /** With the target's own version of the collation library: with another, it refuses to list the database. */
+    private static BsonDocument collationOn(Endpoint home, BsonDocument definition) {
+        BsonDocument wanted = Definitions.collation(definition);
+        BsonDocument query = Fields.of("find", "system.version", COLLATION, wanted);
+        return RawDocument.of(home.run(Server.ADMIN, Fields.of("explain", query, "verbosity", "queryPlanner")))
+                .decode()
+                .getDocument("queryPlanner")
+                .getDocument(COLLATION, wanted);
     }
 
     private void remove(Name view) {
-        edit(view.db(), Fields.of("op", "d", "o", Fields.of("_id", view)));
+        BsonDocument delete = Edit.delete(new Name(view.db(), TABLE), Fields.of("_id", view));
+        hosts.fence().write(hosts.homeOf(view.db()), List.of(delete));
     }
 
-    private void edit(String db, BsonDocument entry) {
-        Endpoint home = hosts.homeOf(db);
-        entry.putAll(Fields.of("ns", new Name(db, TABLE)));
-        stillLeading.run();
-        home.change(Server.ADMIN, Fields.of("applyOps", List.of(entry)));
+    private boolean isCopy() {
+        return blueprint.scope().as() != null;
     }
 
-    private Map<Name, BsonDocument> present() {
+    private Catalog listing() {
+        return Catalog.read(hosts, blueprint.scope()::touches);
+    }
+
+    private Map<Name, BsonDocument> present(Catalog live) {
         Map<Name, BsonDocument> definitions = new HashMap<>();
-        Catalog.read(hosts, blueprint.scope()::touches).views().keySet().stream()
+        live.views().keySet().stream()
                 .map(Name::db)
                 .distinct()
                 .flatMap(db -> hosts.homeOf(db).find(db, TABLE, new BsonDocument()).stream())
                 .forEach(definition -> definitions.put(Name.parse(Fields.text(definition, "_id")), definition));
         return definitions;
-    }
-
-    private static BsonDocument identified(Name view, BsonDocument definition) {
-        return definition.clone().append("_id", new BsonString(view.toString()));
     }
 }

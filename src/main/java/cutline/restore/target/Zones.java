@@ -1,26 +1,32 @@
 package cutline.restore.target;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Collections2;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimap;
 import cutline.bson.Fields;
-import cutline.mongo.ErrorCodes;
 import cutline.mongo.Server;
 import cutline.oplog.Namespaces;
 import cutline.past.CollectionAt.Zone;
 import cutline.restore.plan.Name;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
+import org.bson.BsonObjectId;
 import org.bson.BsonRegularExpression;
+import org.bson.BsonString;
+import org.bson.BsonValue;
 
 /**
  * Zones and their ranges. It edits {@code config.tags} and {@code config.shards}, as the router's commands each make one
- * change and wait for a majority under one lock.
+ * change and wait for a majority under one lock. Adding is fenced. Removing needs no fence, as it names a range by an id, or a
+ * zone by a name, that is never used again.
  */
 public record Zones(Hosts hosts) {
     private static final String TAGS = "tags";
@@ -28,7 +34,17 @@ public record Zones(Hosts hosts) {
     private static final int RANGES_IN_COMMAND = 1000;
 
     public void addShards(Multimap<String, String> zonesByShard) {
-        changeShards("$addToSet", zonesByShard);
+        if (zonesByShard.isEmpty()) {
+            return;
+        }
+        List<BsonDocument> edits = new ArrayList<>();
+        for (BsonDocument shard : hosts.config(SHARDS, new BsonDocument())) {
+            Set<BsonValue> zones = new LinkedHashSet<>(shard.getArray(TAGS, new BsonArray()));
+            if (zones.addAll(Collections2.transform(zonesByShard.get(Fields.text(shard, "_id")), BsonString::new))) {
+                edits.add(Edit.update(new Name(Server.CONFIG, SHARDS), shard, Fields.of(TAGS, zones), List.of()));
+            }
+        }
+        hosts.fence().write(hosts.leadingPrimary(), edits);
     }
 
     /** Makes {@code wanted} the collection's only zone ranges. */
@@ -39,14 +55,20 @@ public record Zones(Hosts hosts) {
         delete(present.stream().filter(tag -> !wantedSet.contains(zone(tag))).toList());
         List<BsonDocument> missing = wanted.stream()
                 .filter(zone -> !presentSet.contains(zone))
-                .map(zone -> Fields.of("ns", collection, "min", zone.min(), "max", zone.max(), "tag", zone.name()))
+                .map(zone -> Fields.of(
+                        "_id",
+                        new BsonObjectId(),
+                        "ns",
+                        collection,
+                        "min",
+                        zone.min(),
+                        "max",
+                        zone.max(),
+                        "tag",
+                        zone.name()))
+                .map(range -> Edit.insert(new Name(Server.CONFIG, TAGS), range))
                 .toList();
-        for (List<BsonDocument> some : Lists.partition(missing, RANGES_IN_COMMAND)) {
-            Rejected.unless(
-                    () -> hosts.leading()
-                            .configure(Server.CONFIG, Fields.of("insert", TAGS, "documents", some, "ordered", false)),
-                    ErrorCodes.DUPLICATE_KEY);
-        }
+        hosts.fence().write(hosts.leadingPrimary(), missing);
     }
 
     /** Deletes only ranges that were there while {@code stillDue} held, so a late call removes no newer ones. */
@@ -70,16 +92,16 @@ public record Zones(Hosts hosts) {
                     .filter(zone -> isUnwanted(zone, unwanted))
                     .forEach(zone -> leaving.put(Fields.text(shard, "_id"), zone));
         }
-        changeShards("$pull", leaving);
+        removeShards(leaving);
     }
 
-    private void changeShards(String operator, Multimap<String, String> zonesByShard) {
+    private void removeShards(Multimap<String, String> zonesByShard) {
         List<BsonDocument> updates = zonesByShard.entries().stream()
                 .map(pair -> Fields.of(
                         "q",
                         Fields.of("_id", pair.getKey()),
                         "u",
-                        Fields.of(operator, Fields.of(TAGS, pair.getValue()))))
+                        Fields.of("$pull", Fields.of(TAGS, pair.getValue()))))
                 .toList();
         if (!updates.isEmpty()) {
             hosts.leading().configure(Server.CONFIG, Fields.of("update", SHARDS, "updates", updates));

@@ -16,6 +16,7 @@ import cutline.lab.sandbox.LocalCluster;
 import cutline.mongo.Cluster;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -63,12 +64,13 @@ class BlockingUnderLoadIT {
                     new SystemClock().sleep(Duration.ofSeconds(1));
                 }
 
-                assertThat(CompletableFuture.runAsync(() -> target.blockWrites(true), Thread::startVirtualThread))
+                assertThat(CompletableFuture.runAsync(
+                                () -> target.blockWrites(true, UUID.randomUUID()), Thread::startVirtualThread))
                         .succeedsWithin(Duration.ofMinutes(1));
 
                 System.out.println("blocking on " + version + " took " + Duration.ofNanos(System.nanoTime() - start));
                 assertThat(target.writesBlocked()).isTrue();
-                target.blockWrites(false);
+                target.blockWrites(false, UUID.randomUUID());
             }
         } finally {
             running = false;

@@ -1,0 +1,137 @@
+package cutline.restore.target;
+
+import com.mongodb.MongoException;
+import cutline.base.Parallel;
+import cutline.bson.Fields;
+import cutline.fold.CatalogEntry;
+import cutline.past.CollectionAt;
+import cutline.restore.plan.Name;
+import cutline.restore.target.Expiry.Rule;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
+
+/** Sets the expiry times of live collections, behind a fence, on every group that holds them. */
+public record TtlChanges(Hosts hosts, CommandFence fence) {
+    /** @param request names what asked for it; see {@link IndexBuilds#build} */
+    record Change(Name name, UUID uuid, List<Rule> rules, String request) {}
+
+    private enum Action {
+        HOLD,
+        SET,
+        /** Like {@link #SET}, but a time that a client has set during the pause stays. */
+        RESUME
+    }
+
+    /** Stops documents from expiring, but for those dated over 68 years ago. */
+    public void hold(List<CollectionAt> live) {
+        holdRules(live.stream()
+                .map(one -> new Change(new Name(one.db(), one.name()), one.uuid(), Expiry.rulesOf(one), ""))
+                .toList());
+    }
+
+    void holdRules(List<Change> changes) {
+        apply(changes, Action.HOLD);
+    }
+
+    /** Returns those that it had to leave, as a command to build their TTL index may still arrive. */
+    Set<Change> set(List<Change> changes) {
+        return apply(changes, Action.SET);
+    }
+
+    /** Returns those that it had to leave: as for {@link #set}, or because a client is building an index on them. */
+    Set<Change> resume(List<Change> changes) {
+        return apply(changes, Action.RESUME);
+    }
+
+    private Set<Change> apply(List<Change> changes, Action action) {
+        List<Change> due =
+                changes.stream().filter(change -> !change.rules().isEmpty()).toList();
+        Set<Change> left = ConcurrentHashMap.newKeySet();
+        if (!due.isEmpty()) {
+            Parallel.forEach(Hosts.SIDE_BY_SIDE, hosts.dataGroups(), group -> left.addAll(apply(group, due, action)));
+        }
+        return left;
+    }
+
+    private List<Change> apply(Endpoint group, List<Change> changes, Action action) {
+        Set<String> databases =
+                changes.stream().map(change -> change.name().db()).collect(Collectors.toSet());
+        Map<UUID, Name> here = new HashMap<>();
+        Catalog.read(group, databases::contains).collections().forEach((name, uuid) -> here.put(uuid, name));
+        List<BsonDocument> commands = new ArrayList<>();
+        List<Change> left = new ArrayList<>();
+        Map<Change, Indexes> building = new HashMap<>();
+        for (Change change : changes) {
+            Name name = here.get(change.uuid());
+            if (name == null) {
+                continue;
+            }
+            Indexes indexes = new Indexes(group, name, change.uuid());
+            List<BsonDocument> collMods = collMods(indexes, change.rules(), action);
+            if (!collMods.isEmpty() && !indexes.building().isEmpty()) {
+                if (action != Action.RESUME) {
+                    throw new MongoException("an index is being built on " + name.visible());
+                }
+                left.add(change);
+            } else {
+                commands.addAll(collMods);
+                building.put(change, indexes);
+            }
+        }
+        fence.command(group, commands);
+        building.forEach((change, indexes) -> {
+            List<BsonDocument> specs = change.rules().stream()
+                    .map(Rule::spec)
+                    .filter(Objects::nonNull)
+                    .toList();
+            if (action != Action.HOLD
+                    && !specs.isEmpty()
+                    && !new IndexBuilds(indexes, fence).build(specs, change.request())) {
+                left.add(change);
+            }
+        });
+        return left;
+    }
+
+    /** Only what differs, as each command costs the {@link GlobalLock}. */
+    private static List<BsonDocument> collMods(Indexes indexes, List<Rule> rules, Action action) {
+        Map<String, BsonDocument> present = new HashMap<>();
+        indexes.list().forEach(spec -> present.put(CatalogEntry.indexName(spec), spec));
+        List<BsonDocument> collMods = new ArrayList<>();
+        for (Rule rule : rules) {
+            String index = rule.index();
+            BsonDocument definition = index == null
+                    ? Catalog.options(indexes.group(), indexes.name(), indexes.uuid())
+                            .orElse(null)
+                    : present.get(index);
+            if (definition != null && rule.spec() == null && isNeeded(Expiry.seconds(definition), rule, action)) {
+                boolean hold = action == Action.HOLD;
+                BsonDocument fields = index == null
+                        ? Fields.of(Expiry.SECONDS, hold ? "off" : rule.seconds())
+                        : Fields.of(
+                                "index",
+                                Fields.of("name", index, Expiry.SECONDS, hold ? Expiry.NEVER : rule.seconds()));
+                collMods.add(Edit.command("collMod", indexes.name(), indexes.uuid(), fields));
+            }
+        }
+        return collMods;
+    }
+
+    private static boolean isNeeded(@Nullable Long seconds, Rule rule, Action action) {
+        boolean differs = seconds == null || seconds != rule.seconds();
+        return switch (action) {
+            case HOLD -> rule.index() == null ? seconds != null : !Expiry.isHeld(seconds);
+            case SET -> differs;
+            case RESUME -> differs && Expiry.isHeld(seconds);
+        };
+    }
+}
