@@ -4,14 +4,28 @@ import com.google.common.hash.Hashing;
 import cutline.base.ClusterTime;
 import cutline.bson.Field;
 import cutline.bson.RawDocument;
+import cutline.oplog.Decision;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a log's holder resumes.
  *
  * @param time with {@code term} and {@code hash}, identifies the last oplog entry that was read
  * @param replayFrom the first entry of the oldest transaction undecided at that point, or else {@code time}
+ * @param decidedEarly transactions that are stored as their coordinators decided, and whose deciding entries come after
+ *     {@code time}; null if there are none. A holder that lacks this ends the epoch at the first such commit.
  */
-public record LogPosition(ClusterTime time, long term, long hash, ClusterTime replayFrom) {
+public record LogPosition(
+        ClusterTime time,
+        long term,
+        long hash,
+        ClusterTime replayFrom,
+        @Nullable List<Decision> decidedEarly) {
+    public LogPosition(ClusterTime time, long term, long hash, ClusterTime replayFrom) {
+        this(time, term, hash, replayFrom, null);
+    }
+
     public static LogPosition of(byte[] entry) {
         RawDocument fields = RawDocument.of(entry);
         ClusterTime time = new ClusterTime(fields.require("ts").longValue());
@@ -24,8 +38,8 @@ public record LogPosition(ClusterTime time, long term, long hash, ClusterTime re
                 time);
     }
 
-    public LogPosition replayingFrom(ClusterTime first) {
-        return new LogPosition(time, term, hash, first);
+    public LogPosition replayingFrom(ClusterTime first, List<Decision> early) {
+        return new LogPosition(time, term, hash, first, early.isEmpty() ? null : early);
     }
 
     public boolean isSameEntry(LogPosition other) {

@@ -82,9 +82,13 @@ final class Chunker {
     }
 
     private long add(Source source, List<RawDocument> documents, ClusterTime time, LongSupplier ordinals) {
+        StuckTransactions stuck = copying.scanner.snapshots().stuck();
         long bytes = 0;
         for (RawDocument document : documents) {
-            pile.add(Key.of(source.uuid(), SortKey.ofId(document)), time, ordinals.getAsLong(), document);
+            Key key = Key.of(source.uuid(), SortKey.ofId(document));
+            if (!stuck.hasWorkedOut(key)) {
+                pile.add(key, time, ordinals.getAsLong(), document);
+            }
             bytes += document.length();
         }
         return bytes;

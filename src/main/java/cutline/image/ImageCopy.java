@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 public final class ImageCopy {
     private static final int CATALOG_RUN_BYTES = 8 << 20;
 
+    private final Site site;
     private final Member member;
     private final Hold hold;
     private final Clock clock;
@@ -46,6 +47,7 @@ public final class ImageCopy {
 
     private ImageCopy(
             Site site, Hold hold, ImageRequest request, RunReader reader, ChainWriter<ImageState, Chunk> writer) {
+        this.site = site;
         this.member = site.member();
         this.hold = hold;
         this.clock = site.clock();
@@ -79,7 +81,9 @@ public final class ImageCopy {
             copy.storeCatalog();
         }
         Committed committed = readCommitted(chain, writer, hold);
-        return copy.finish(group, committed, copy.copyCollections(committed, release));
+        try (StuckTransactions stuck = new StuckTransactions(site, hold)) {
+            return copy.finish(group, committed, copy.copyCollections(committed, release, stuck));
+        }
     }
 
     /** After a forced reconfig, committed chunks may hold writes that the group has lost and the log never had. */
@@ -101,8 +105,11 @@ public final class ImageCopy {
 
     private void storeCatalog() {
         hold.note("reading the catalog");
-        Snapshots snapshots = new Snapshots(member.server(), request.notBefore(), clock);
-        Chunk catalog = retries.get(() -> uploadCatalog(snapshots));
+        Chunk catalog;
+        try (StuckTransactions stuck = new StuckTransactions(site, hold)) {
+            Snapshots snapshots = new Snapshots(member.server(), request.notBefore(), stuck, clock);
+            catalog = retries.get(() -> uploadCatalog(snapshots));
+        }
         writer.commit(
                 witnessed(new ImageState(
                         request.epoch(), catalog.time(), writer.tail().index() + 1, null)),
@@ -127,14 +134,19 @@ public final class ImageCopy {
     }
 
     /** Returns the time of the last read. */
-    private ClusterTime copyCollections(Committed committed, Release release) {
-        Snapshots snapshots = new Snapshots(member.server(), committed.time(), clock);
+    private ClusterTime copyCollections(Committed committed, Release release, StuckTransactions stuck) {
+        Snapshots snapshots = new Snapshots(member.server(), committed.time(), stuck, clock);
         Pace pace = new Pace(request.bytesPerSecond(), clock, retries.lag()::measure);
         Copying copying = new Copying(
                 new Scanner(snapshots, retries, release, clock),
                 pace,
                 new Committer(writer, committed, () -> witnessed(writer.state())),
                 reader);
+        stuck.commitWith((runs, time) -> {
+            copying.requireSameRecordIds(); // A rollback can make a committed transaction a prepared one again.
+            snapshots.readAt(time);
+            copying.commit(runs, List.of());
+        });
         List<List<Part>> tasks = new Planner(copying).plan(sources(committed));
         hold.note("copying");
         new Workers(copying).copy(tasks);

@@ -66,7 +66,7 @@ final class Planner {
             return byId(source, size, List.of(IdRange.whole(source.uuid())));
         }
         List<RunRef> copied = copying.committed.runsOf(source.uuid());
-        if (copied.isEmpty()) {
+        if (copied.isEmpty() || source.clustered()) {
             IdOrder order = new IdOrder(copying.scanner, source, size, partBytes(size));
             if (source.clustered() || order.followsStorage()) {
                 List<IdRange> ranges = order.ranges();

@@ -10,8 +10,10 @@ import cutline.mongo.RawCursor;
 import cutline.mongo.ReplyBuffer;
 import cutline.mongo.Server;
 import cutline.oplog.Namespaces;
+import cutline.oplog.PreparedTransaction;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
@@ -21,6 +23,7 @@ import org.bson.BsonBinary;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonString;
+import org.bson.BsonValue;
 import org.bson.RawBsonDocument;
 import org.jspecify.annotations.Nullable;
 
@@ -39,12 +42,15 @@ final class Snapshots {
     private final Server server;
     private final Clock clock;
     private final ClusterTime floor;
+    private final StuckTransactions stuck;
     private final AtomicReference<ClusterTime> newest;
     private @Nullable Set<UUID> lastListed;
     private @Nullable ClusterTime settled;
+    private volatile boolean readsPastPrepared;
     private Duration settledAt = Duration.ZERO;
 
-    Snapshots(Server server, ClusterTime floor, Clock clock) {
+    Snapshots(Server server, ClusterTime floor, StuckTransactions stuck, Clock clock) {
+        this.stuck = stuck;
         this.clock = clock;
         this.server = server;
         this.floor = floor;
@@ -53,6 +59,15 @@ final class Snapshots {
 
     Server server() {
         return server;
+    }
+
+    StuckTransactions stuck() {
+        return stuck;
+    }
+
+    /** Notes a read that was made elsewhere. */
+    void readAt(ClusterTime time) {
+        newest.accumulateAndGet(time, ClusterTime::max);
     }
 
     ClusterTime newest() {
@@ -73,14 +88,18 @@ final class Snapshots {
      * A recent majority point at which no transaction is prepared and undecided. Every document is read at such a time,
      * because the server makes only a cursor's first batch wait for a decision: a {@code getMore} returns the old
      * document, which would then hide the transaction's change from the fold. It also keeps one lagging shard's
-     * transactions from holding up the copies of the others.
+     * transactions from holding up the copies of the others. {@link StuckTransactions} deals with those that are
+     * decided and stay prepared.
      */
     synchronized ClusterTime settled() {
         if (settled == null || clock.since(settledAt).compareTo(SETTLED_TIME_LASTS) > 0) {
             ClusterTime majorityPoint = now();
-            ClusterTime time = OpenTransactions.oldestPrepare(server)
-                    .map(prepare -> prepare.previous().min(majorityPoint))
-                    .orElse(majorityPoint);
+            List<PreparedTransaction> prepared = OpenTransactions.prepared(server);
+            List<PreparedTransaction> undecided = stuck.pass(prepared, majorityPoint);
+            readsPastPrepared |= undecided.size() < prepared.size();
+            ClusterTime time = undecided.stream()
+                    .map(transaction -> transaction.prepared().previous())
+                    .reduce(majorityPoint, ClusterTime::min);
             if (time.isBefore(floor)) {
                 clock.sleep(WAIT_FOR_DECISION);
                 throw new MongoException(ErrorCodes.TIME_LIMIT, "a prepared transaction is undecided");
@@ -93,7 +112,22 @@ final class Snapshots {
 
     /** Opens {@code query} on the collection, under whatever name it has now. Ask {@link #timeOf} before using it. */
     RawCursor open(Source source, BsonDocument query, ReplyBuffer replies) {
-        return server.open(source.db(), atSnapshot(find(source, query)), replies);
+        BsonDocument find = atSnapshot(find(source, query));
+        if (!readsPastPrepared) {
+            return server.open(source.db(), find, replies);
+        }
+        // The first batch would wait for the transaction, so it is left empty.
+        BsonValue batchSize = find.put("batchSize", new BsonInt32(0));
+        RawCursor cursor = server.open(source.db(), find, replies);
+        try {
+            if (cursor.hasMore()) {
+                cursor.advance(batchSize == null ? new BsonDocument() : new BsonDocument("batchSize", batchSize));
+            }
+            return cursor;
+        } catch (RuntimeException e) {
+            cursor.close();
+            throw e;
+        }
     }
 
     /** The same, but each document may come from any majority point during the call. */
@@ -111,7 +145,7 @@ final class Snapshots {
         if (time.isBefore(floor)) {
             throw new IllegalStateException("the member read at " + time + ", before " + floor);
         }
-        newest.accumulateAndGet(time, ClusterTime::max);
+        readAt(time);
         return time;
     }
 

@@ -13,6 +13,7 @@ import cutline.control.Lease;
 import cutline.job.Hold;
 import cutline.job.Job;
 import cutline.job.Site;
+import cutline.mongo.Coordinators;
 import cutline.mongo.NoOp;
 import cutline.oplog.NotUnderstood;
 import cutline.run.RunRef;
@@ -76,9 +77,10 @@ public final class LogJob implements Job {
             @Nullable LogPosition resumeAt) {
         ShardRoll shards = tracksShards() ? new ShardRoll(site.member().server(), epoch.shards()) : null;
         try (Tail tail = new Oplog(site, hold).tailFrom(readFrom);
-                Slicer slicer = new Slicer(chain, archive.wrongTimes(), hold, epoch, resumeAt, shards)) {
+                Slicer slicer = new Slicer(chain, archive.wrongTimes(), hold, epoch, resumeAt, shards);
+                Coordinators coordinators = new Coordinators(site.cluster(), site.clock())) {
             try {
-                read(tail, slicer, new Pace(site, epoch.start()), hold);
+                read(tail, slicer, coordinators, new Pace(site, epoch.start()), hold);
             } catch (Gap | NotUnderstood | MongoException e) {
                 // What has been read is good, and may have left the oplog by the time a successor looks.
                 if (slicer.isAheadOfStore()) {
@@ -89,10 +91,11 @@ public final class LogJob implements Job {
         }
     }
 
-    private void read(Tail tail, Slicer slicer, Pace pace, Hold hold) {
+    private void read(Tail tail, Slicer slicer, Coordinators coordinators, Pace pace, Hold hold) {
         while (true) {
             List<byte[]> entries = tail.batch();
             entries.forEach(slicer::accept);
+            slicer.learnFrom(coordinators);
             hold.progressed();
             pace.step(slicer, !entries.isEmpty());
             if (!inCluster.getAsBoolean() && entries.isEmpty()) {

@@ -11,6 +11,8 @@ import cutline.base.InFlight;
 import cutline.bson.RawDocument;
 import cutline.chain.ChainWriter;
 import cutline.job.Hold;
+import cutline.mongo.Coordinators;
+import cutline.oplog.Decision;
 import cutline.oplog.OplogDecoder;
 import cutline.run.Cursor;
 import cutline.run.RunRef;
@@ -68,14 +70,15 @@ final class Slicer implements AutoCloseable {
         this.storedThrough = resumeAt == null ? epoch.start() : resumeAt.time();
         this.wrongTimes = wrongTimes;
         this.clocks = new ClockWatch(chain.state().clock(), storedThrough);
-        this.decoder = new OplogDecoder(storedThrough);
+        List<Decision> early = resumeAt == null ? null : resumeAt.decidedEarly();
+        this.decoder = new OplogDecoder(storedThrough, early == null ? List.of() : early);
     }
 
     void accept(byte[] entry) {
         ClusterTime time = Oplog.timeOf(entry);
         boolean reached = !time.isBefore(storedThrough);
         if (reached && toMeet != null) {
-            if (!positionOf(entry, toMeet.replayFrom()).equals(toMeet)) {
+            if (!LogPosition.of(entry).isSameEntry(toMeet)) {
                 throw new Gap("the oplog no longer agrees with the stored log at " + storedThrough.describe());
             }
             toMeet = null;
@@ -90,6 +93,13 @@ final class Slicer implements AutoCloseable {
             commit();
         } else if (heldBytes > SLICE_BYTES) {
             cut();
+        }
+    }
+
+    /** Ends the prepared transactions that this group has not been told the end of, if their coordinators know it. */
+    void learnFrom(Coordinators coordinators) {
+        if (canCommit()) {
+            coordinators.poll(decoder.overdue()).forEach(decision -> decoder.decide(decision, this::add));
         }
     }
 
@@ -134,7 +144,7 @@ final class Slicer implements AutoCloseable {
                 epoch.number(), epoch.start(), settled(), shards == null ? List.of() : shards.members(), null);
         Upload upload = new Upload(
                 longer,
-                positionOf(lastEntry, decoder.replayFrom()),
+                LogPosition.of(lastEntry).replayingFrom(decoder.replayFrom(), decoder.decidedEarly()),
                 clocks.reading(),
                 clocks.takeWrongTimes(),
                 new ArrayList<>());
@@ -171,9 +181,5 @@ final class Slicer implements AutoCloseable {
         if (shards != null) {
             shards.accept(version);
         }
-    }
-
-    private static LogPosition positionOf(byte[] entry, ClusterTime replayFrom) {
-        return LogPosition.of(entry).replayingFrom(replayFrom);
     }
 }

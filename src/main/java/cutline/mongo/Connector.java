@@ -51,6 +51,11 @@ public final class Connector implements AutoCloseable {
         this.tls = Tls.of(uri);
     }
 
+    /** One with the same login, for connections that are to be closed sooner. */
+    public Connector another() {
+        return new Connector(uri, credential);
+    }
+
     /** The addresses in the URI. */
     public List<String> hosts() {
         return uri.getHosts();

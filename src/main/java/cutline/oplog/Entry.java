@@ -110,6 +110,11 @@ final class Entry {
         return session == null ? "" : HexFormat.of().formatHex(SortKey.of(session)) + transactionNumber;
     }
 
+    /** For the entry that prepares a transaction. */
+    PreparedTransaction asPrepared() {
+        return new PreparedTransaction(present(session, "lsid").document().decode(), transactionNumber, time);
+    }
+
     private static Field present(@Nullable Field field, String name) {
         if (field == null) {
             throw new IllegalArgumentException("no field named " + name);

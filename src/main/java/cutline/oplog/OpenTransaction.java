@@ -22,7 +22,7 @@ final class OpenTransaction implements AutoCloseable {
     private ClusterTime last;
     private long heapBytes;
     private int entriesOnDisk;
-    private boolean prepared;
+    private @Nullable PreparedTransaction prepared;
     private @Nullable FileChannel file;
     private @Nullable String flaw;
 
@@ -39,7 +39,7 @@ final class OpenTransaction implements AutoCloseable {
             spill(bytes);
         }
         last = entry.time();
-        prepared = entry.says("prepare");
+        prepared = entry.says("prepare") ? entry.asPrepared() : null;
     }
 
     void forEachEntry(Consumer<byte[]> action) {
@@ -78,7 +78,11 @@ final class OpenTransaction implements AutoCloseable {
     }
 
     boolean isPrepared() {
-        return prepared;
+        return prepared != null;
+    }
+
+    Optional<PreparedTransaction> prepared() {
+        return Optional.ofNullable(prepared);
     }
 
     long heapBytes() {

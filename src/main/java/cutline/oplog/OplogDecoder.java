@@ -1,5 +1,6 @@
 package cutline.oplog;
 
+import com.google.common.collect.Maps;
 import cutline.base.ClusterTime;
 import cutline.bson.RawDocument;
 import cutline.run.Version;
@@ -7,12 +8,16 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.bson.BSONException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns one group's oplog, entry by entry, into versions. A transaction's versions come out when its deciding entry is
- * read, with the time at which they took effect, which for a prepared one is earlier than that entry.
+ * read, with the time at which they took effect, which for a prepared one is earlier than that entry. They
+ * come out sooner if the decision is {@linkplain #decide learnt elsewhere}, and the deciding entry is then passed over.
  *
  * <p>Entries at or before {@code emitAfter} only rebuild the transactions that were open then. After any exception the
  * decoder must be closed and replaced.
@@ -23,12 +28,19 @@ public final class OplogDecoder implements AutoCloseable {
 
     private final ClusterTime emitAfter;
     private final Map<String, OpenTransaction> open = new HashMap<>();
+    private final Map<ClusterTime, Decision> decidedEarly = new TreeMap<>();
     private ClusterTime last = ClusterTime.MIN;
     private long term;
     private long heapBytes;
 
     public OplogDecoder(ClusterTime emitAfter) {
+        this(emitAfter, List.of());
+    }
+
+    /** {@code decidedEarly} is what {@link #decidedEarly} gave at {@code emitAfter}. */
+    public OplogDecoder(ClusterTime emitAfter, List<Decision> decidedEarly) {
         this.emitAfter = emitAfter;
+        decidedEarly.forEach(decision -> this.decidedEarly.put(decision.prepared(), decision));
     }
 
     /** Throws {@link NotUnderstood} before it emits anything of the entry. May keep {@code bytes}. */
@@ -41,10 +53,46 @@ public final class OplogDecoder implements AutoCloseable {
         switch (entry.command()) {
             case "applyOps" -> acceptBatch(entry, bytes, out);
             case "commitTransaction" -> acceptCommit(entry, out);
-            case "abortTransaction" -> forget(entry.transaction());
+            case "abortTransaction" -> acceptAbort(entry);
             default -> acceptWhole(entry, out);
         }
         last = entry.time();
+    }
+
+    /** Those that have held up {@link #settled} for a while. One that cannot be decoded is left to its deciding entry. */
+    public List<PreparedTransaction> overdue() {
+        return open.values().stream()
+                .filter(transaction -> transaction.flaw().isEmpty())
+                .flatMap(transaction -> transaction.prepared().stream())
+                .filter(transaction -> transaction.isOverdue(last))
+                .toList();
+    }
+
+    /**
+     * Ends a prepared transaction ahead of its deciding entry. It does nothing if that entry has been read, or if the
+     * commit time has not been reached: no version is ever later than the last entry read.
+     */
+    public void decide(Decision decision, Consumer<Version> out) {
+        ClusterTime commitTime = decision.commitTime();
+        if (commitTime != null && commitTime.isAfter(last)) {
+            return;
+        }
+        Map.copyOf(Maps.filterValues(
+                        open,
+                        transaction ->
+                                transaction.isPrepared() && transaction.last().equals(decision.prepared())))
+                .forEach((name, transaction) -> {
+                    if (commitTime != null) {
+                        emit(transaction, commitTime, out);
+                    }
+                    decidedEarly.put(decision.prepared(), decision);
+                    forget(name);
+                });
+    }
+
+    /** The decisions that have been applied, and whose entries have yet to be read. */
+    public List<Decision> decidedEarly() {
+        return List.copyOf(decidedEarly.values());
     }
 
     /** Every change that takes effect at or before this time has been read. */
@@ -79,6 +127,10 @@ public final class OplogDecoder implements AutoCloseable {
             acceptWhole(entry, out);
             return;
         }
+        if (decidedEarly.containsKey(entry.time())) {
+            forget(entry.transaction());
+            return;
+        }
         OpenTransaction transaction = transactionOf(entry);
         try {
             decode(entry);
@@ -94,8 +146,26 @@ public final class OplogDecoder implements AutoCloseable {
     }
 
     private void acceptCommit(Entry entry, Consumer<Version> out) {
-        long effective = entry.object().require("commitTimestamp").longValue();
-        commit(entry, transactionOf(entry), new ClusterTime(effective), out);
+        ClusterTime effective =
+                new ClusterTime(entry.object().require("commitTimestamp").longValue());
+        if (!confirms(entry, effective)) {
+            commit(entry, transactionOf(entry), effective, out);
+        }
+    }
+
+    private void acceptAbort(Entry entry) {
+        if (!confirms(entry, null)) {
+            forget(entry.transaction());
+        }
+    }
+
+    /** Whether this is the deciding entry of a transaction that was decided early. */
+    private boolean confirms(Entry entry, @Nullable ClusterTime commitTime) {
+        Decision early = decidedEarly.remove(entry.previous());
+        if (early != null && !Objects.equals(early.commitTime(), commitTime)) {
+            throw new NotUnderstood(entry.time(), "its transaction did not end as the coordinator had decided");
+        }
+        return early != null;
     }
 
     private void commit(Entry entry, OpenTransaction transaction, ClusterTime effective, Consumer<Version> out) {
@@ -103,10 +173,14 @@ public final class OplogDecoder implements AutoCloseable {
             transaction.flaw().ifPresent(flaw -> {
                 throw new NotUnderstood(entry.time(), flaw);
             });
-            Changes changes = new Changes(effective, out);
-            transaction.forEachEntry(part -> changes.add(new Entry(RawDocument.of(part))));
+            emit(transaction, effective, out);
         }
         forget(entry.transaction());
+    }
+
+    private static void emit(OpenTransaction transaction, ClusterTime effective, Consumer<Version> out) {
+        Changes changes = new Changes(effective, out);
+        transaction.forEachEntry(part -> changes.add(new Entry(RawDocument.of(part))));
     }
 
     private OpenTransaction transactionOf(Entry entry) {

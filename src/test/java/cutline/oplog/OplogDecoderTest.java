@@ -21,7 +21,10 @@ class OplogDecoderTest {
     private static final String PREPARE = "applyOps: [" + INSERT + "], prepare: true";
     private static final String COMMIT = "commitTransaction: 1, commitTimestamp: Timestamp(1, 13)";
 
-    private final OplogDecoder decoder = new OplogDecoder(at(10));
+    private static final String NO_OP = "{op: 'n'}";
+    private static final Decision COMMITTED = new Decision(at(12), at(13));
+
+    private OplogDecoder decoder = new OplogDecoder(at(10));
     private final List<Version> versions = new ArrayList<>();
 
     @Test
@@ -46,6 +49,51 @@ class OplogDecoderTest {
         assertThat(versions).isEmpty();
         transaction(14, 5, COMMIT);
         assertThat(versions).extracting(Version::time).containsExactly(at(13));
+    }
+
+    @Test
+    void aDecisionLearntElsewhereSettlesTheLogAndItsEntryAddsNothing() {
+        transaction(11, 0, PART);
+        transaction(12, 11, PREPARE);
+        decoder.decide(COMMITTED, versions::add);
+        assertThat(versions).as("before the log has reached the commit time").isEmpty();
+
+        accept(14, NO_OP);
+        decoder.decide(COMMITTED, versions::add);
+        decoder.decide(COMMITTED, versions::add);
+        assertThat(List.of(decoder.settled(), decoder.replayFrom())).containsOnly(at(14));
+        assertThat(decoder.decidedEarly()).containsExactly(COMMITTED);
+
+        transaction(15, 12, COMMIT);
+        assertThat(versions).extracting(Version::time).containsExactly(at(13), at(13));
+        assertThat(decoder.decidedEarly()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {11, 12, 14})
+    void aSuccessorDoesNotReopenWhatWasDecidedEarly(int replayFrom) {
+        decoder = new OplogDecoder(at(14), List.of(COMMITTED));
+        if (replayFrom <= 11) {
+            transaction(11, 0, PART);
+        }
+        if (replayFrom <= 12) {
+            transaction(12, 11, PREPARE);
+        }
+        accept(14, NO_OP);
+        assertThat(decoder.settled()).isEqualTo(at(14));
+
+        transaction(15, 12, COMMIT);
+        assertThat(versions).isEmpty();
+        assertThat(decoder.settled()).isEqualTo(at(15));
+    }
+
+    @Test
+    void anAbortLearntElsewhereSettlesTheLogAndMustBeBorneOut() {
+        transaction(12, 0, PREPARE);
+        decoder.decide(new Decision(at(12), null), versions::add);
+        assertThat(decoder.settled()).isEqualTo(at(12));
+        assertThatThrownBy(() -> transaction(15, 12, COMMIT)).isInstanceOf(NotUnderstood.class);
+        assertThat(versions).isEmpty();
     }
 
     @Test

@@ -58,7 +58,8 @@ final class CollectionFill {
         Open position = from;
         while (position.part() < parts.size()) {
             Open next = position;
-            position = LargeDocuments.inTurnIf(size.goesAlone(), job.hold()::progressed, () -> insert(next));
+            position = LargeDocuments.inTurnIf(
+                    size.goesAlone(), job.hold()::progressed, () -> job.hold().watched(() -> insert(next)));
         }
         position = new Open(position.collection(), position.part(), null, position.fingerprint(), true);
         tracker.inserted(
