@@ -6,11 +6,13 @@ import cutline.archive.Archive;
 import cutline.archive.LogPosition;
 import cutline.base.Clock;
 import cutline.base.Records;
+import cutline.base.Refused;
 import cutline.control.Board;
 import cutline.control.Control;
 import cutline.control.Operation;
 import cutline.control.Row;
 import cutline.job.Job;
+import cutline.mongo.Access;
 import cutline.mongo.Member;
 import cutline.mongo.NoOp;
 import cutline.owner.AdmittedJob;
@@ -28,6 +30,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -53,6 +56,7 @@ final class Admission {
     private final Clock clock;
     private final @Nullable String deployment = deploymentName();
     private final Map<StoreAddress, Door> doors = new ConcurrentHashMap<>();
+    private final Set<StoreAddress> approved = ConcurrentHashMap.newKeySet();
     private volatile boolean refusing;
     private boolean announced;
     private @Nullable UUID judgedSettings;
@@ -161,13 +165,14 @@ final class Admission {
                     control,
                     new MongoLeadingGroup(place.cluster().config()),
                     deployment);
-            GuardedStore guarded = new GuardedStore(archive.store(), () -> requireOwn(check, archive));
+            GuardedStore guarded = new GuardedStore(archive.store(), () -> requireOwn(address, check, archive));
             return new Door(check, new OwnerWatch(check, clock), new Archive(guarded));
         });
     }
 
-    private void requireOwn(OwnerCheck check, Archive archive) {
+    private void requireOwn(StoreAddress address, OwnerCheck check, Archive archive) {
         try {
+            requireApproved(address);
             Verdict verdict = check.last().filter(Verdict::isOwn).orElseGet(check::judge);
             if (!verdict.isOwn()) {
                 throw new IllegalStateException(verdict.reason());
@@ -179,6 +184,14 @@ final class Admission {
                 throw configIsAway;
             }
         }
+    }
+
+    private void requireApproved(StoreAddress address) {
+        if (!approved.contains(address) && !place.cluster().storeApproval().allows(address)) {
+            throw new Refused("the settings name " + address.describe() + ", which no login with the role "
+                    + Access.BACKUP.role() + " has chosen; run 'cutline init --store' as such a user");
+        }
+        approved.add(address);
     }
 
     private static boolean readsOtherStore(@Nullable Operation operation) {

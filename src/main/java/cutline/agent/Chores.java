@@ -3,12 +3,18 @@ package cutline.agent;
 import com.google.common.collect.Comparators;
 import cutline.backup.Reimage;
 import cutline.backup.Ticks;
+import cutline.base.Units;
 import cutline.control.Board;
 import cutline.control.Lease;
+import cutline.control.Row;
+import cutline.control.Rows;
+import cutline.control.Settings;
+import cutline.control.StoreApproval;
 import cutline.job.Site;
 import cutline.restore.Restores;
 import cutline.store.StoreAddress;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -51,6 +57,9 @@ final class Chores implements AutoCloseable {
             Ticks ticks = new Ticks(site.control(), site.member().host());
             every(OFTEN, "start scheduled backups", () -> tick(ticks));
             Restores restores = new Restores(site.cluster(), site.archives(), site.clock());
+            StoreApproval approval = site.cluster().storeApproval();
+            every(SOMETIMES, "record which store is approved", () -> approval.beginWith(this::savedStore));
+            every(SOMETIMES, "shorten the retention", this::shortenRetentionIfDue);
             every(SOMETIMES, "tidy up after a restore", restores::repair);
             every(RARELY, "free what restores kept", restores::unpinEnded);
             every(RARELY, "forget old results", site.control().operations()::forgetOldResults);
@@ -67,6 +76,24 @@ final class Chores implements AutoCloseable {
             state.remember(store);
             remembered = store;
         });
+    }
+
+    private Optional<StoreAddress> savedStore() {
+        return site.control().settings().value(Rows.ONLY).map(Settings::store);
+    }
+
+    private void shortenRetentionIfDue() {
+        Row<Settings> row = site.board().get().settings();
+        if (row == null) {
+            return;
+        }
+        Settings due = row.value().asOf(row.readAt());
+        if (!due.equals(row.value())
+                && site.control().settings().replace(row, due).isPresent()) {
+            site.control()
+                    .bulletin()
+                    .post("settings", site.member().host(), "history is now kept for " + Units.span(due.retain()));
+        }
     }
 
     private void tick(Ticks ticks) {

@@ -4,9 +4,12 @@ import cutline.control.AgentInfo;
 import cutline.control.Row;
 import cutline.job.Site;
 import cutline.mongo.MemberStatus;
+import cutline.store.KeyFile;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the cluster that the agent is alive and what it can do: regularly, and soon after that changes. */
@@ -18,6 +21,9 @@ final class Heartbeat {
     private final Readiness readiness;
     private final Lapses lapses;
     private final String version;
+    private final List<String> supported = Stream.concat(
+                    Duties.SUPPORTED.stream(), KeyFile.fromEnvironment().map(_ -> AgentInfo.ENCRYPTION).stream())
+            .toList();
     private @Nullable Row<AgentInfo> last;
     private Duration sentAt = Duration.ZERO;
 
@@ -31,7 +37,7 @@ final class Heartbeat {
 
     AgentInfo.Abilities abilities() {
         return new AgentInfo.Abilities(
-                Duties.SUPPORTED,
+                supported,
                 readiness.fault().orElse(null),
                 fitness.trouble().orElse(null),
                 fitness.setting().orElse(null),

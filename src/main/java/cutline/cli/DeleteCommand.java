@@ -8,10 +8,12 @@ import cutline.base.Units;
 import cutline.cli.input.Times;
 import cutline.cli.output.Json;
 import cutline.cli.output.Output;
+import cutline.mongo.Cluster;
 import cutline.retention.Deletion;
 import cutline.retention.Removal;
 import cutline.store.ObjectStore;
 import java.util.List;
+import org.bson.BsonDocument;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -19,7 +21,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "delete",
-        description = "Delete one backup, unless others depend on it.",
+        description = "Delete one backup, unless others depend on it. It shows what would go, and asks.",
         footer = {
             "%nExamples:",
             "  cutline delete 20270105-140000-3fa9c1 --dry-run",
@@ -32,6 +34,11 @@ final class DeleteCommand implements Runnable {
     @Option(names = "--dry-run", description = "Say what would happen, and change nothing.")
     boolean dryRun;
 
+    @Option(
+            names = {"-y", "--yes"},
+            description = "Do not ask.")
+    boolean yes;
+
     @Mixin
     StoreOption store;
 
@@ -43,24 +50,53 @@ final class DeleteCommand implements Runnable {
         try (ObjectStore opened = store.openToChange()) {
             Archive archive = new Archive(opened);
             Deletion deletion = new Deletion(archive, id.strip());
-            LedgerState after = dryRun ? deletion.without(archive.contents()) : deletion.apply();
-            Removal removal = dryRun
-                    ? Removal.predictOfBackup(archive, after, deletion.id())
-                    : Removal.ofBackup(archive, deletion.id());
-            List<Span> spans = new ArchiveView(archive, after).window().spans();
-            output.result(
-                    Json.object(
-                            "id",
-                            deletion.id(),
-                            "dryRun",
-                            dryRun,
-                            "bytesFreed",
-                            removal.bytes(),
-                            "restorable",
-                            StatusJson.spans(spans)),
-                    (dryRun ? "Would delete" : "Deleted") + " backup " + deletion.id() + ", freeing "
-                            + Units.bytes(removal.bytes()) + ".\nStill restorable: "
-                            + Times.wholeSeconds(spans));
+            LedgerState before = archive.contents();
+            if (dryRun || !yes) {
+                LedgerState after = deletion.without(before);
+                Effect planned = effect(archive, before, after, Removal.predictOfBackup(archive, after, deletion.id()));
+                if (dryRun) {
+                    output.result(json(planned), text("Would delete", planned));
+                    return;
+                }
+                Consent.require(output, text("Would delete", planned));
+            }
+            LedgerState after = deletion.apply();
+            post("deleted backup " + deletion.id());
+            Effect done = effect(archive, before, after, Removal.ofBackup(archive, deletion.id()));
+            output.result(json(done), text("Deleted", done));
+        }
+    }
+
+    private record Effect(long bytesFreed, List<Span> lost, List<Span> kept) {}
+
+    private static Effect effect(Archive archive, LedgerState before, LedgerState after, Removal removal) {
+        List<Span> kept = new ArchiveView(archive, after).window().spans();
+        return new Effect(
+                removal.bytes(),
+                Span.without(new ArchiveView(archive, before).window().spans(), kept),
+                kept);
+    }
+
+    private BsonDocument json(Effect effect) {
+        return Json.object(
+                "id", id.strip(),
+                "dryRun", dryRun,
+                "bytesFreed", effect.bytesFreed(),
+                "restorable", StatusJson.spans(effect.kept()));
+    }
+
+    private String text(String verb, Effect effect) {
+        return verb + " backup " + id.strip() + ", freeing " + Units.bytes(effect.bytesFreed())
+                + ".\nGiven up with it: " + Times.wholeSeconds(effect.lost()) + "\nStill restorable: "
+                + Times.wholeSeconds(effect.kept());
+    }
+
+    /** With {@code --from} there is no cluster to tell. */
+    private void post(String event) {
+        if (store.from().isEmpty()) {
+            try (Cluster cluster = store.cluster().connect()) {
+                cluster.control().bulletin().post("delete", User.name(), event);
+            }
         }
     }
 }

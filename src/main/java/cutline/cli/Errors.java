@@ -11,6 +11,7 @@ import cutline.cli.output.Json;
 import cutline.cli.output.StandardOut;
 import cutline.store.StoreUnavailable;
 import java.io.PrintWriter;
+import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.bson.BsonDocument;
@@ -20,7 +21,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
 /** Turns whatever ended a command into a message with no stack trace or password, and an exit status. */
 final class Errors {
     private static final String DEBUG_VARIABLE = "CUTLINE_DEBUG";
-    private static final Pattern URI_PASSWORD = Pattern.compile("(://[^:/\\s]*:)\\S*@");
+    private static final Pattern URI_PASSWORD = Pattern.compile("((?:://|(?<![^\\s'=]))[^:/\\s\"{]*:)(?!//)\\S*@");
 
     private static final Pattern SERVER_ERROR = Pattern.compile("address=([^,]+),[^{}]*exception=.*?: ([^{}]*)}}");
     private static final Pattern KEY_PASSWORD = Pattern.compile("(?i)(tlsCertificateKeyFilePassword=)[^&;\\s]*");
@@ -38,7 +39,7 @@ final class Errors {
             wrong.getCommandLine().usage(err);
             return ExitStatus.WRONG_USAGE;
         }
-        report("failed", String.valueOf(wrong.getMessage()));
+        report("failed", withoutTypedPasswords(wrong));
         if (!UnmatchedArgumentException.printSuggestions(wrong, err) && isStrayWord(wrong)) {
             err.println("A value that has spaces or a * in it goes in quotes.");
         }
@@ -96,6 +97,22 @@ final class Errors {
     /** The driver keeps the cause of a failed connection only in its message. */
     private static boolean says(Throwable thrown, String words) {
         return String.valueOf(thrown.getMessage()).contains(words);
+    }
+
+    /** A password may hold spaces, and if it was not quoted the shell has cut it into several arguments. */
+    private static String withoutTypedPasswords(ParameterException wrong) {
+        String message = String.valueOf(wrong.getMessage());
+        List<String> typed = wrong.getCommandLine().getParseResult().originalArgs();
+        if (wrong instanceof UnmatchedArgumentException && typed.stream().anyMatch(word -> word.contains("@"))) {
+            return "Unknown option or stray argument. It is not shown, as it may be part of a password.";
+        }
+        for (String word : typed) {
+            int colon = word.indexOf(':', word.contains("://") ? word.indexOf("://") + 1 : 0);
+            if (colon >= 0 && word.lastIndexOf('@') > colon) {
+                message = message.replace(word.substring(colon, word.lastIndexOf('@') + 1), ":****@");
+            }
+        }
+        return message;
     }
 
     static String withoutPasswords(String text) {

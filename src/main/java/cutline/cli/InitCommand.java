@@ -4,23 +4,29 @@ import com.google.common.base.Ascii;
 import cutline.archive.Archive;
 import cutline.backup.BackupRequest;
 import cutline.base.Refused;
+import cutline.base.Units;
 import cutline.cli.input.WrongUsage;
 import cutline.cli.output.Output;
+import cutline.control.AgentInfo;
 import cutline.control.Control;
+import cutline.control.LiveAgents;
 import cutline.control.Row;
 import cutline.control.Rows;
 import cutline.control.Schedule;
 import cutline.control.Settings;
+import cutline.mongo.Access;
 import cutline.mongo.Cluster;
 import cutline.mongo.Release;
 import cutline.monitor.Topology;
 import cutline.owner.StoreOwnership;
+import cutline.store.KeyFile;
 import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
 import cutline.store.StoreCheck;
 import cutline.store.Stores;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -39,13 +45,17 @@ import picocli.CommandLine.Option;
         })
 final class InitCommand implements Runnable {
     private static final Duration USUAL_RETENTION = Duration.ofDays(7);
-    private static final Duration LONGEST_RETENTION = Duration.ofDays(3650);
+    private static final Duration LONGEST_RETENTION = Duration.ofDays(3660);
 
     @Option(names = "--store", paramLabel = "s3://BUCKET/PREFIX", description = "Where the backups go.")
     @Nullable
     String url;
 
-    @Option(names = "--endpoint", paramLabel = "URL", description = StoreOption.ENDPOINT_HELP)
+    @Option(
+            names = "--endpoint",
+            paramLabel = "URL",
+            description = StoreOption.ENDPOINT_HELP + " Default: the saved one; '" + StoreAddress.AMAZON
+                    + "' goes back to Amazon.")
     @Nullable
     String endpoint;
 
@@ -56,7 +66,10 @@ final class InitCommand implements Runnable {
     @Nullable
     String schedule;
 
-    @Option(names = "--retain", paramLabel = "SPAN", description = "How far back a restore can go. Default: 7d.")
+    @Option(
+            names = "--retain",
+            paramLabel = "SPAN",
+            description = "How far back a restore can go, like 36h, 7d, 3mo or 1y. Default: 7d.")
     @Nullable
     Duration retain;
 
@@ -64,6 +77,11 @@ final class InitCommand implements Runnable {
             names = "--take-over",
             description = "Confirm that this cluster, perhaps on other hosts, is the store's own and not a copy of it.")
     boolean takeOver;
+
+    @Option(
+            names = {"-y", "--yes"},
+            description = "Do not ask before shortening --retain.")
+    boolean yes;
 
     @Mixin
     ClusterOption cluster;
@@ -83,7 +101,9 @@ final class InitCommand implements Runnable {
             Settings saved = Failovers.outlast(() -> save(connected));
             output.result(
                     StatusJson.settings(saved),
-                    "Saved: " + StatusScreen.describe(saved) + "\n" + begin(connected.control(), saved));
+                    "Saved: " + describe(saved) + "\nThe store is "
+                            + (KeyFile.fromEnvironment().isPresent() ? "" : "not ") + "encrypted.\n"
+                            + begin(connected.control(), saved));
         }
     }
 
@@ -101,32 +121,80 @@ final class InitCommand implements Runnable {
 
     private Settings save(Cluster connected) {
         Control control = connected.control();
+        requireKeyIfAgentsHaveOne(control);
         while (true) {
             Optional<Row<Settings>> current = control.settings().get(Rows.ONLY);
-            StoreAddress store = store(current.map(row -> row.value().store()));
-            current.ifPresent(row -> checkMove(control, row.value().store(), store));
-            claim(connected, store);
-            current.map(row -> row.value().store())
-                    .filter(old -> !isSameFolder(old, store))
-                    .ifPresent(
-                            old -> output.note("Leaving " + old.describe() + " as it is; --from can still read it."));
-            Settings defaults = new Settings(store, Schedule.HOURLY, USUAL_RETENTION, false, null);
-            Settings wanted = changed(current.map(Row::value).orElse(defaults), store);
-            Optional<Row<Settings>> written = control.settings().writeOver(current, Rows.ONLY, wanted);
-            if (written.isPresent()) {
-                control.bulletin().ring("settings");
-                return written.get().value();
+            Optional<Settings> old = current.map(Row::value);
+            StoreAddress store = store(old.map(Settings::store));
+            old.ifPresent(settings -> checkMove(control, settings.store(), store));
+            if (!old.map(Settings::store).equals(Optional.of(store))) {
+                requireRightToChooseStore(connected);
+            }
+            Settings wanted;
+            try (ObjectStore opened = Stores.open(store)) {
+                StoreCheck.requireConditionalWrites(opened);
+                Archive archive = new Archive(opened);
+                archive.ledger().register(Topology.leadingGroup(connected));
+                Instant now = current.map(Row::readAt).orElseGet(Instant::now);
+                wanted = withRetention(changed(old, store), old, archive, now);
+                claim(new StoreOwnership(connected, store, archive));
+            }
+            if (url != null) {
+                connected.storeApproval().approve(store);
+            }
+            if (control.settings().writeOver(current, Rows.ONLY, wanted).isPresent()) {
+                announce(control, old, wanted);
+                return wanted;
             }
         }
     }
 
+    private void announce(Control control, Optional<Settings> old, Settings saved) {
+        old.map(Settings::store)
+                .filter(left -> !isSameFolder(left, saved.store()))
+                .ifPresent(left -> output.note("Leaving " + left.describe()
+                        + " as it is; --from can still read it, with its own key file if it has one."));
+        String before =
+                old.map(settings -> " (before: " + describe(settings) + ")").orElse("");
+        control.bulletin().post("settings", User.name(), "saved " + describe(saved) + before);
+        control.bulletin().ring("settings");
+    }
+
+    private static String describe(Settings settings) {
+        Settings.Shortening later = settings.shortening();
+        return StatusScreen.describe(settings)
+                + (later == null ? "" : ", to be kept " + Units.span(later.retain()) + " from " + later.from());
+    }
+
+    /** The first write decides for good whether a store is encrypted, so this comes before it. */
+    private static void requireKeyIfAgentsHaveOne(Control control) {
+        Optional<AgentInfo> withKey = LiveAgents.of(control).all().stream()
+                .filter(agent -> agent.supports(AgentInfo.ENCRYPTION))
+                .findFirst();
+        if (withKey.isPresent() && KeyFile.fromEnvironment().isEmpty()) {
+            throw new Refused(
+                    "the agent beside " + withKey.get().host() + " has a key file and this command has none. Set "
+                            + KeyFile.VARIABLE + " here too, or a new store would not be encrypted");
+        }
+    }
+
+    private static void requireRightToChooseStore(Cluster connected) {
+        if (!Access.BACKUP.isHeldOn(connected.config())) {
+            throw new Refused(
+                    "whoever chooses the store can read every document there, so that takes a login with the role "
+                            + Access.BACKUP.role() + ", such as the agents'");
+        }
+    }
+
+    /** What is not named stays, the endpoint too: a forgotten one must not send data and credentials to Amazon. */
     private StoreAddress store(Optional<StoreAddress> current) {
         String wanted = Optional.ofNullable(url)
                 .or(() -> current.map(StoreAddress::toString))
                 .orElseThrow(() -> new WrongUsage("this cluster has no store yet; give --store s3://BUCKET/PREFIX"));
-        StoreAddress parsed = StoreOption.parse(wanted, endpoint);
-        return current.filter(same -> endpoint == null && isSameFolder(same, parsed))
-                .orElse(parsed);
+        if (endpoint == null || endpoint.isBlank()) {
+            return StoreOption.parse(wanted, current.map(StoreAddress::endpoint).orElse(null));
+        }
+        return StoreOption.parse(wanted, endpoint);
     }
 
     /** Another endpoint alone is taken to be the same store at a new address. */
@@ -144,29 +212,44 @@ final class InitCommand implements Runnable {
     }
 
     /** Marks the store as this cluster's, or is refused because it is another's. */
-    private void claim(Cluster connected, StoreAddress address) {
-        try (ObjectStore store = Stores.open(address)) {
-            StoreCheck.requireConditionalWrites(store);
-            Archive archive = new Archive(store);
-            archive.ledger().register(Topology.leadingGroup(connected));
-            StoreOwnership ownership = new StoreOwnership(connected, address, archive);
-            if (takeOver) {
-                ownership.takeOver();
-            } else {
-                ownership.require();
-            }
+    private void claim(StoreOwnership ownership) {
+        if (takeOver) {
+            ownership.takeOver();
+        } else {
+            ownership.require();
         }
     }
 
     /** A new schedule counts from now, so that it owes no backup for the past. */
-    private Settings changed(Settings old, StoreAddress store) {
+    private Settings changed(Optional<Settings> saved, StoreAddress store) {
+        Settings old = saved.orElse(new Settings(store, Schedule.HOURLY, USUAL_RETENTION, false, null));
         String cron = schedule == null ? old.schedule() : cron(schedule);
         return new Settings(
                 store,
                 cron,
-                Objects.requireNonNullElse(retain, old.retain()),
+                old.retain(),
                 old.keepLog() && isSameFolder(old.store(), store),
-                Objects.equals(cron, old.schedule()) ? old.lastTick() : null);
+                Objects.equals(cron, old.schedule()) ? old.lastTick() : null,
+                old.shortening());
+    }
+
+    private Settings withRetention(Settings settings, Optional<Settings> old, Archive archive, Instant now) {
+        Duration agreed = settings.shortening() == null
+                ? settings.retain()
+                : settings.shortening().retain();
+        RetentionChange change = RetentionChange.of(
+                archive.view(),
+                old.filter(saved -> isSameFolder(saved.store(), settings.store())),
+                Objects.requireNonNullElse(retain, agreed),
+                now.truncatedTo(ChronoUnit.SECONDS));
+        if (change.needsConsent() && yes) {
+            output.note(change.plan());
+        } else if (change.needsConsent()) {
+            Consent.require(output, change.plan());
+            // The settings may have to be read and written again.
+            yes = true;
+        }
+        return change.applyTo(settings);
     }
 
     private static @Nullable String cron(String typed) {

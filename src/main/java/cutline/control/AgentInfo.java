@@ -25,6 +25,8 @@ public record AgentInfo(
         @Nullable Abilities abilities) {
     public static final Duration HEARTBEAT = Duration.ofSeconds(15);
     public static final Duration MISSING_AFTER = Duration.ofSeconds(40);
+    /** Supported by an agent that was given a key file. */
+    public static final String ENCRYPTION = "encryption";
 
     /**
      * What the agent can do, and why it takes no work if it does not.

@@ -67,11 +67,14 @@ public enum Access {
 
     /** Throws {@link Refused} if this process has logged in to {@code server} as a user who is plainly below this level. */
     public void require(Server server) {
-        Login login = Login.on(server);
-        if (!login.may(tellingAction)) {
+        if (!isHeldOn(server)) {
             throw new Refused("the agents' MongoDB user lacks the role " + role
                     + "; grant it with 'cutline roles --level " + this + "'");
         }
+    }
+
+    public boolean isHeldOn(Server server) {
+        return Login.on(server).may(tellingAction);
     }
 
     @Override

@@ -7,6 +7,7 @@ import cutline.archive.Group;
 import cutline.base.Refused;
 import cutline.control.Control;
 import cutline.control.Row;
+import cutline.control.StoreApproval;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -60,6 +61,10 @@ public final class Cluster implements AutoCloseable {
 
     public Control control() {
         return control;
+    }
+
+    public StoreApproval storeApproval() {
+        return new StoreApproval(new MongoTable(config, "cutline.approvals"));
     }
 
     public Connector connector() {

@@ -34,8 +34,12 @@ public final class MongoTable implements Table {
     private final MongoCollection<BsonDocument> rows;
 
     public MongoTable(Server server) {
+        this(server, "cutline.state");
+    }
+
+    MongoTable(Server server, String collection) {
         this.server = server;
-        this.rows = server.collection(Server.ADMIN, "cutline.state")
+        this.rows = server.collection(Server.ADMIN, collection)
                 .withReadConcern(ReadConcern.MAJORITY)
                 .withTimeout(LIMIT.toMillis(), TimeUnit.MILLISECONDS);
     }

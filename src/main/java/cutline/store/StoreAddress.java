@@ -1,11 +1,13 @@
 package cutline.store;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 /** Where a store is. It holds no secret. {@code prefix} has no slash at either end, and may be empty. */
 public record StoreAddress(
         String bucket, String prefix, @Nullable String endpoint) {
+    /** Typed as an endpoint, it means none. */
+    public static final String AMAZON = "aws";
+
     private static final Pattern URL = Pattern.compile("(?i:s3)://+([^/]+)(.*)");
     private static final Pattern BUCKET = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]*");
     private static final Pattern LOOPBACK = Pattern.compile("(localhost|127(\\.\\d+){3}|\\[::1])(:\\d+)?/*");
@@ -34,8 +39,9 @@ public record StoreAddress(
         if (folders.contains(".") || folders.contains("..")) {
             throw new IllegalArgumentException("the prefix in '" + url + "' may not have '.' or '..' as a folder.");
         }
+        boolean amazon = endpoint == null || endpoint.isBlank() || Ascii.equalsIgnoreCase(endpoint.strip(), AMAZON);
         return new StoreAddress(
-                bucket, String.join("/", folders), endpoint == null || endpoint.isBlank() ? null : endpoint(endpoint));
+                bucket, String.join("/", folders), amazon ? null : endpoint(Objects.requireNonNull(endpoint)));
     }
 
     private static String endpoint(String typed) {

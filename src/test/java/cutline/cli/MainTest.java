@@ -65,6 +65,24 @@ class MainTest {
     }
 
     @Test
+    void aStrayPasswordIsNotEchoed() {
+        run(_ -> {}, "probe", "ops:hunter2@host", "--json");
+        run(_ -> {}, "probe", "mongodb://ops:my hunter2@host");
+        run(_ -> {}, "probe", "--cluster", "mongodb://ops:my", "hunter2@host");
+        run(_ -> {}, "probe", "--json=ops:my hunter2@host");
+        run(throwing(new Failure("there is no backup ops:hunter2@host")), "probe");
+
+        assertThat(out.toString() + err).doesNotContain("hunter2").contains("no backup ops:****@host");
+    }
+
+    @Test
+    void anArgumentThatWasNotUtf8IsRefused() {
+        assertThat(run(_ -> {}, "--cluster", "m\uFFFDller", "probe")).isEqualTo(2);
+
+        assertThat(err.toString()).contains("not UTF-8");
+    }
+
+    @Test
     void anUnquotedValueGetsAHint() {
         assertThat(run(_ -> {}, "probe", "MB")).isEqualTo(2);
 

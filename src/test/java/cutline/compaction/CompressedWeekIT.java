@@ -173,7 +173,12 @@ class CompressedWeekIT {
         Cli cli = source.cli();
         assertThat(cli.json("delete", id, "--dry-run").getBoolean("dryRun")).isTrue();
         assertThat(cli.json("list").toJson()).contains(id);
-        cli.json("delete", id);
+        Cli.Result unasked = cli.run("delete", id);
+        assertThat(unasked.status()).as("%s", unasked).isEqualTo(2);
+        assertThat(unasked.err()).contains("Would delete backup " + id);
+        assertThat(cli.json("list").toJson()).contains(id);
+        cli.json("delete", id, "--yes");
+        assertThat(cli.json("events").toJson()).contains("deleted backup " + id);
         assertThat(cli.json("list").toJson()).doesNotContain(id);
         assertThat(cli.run("delete", id).status()).isEqualTo(3);
         assertThat(cli.json("prune", "--dry-run")

@@ -89,7 +89,8 @@ class SecuredClusterIT {
         sandbox.startAgents(node ->
                 AgentSpec.byVariable(node.equals(withCertificate) ? byCertificate(node) : byPassword("cutline", node)));
         operator = as(byPassword("operator", router()));
-        operator.run(
+        as(byPassword("cutline", router()))
+                .run(
                         "init",
                         "--store",
                         sandbox.store().url(),

@@ -1,6 +1,7 @@
 package cutline.cli.input;
 
 import cutline.base.ClusterTime;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.function.Function;
@@ -15,6 +16,17 @@ public final class Converters {
     public static void register(CommandLine command) {
         command.registerConverter(ClusterTime.class, text -> read(text, t -> Times.parse(t, ZoneId.systemDefault())));
         command.registerConverter(Duration.class, text -> read(text, Amounts::duration));
+        command.registerConverter(String.class, Converters::intact);
+        command.registerConverter(Path.class, text -> Path.of(intact(text)));
+    }
+
+    /** The JVM puts U+FFFD for bytes that it cannot decode, and the result would name something else. */
+    private static String intact(String text) {
+        if (text.contains("\uFFFD")) {
+            throw new TypeConversionException(
+                    "it is not UTF-8 text. Set the terminal to UTF-8, or write such characters as \\uXXXX in JSON");
+        }
+        return text;
     }
 
     /** Picocli prints a {@link TypeConversionException}'s message as it is, and anything else with its class. */

@@ -130,7 +130,7 @@ public record Backups(Terminal terminal, Camera camera, Auditor auditor, History
         Optional<Picture> older = hourly();
         hourly();
         terminal.awaitIdle();
-        older.map(Picture::backup).ifPresent(id -> terminal.run("delete", id));
+        older.map(Picture::backup).ifPresent(id -> terminal.run("delete", id, "--yes"));
         terminal.run("prune");
         older.ifPresent(picture -> auditor.export(picture.mark(), false));
     }

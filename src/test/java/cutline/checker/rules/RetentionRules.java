@@ -154,7 +154,7 @@ final class RetentionRules {
 
     private boolean wasDeleted(String id) {
         return history.all(Command.class).stream()
-                .anyMatch(command -> command.arguments().equals(List.of("delete", id)));
+                .anyMatch(command -> command.arguments().equals(List.of("delete", id, "--yes")));
     }
 
     private static BsonTimestamp cut(Operation backup) {

@@ -51,7 +51,7 @@ class ReadBackIT {
 
     @BeforeEach
     void start() {
-        cluster = LAB.cluster(ClusterSpec.replicaSet().testCommands());
+        cluster = LAB.cluster(ClusterSpec.replicaSet().withoutLogins().testCommands());
         group = cluster.config();
         // The only election is the test's, and its winner does not first fetch what the old primary has.
         Await.until("the new settings", () -> {

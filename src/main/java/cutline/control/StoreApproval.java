@@ -1,0 +1,44 @@
+package cutline.control;
+
+import cutline.store.StoreAddress;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one store that agents may send documents to. It has a table of its own, which only a login that may read every
+ * document can write. An operator can rewrite the settings, and could otherwise have a backup sent to any bucket.
+ */
+public final class StoreApproval {
+    private final Rows<Approved> rows;
+    private boolean begun;
+
+    /** {@code store} is null until the first {@code init}. */
+    public record Approved(@Nullable StoreAddress store) {}
+
+    public StoreApproval(Table table) {
+        this.rows = new Rows<>(table, "store", Approved.class);
+    }
+
+    /** Writes nothing if the store is approved already, so any login may repeat it. */
+    public void approve(StoreAddress store) {
+        Approved wanted = new Approved(store);
+        if (!rows.value(Rows.ONLY).equals(Optional.of(wanted))) {
+            rows.put(Rows.ONLY, wanted);
+        }
+    }
+
+    /** A cluster that has no approval yet keeps the store that it has, or the lack of one. */
+    public void beginWith(Supplier<Optional<StoreAddress>> current) {
+        if (!begun && rows.get(Rows.ONLY).isEmpty()) {
+            rows.insert(Rows.ONLY, new Approved(current.get().orElse(null)));
+        }
+        begun = true;
+    }
+
+    public boolean allows(StoreAddress store) {
+        return rows.value(Rows.ONLY)
+                .map(approved -> store.equals(approved.store()))
+                .orElse(true);
+    }
+}
