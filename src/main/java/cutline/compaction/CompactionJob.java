@@ -7,6 +7,7 @@ import cutline.control.Row;
 import cutline.control.Settings;
 import cutline.job.Hold;
 import cutline.job.Job;
+import cutline.job.ReportingStore;
 import cutline.job.Site;
 import cutline.retention.Retention;
 import cutline.selfcheck.SelfCheck;
@@ -41,9 +42,10 @@ public final class CompactionJob implements Job {
         archive.ledger().read().requireWritable();
         String group = site.group().id();
         LayersWriter writer = new LayersWriter(hold.takeOver(archive.layers(group)), hold::progressed);
-        LayerMerger merger = new LayerMerger(archive, group, writer, PIECE_BYTES);
-        BaseWriter bases = new BaseWriter(archive, site.group(), writer, PIECE_BYTES);
-        Retention retention = new Retention(archive, site.group());
+        Archive reporting = new Archive(new ReportingStore(archive.store(), hold));
+        LayerMerger merger = new LayerMerger(reporting, group, writer, PIECE_BYTES);
+        BaseWriter bases = new BaseWriter(reporting, site.group(), writer, PIECE_BYTES);
+        Retention retention = new Retention(reporting, site.group());
         SelfCheck check = new SelfCheck(site, initial.store(), hold, this::retain);
         List<Runnable> loops = new ArrayList<>(List.of(
                 () -> repeat(hold, check, "merge the log", () -> merger.step(tiers()), () -> tiers().small()),
@@ -65,7 +67,7 @@ public final class CompactionJob implements Job {
     private void repeat(Hold hold, SelfCheck check, String task, BooleanSupplier step, Supplier<Duration> rest) {
         while (true) {
             try {
-                if (!hold.waiting(step::getAsBoolean)) {
+                if (!hold.waiting(() -> hold.watched(step::getAsBoolean))) {
                     rest(hold, rest);
                 }
             } catch (Failure failure) {

@@ -6,6 +6,7 @@ import cutline.base.Failure;
 import cutline.base.Records;
 import cutline.base.Refused;
 import cutline.control.Control;
+import cutline.control.LiveAgents;
 import cutline.control.Operation;
 import cutline.control.Result;
 import cutline.control.Rows;
@@ -147,6 +148,8 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
     }
 
     Blueprint check(Request request, Hosts hosts, @Nullable Dirty dirty) {
+        LiveAgents.of(control())
+                .requireSupport(LiveAgents.restoreBy(request.method().name()));
         try {
             return checkOnce(request, hosts, dirty);
         } catch (MissingObject perhapsCompacted) {
