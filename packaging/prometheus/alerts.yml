@@ -97,6 +97,13 @@ groups:
           summary: "The cluster of {{ $labels.group }} has no store, so nothing is backed up."
           action: "Run 'cutline init'."
 
+      - alert: CutlineClocksDisagree
+        expr: max without (instance) (cutline_clock_ahead_seconds) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Cluster time is ahead of the clock of {{ $labels.group }}, so these times of day cannot be restored."
+          action: "Check every server's clock. Backups and cluster times can still be restored."
+
       - alert: CutlineNoLog
         expr: >
           max without (instance) (cutline_log_held) == 0

@@ -26,6 +26,7 @@ import cutline.owner.OwnerWatch;
 import cutline.owner.Standing;
 import cutline.restore.plan.Request;
 import cutline.store.StoreAddress;
+import cutline.store.StoreUnavailable;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -79,8 +80,18 @@ final class Admission {
         return door(address).guarded();
     }
 
+    /** Whether the agents are still watching the store, which is no fault of this one. */
+    boolean isUndecided(StoreAddress address) {
+        return !refusing
+                && door(address)
+                        .check()
+                        .last()
+                        .filter(verdict -> verdict.kind() == OwnerCheck.Kind.FORKED)
+                        .isPresent();
+    }
+
     /** Why the agent stands back from the cluster's store, if it does. */
-    Optional<String> problem(Board board) {
+    private Optional<String> problem(Board board) {
         return board.store()
                 .flatMap(address -> door(address).check().last())
                 .filter(verdict -> !verdict.isOwn())
@@ -175,7 +186,7 @@ final class Admission {
             requireApproved(address);
             Verdict verdict = check.last().filter(Verdict::isOwn).orElseGet(check::judge);
             if (!verdict.isOwn()) {
-                throw new IllegalStateException(verdict.reason());
+                throw new StoreUnavailable(verdict.reason(), null);
             }
         } catch (MongoException configIsAway) {
             // An agent that starts now must still be able to fail a backup. Its own member is then the only witness.

@@ -46,7 +46,11 @@ final class Chores implements AutoCloseable {
 
     void start(BoardReader reader, Enrolment enrolment, Readiness readiness, Heartbeat heartbeat) {
         Reimage reimage = new Reimage(site.group(), site.control(), site.clock());
-        every(OFTEN, "send its heartbeat", heartbeat::sendIfDue);
+        every(OFTEN, "send its heartbeat", () -> {
+            if (!enrolment.isDisplaced()) {
+                heartbeat.sendIfDue();
+            }
+        });
         every(OFTEN, "check itself", readiness::proveIfDue);
         every(OFTEN, "look up its shard", enrolment::checkIfDue);
         every(OFTEN, "use its state folder", this::rememberStore);
@@ -62,6 +66,7 @@ final class Chores implements AutoCloseable {
             every(SOMETIMES, "shorten the retention", this::shortenRetentionIfDue);
             every(SOMETIMES, "tidy up after a restore", restores::repair);
             every(RARELY, "free what restores kept", restores::unpinEnded);
+            every(RARELY, "forget old router proofs", site.cluster()::forgetOldProofs);
             every(RARELY, "forget old results", site.control().operations()::forgetOldResults);
         }
     }
@@ -115,6 +120,10 @@ final class Chores implements AutoCloseable {
                 .filter(row -> !row.value().isStanding() && !row.value().job().equals(running))
                 .filter(row -> row.age().compareTo(SOMETIMES) > 0)
                 .forEach(site.control().leases()::delete);
+    }
+
+    void often(String task, Runnable chore) {
+        every(OFTEN, task, chore);
     }
 
     /** {@code task} completes the words "cannot ...". */

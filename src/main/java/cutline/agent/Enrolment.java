@@ -6,9 +6,12 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Whether the agent's group is in {@code config.shards}. A removed shard keeps its identity, so only that list tells. */
 final class Enrolment implements BooleanSupplier {
+    private static final Logger LOG = LoggerFactory.getLogger(Enrolment.class);
     private static final Duration WHILE_LISTED = Duration.ofSeconds(30);
     private static final Duration WHILE_UNLISTED = Duration.ofSeconds(2);
 
@@ -44,9 +47,16 @@ final class Enrolment implements BooleanSupplier {
             return;
         }
         List<String> named = site.group().leads() ? List.of() : hostsUnderItsName();
+        boolean wasDisplaced = displaced;
         displaced = !named.isEmpty()
                 && !named.contains(site.member().host())
                 && Collections.disjoint(named, site.member().status().peers());
+        if (displaced && !wasDisplaced) {
+            LOG.warn(
+                    "standing back: the cluster's shard {} is at {}, so this is a copy of it or has been replaced; stop this agent",
+                    site.group().shard(),
+                    named);
+        }
         listed = site.group().leads() || (!named.isEmpty() && !displaced);
         nextCheck = site.clock().uptime().plus(listed ? WHILE_LISTED : WHILE_UNLISTED);
         known = true;

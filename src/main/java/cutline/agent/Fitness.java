@@ -6,8 +6,11 @@ import cutline.base.Clock;
 import cutline.job.Faults;
 import cutline.mongo.Member;
 import cutline.mongo.MemberStatus;
+import cutline.mongo.Server;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
+import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
 
 /** Whether the agent's member is one that the group's work should be read from, and how soon it should offer. */
@@ -20,6 +23,7 @@ final class Fitness {
     private static final Duration SECOND_CHOICE_WAITS = Duration.ofMillis(400);
     private static final Duration WAIT_PER_SECOND_BEHIND = Duration.ofMillis(100);
 
+    private static final Duration PROBE = Duration.ofSeconds(2);
     private static final String NO_ANSWER = "its member does not answer";
 
     private final Member member;
@@ -27,6 +31,7 @@ final class Fitness {
     private volatile @Nullable MemberStatus status;
     private volatile String silence = NO_ANSWER;
     private Duration lastFit;
+    private @Nullable BsonValue process;
 
     Fitness(Member member, Clock clock) {
         this.member = member;
@@ -39,6 +44,13 @@ final class Fitness {
         boolean wasAway = status == null;
         try {
             status = member.status();
+            // A quick restart fails no probe.
+            BsonValue now = member.server()
+                    .run(Server.ADMIN, Server.command("hello"), PROBE)
+                    .getDocument("topologyVersion")
+                    .get("processId");
+            wasAway |= !Objects.equals(now, process);
+            process = now;
         } catch (MongoException e) {
             silence = e instanceof MongoSecurityException ? Faults.describe(e) : NO_ANSWER;
             status = null;

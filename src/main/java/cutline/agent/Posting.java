@@ -9,6 +9,7 @@ import cutline.mongo.Doorbell;
 import cutline.mongo.Member;
 import cutline.store.StoreAddress;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -24,6 +25,7 @@ final class Posting implements AutoCloseable {
 
     private final Semaphore rings = new Semaphore(0);
     private final BoardReader reader;
+    private final Admission admission;
     private final Site site;
     private final Fitness fitness;
     private final Seats seats;
@@ -44,9 +46,10 @@ final class Posting implements AutoCloseable {
             Agent.Setup setup,
             Clock clock) {
         this.reader = new BoardReader(place.cluster().control(), place.group(), clock);
-        this.site = new Site(member, place, archives, reader::board, clock);
+        this.admission = new Admission(member, place, archives, clock);
+        this.site = new Site(member, place, admission::archive, reader::board, clock);
         this.fitness = new Fitness(member, clock);
-        this.readiness = new Readiness(site, setup::logIn, rings::release);
+        this.readiness = new Readiness(site, admission, setup::logIn, rings::release);
         this.lapses = new Lapses(clock);
         this.heartbeat = new Heartbeat(site, fitness, readiness, lapses, setup.version());
         this.seats = new Seats(site, fitness, readiness::obstacleTo, reader, this::turnEnded);
@@ -62,6 +65,7 @@ final class Posting implements AutoCloseable {
     void serve() throws InterruptedException {
         fitness.probe();
         chores.start(reader, enrolment, readiness, heartbeat);
+        chores.often("tell whose history the store holds", this::reviewStore);
         doorbell.start();
         Duties duties = new Duties(site, enrolment);
         while (true) {
@@ -87,7 +91,9 @@ final class Posting implements AutoCloseable {
         moved = identityInDoubt && fitness.problem().isEmpty() && hasMoved();
         if (!moved) {
             reader.readIfDue();
-            claiming = enrolment.isKnown() && seats.fill(duties.on(reader.board()));
+            Board board = reader.board();
+            claiming = enrolment.isKnown()
+                    && seats.fill(enrolment.isDisplaced() ? Map.of() : admission.admit(duties.on(board), board));
         }
     }
 
@@ -107,6 +113,13 @@ final class Posting implements AutoCloseable {
         doorbell.interrupt();
         chores.close();
         seats.handOver("the agent is stopping");
+    }
+
+    private void reviewStore() {
+        if (admission.review(reader.board())) {
+            readiness.doubt();
+            rings.release();
+        }
     }
 
     /** What ended the turn may be a fault of this agent's own. */

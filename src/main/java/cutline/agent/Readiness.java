@@ -37,6 +37,7 @@ final class Readiness {
     }
 
     private final Site site;
+    private final Admission admission;
     private final Runnable logIn;
     private final Runnable wake;
     private volatile @Nullable Proof proof;
@@ -44,8 +45,9 @@ final class Readiness {
     private Duration provedAt = Duration.ZERO;
 
     /** {@code logIn} opens a new connection to the member, since those that are open outlive a changed password. */
-    Readiness(Site site, Runnable logIn, Runnable wake) {
+    Readiness(Site site, Admission admission, Runnable logIn, Runnable wake) {
         this.site = site;
+        this.admission = admission;
         this.logIn = logIn;
         this.wake = wake;
     }
@@ -101,7 +103,8 @@ final class Readiness {
         Optional<String> reading = store.flatMap(
                 address -> faultOf("", () -> site.archive(address).ledger().read()));
         Optional<String> writing = store.filter(_ -> reading.isEmpty() && local.isEmpty())
-                .flatMap(address -> faultOf("", () -> write(site.archive(address))));
+                .flatMap(address ->
+                        faultOf("", () -> write(site.archive(address))).filter(_ -> !admission.isUndecided(address)));
         proof = new Proof(store, local, reading, writing);
         provedAt = site.clock().uptime();
         if (!fault().equals(before)) {

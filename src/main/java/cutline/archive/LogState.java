@@ -1,6 +1,7 @@
 package cutline.archive;
 
 import cutline.base.ClusterTime;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -38,6 +39,13 @@ public record LogState(
     /** The last entry read. It is past {@link #settled} while a prepared transaction is undecided. */
     public ClusterTime readThrough() {
         return position == null ? settled() : position.time();
+    }
+
+    /** How far cluster time was ahead of the primary's clock at the last entry read. Zero if they agreed. */
+    public Duration clockAhead() {
+        long seconds =
+                clock == null ? 0 : readThrough().seconds() - clock.wall().getEpochSecond();
+        return Duration.ofSeconds(seconds > LogClock.TOLERANCE_SECONDS ? seconds : 0);
     }
 
     public long nextEpochNumber() {

@@ -18,6 +18,7 @@ import cutline.mongo.Shard;
 import cutline.oplog.Unsupported;
 import cutline.owner.Lineage;
 import cutline.selfcheck.CatalogCheck;
+import cutline.store.StoreUnavailable;
 import java.util.List;
 import org.bson.BsonDocument;
 import org.bson.RawBsonDocument;
@@ -76,7 +77,7 @@ public record MongoSource(Site site, Archive archive) implements Source {
             }
             if (!end.time().isBefore(base.time())) {
                 if (Lineage.await(site.member().server(), end, site.clock()) == Lineage.LACKS) {
-                    throw new IllegalStateException("the stored log does not end in this member's oplog");
+                    throw new StoreUnavailable("the stored log does not end in this member's oplog yet", null);
                 }
                 return;
             }

@@ -13,7 +13,10 @@ import cutline.control.Operation;
 import cutline.control.Result;
 import cutline.mongo.Cluster;
 import cutline.monitor.Topology;
+import cutline.owner.Standing;
+import cutline.owner.StoreOwnership;
 import cutline.restore.Restores;
+import cutline.store.StoreAddress;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -63,13 +66,22 @@ final class CancelCommand implements Runnable {
         } catch (NewerRelease unknown) {
             return cancelUnbegun(operation, connected, unknown);
         }
+        // A copy of a cluster has the original's operation, which must go on there.
         return switch (operation.kind()) {
-            case BACKUP ->
-                cancelBackup(
-                        operation.id(),
-                        control,
-                        stores.apply(control.requireSettings().store()));
-            case RESTORE -> new Restores(connected, stores, new SystemClock()).cancel(operation, User.name());
+            case BACKUP -> {
+                StoreAddress own = control.requireSettings().store();
+                yield new StoreOwnership(connected, own, stores.apply(own))
+                                .refusal()
+                                .isPresent()
+                        ? Standing.refuseBackup(control, operation.id(), "cancelled by " + User.name())
+                        : cancelBackup(operation.id(), control, stores.apply(own));
+            }
+            case RESTORE ->
+                new Restores(
+                                connected,
+                                address -> new StoreOwnership(connected, address, stores.apply(address)).guarded(),
+                                new SystemClock())
+                        .cancel(operation, User.name());
             case UNKNOWN -> throw new IllegalStateException("no release understands " + operation.describe());
         };
     }

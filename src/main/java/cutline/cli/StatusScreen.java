@@ -1,6 +1,7 @@
 package cutline.cli;
 
 import com.google.common.collect.Lists;
+import cutline.archive.LogClock;
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
 import cutline.base.Units;
@@ -105,7 +106,10 @@ final class StatusScreen {
         Span newest = spans.getFirst();
         summary.row(
                 "Restorable",
-                Times.wholeSeconds(newest) + " (" + since(newest.to().instant()) + " ago)");
+                Times.wholeSeconds(newest)
+                        + (isAhead(newest.to())
+                                ? " (in cluster time)"
+                                : " (" + since(newest.to().instant()) + " ago)"));
         if (spans.size() > 1) {
             summary.row("", Times.wholeSeconds(spans.get(1)) + (spans.size() > 2 ? ", and more in 'list'" : ""));
         }
@@ -177,6 +181,10 @@ final class StatusScreen {
 
     private String ago(@Nullable ClusterTime time) {
         return time == null ? "not yet" : since(time.instant()) + " ago";
+    }
+
+    private boolean isAhead(ClusterTime time) {
+        return time.seconds() - status.at().getEpochSecond() > LogClock.TOLERANCE_SECONDS;
     }
 
     private String since(Instant instant) {

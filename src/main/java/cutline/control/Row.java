@@ -15,8 +15,9 @@ public record Row<T>(String id, UUID version, Instant writtenAt, Instant readAt,
         this(id, version, writtenAt, readAt, value, 0);
     }
 
+    /** A row that a fast clock stamped in the future is as old as its distance, or nothing in it would ever expire. */
     public Duration age() {
-        return Duration.between(writtenAt, readAt);
+        return Duration.between(writtenAt, readAt).abs();
     }
 
     public <U> Row<U> with(U newValue) {

@@ -1,5 +1,7 @@
 package cutline.log;
 
+import static cutline.archive.LogClock.TOLERANCE_SECONDS;
+
 import cutline.archive.LogClock;
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
@@ -15,8 +17,6 @@ import org.jspecify.annotations.Nullable;
  * wrote itself agree with it, and show only as a leap.
  */
 final class ClockWatch {
-    private static final long TOLERANCE_SECONDS = 5;
-
     private final List<Span> wrong = new ArrayList<>();
     private ClusterTime previous;
     private @Nullable Instant wall;

@@ -33,6 +33,7 @@ public final class Attention {
         checkLastOperation();
         checkCoverage();
         checkLag();
+        checkClocks();
         checkTransactions();
         checkCut();
         findings.addAll(new AgentFindings(status.groups()).findings());
@@ -57,6 +58,10 @@ public final class Attention {
     private void checkSetUp() {
         if (status.settings() == null) {
             findings.add(problem("This cluster has no store.", "Run 'cutline init --store s3://BUCKET/PREFIX'."));
+        } else if (status.stored().foreign()) {
+            findings.add(problem(
+                    "Nothing is backed up, as the agents stand back from the store.",
+                    "Cause: " + status.stored().error() + "."));
         } else if (status.stored().error() != null) {
             findings.add(problem(
                     "The store cannot be read, so what is restorable is unknown: "
@@ -104,6 +109,17 @@ public final class Attention {
             findings.add(problem(
                     "Restorable time is held back by " + some(laggards) + ".",
                     "Check the group's majority and agents."));
+        }
+    }
+
+    private void checkClocks() {
+        List<String> behind = names(
+                group -> group.clockAhead().isPositive(),
+                group -> group.name() + " (by " + Units.span(group.clockAhead()) + ")");
+        if (!behind.isEmpty()) {
+            findings.add(warning(
+                    "Cluster time is ahead of the clock of " + some(behind) + ", so these times of day are refused.",
+                    "Check every server's clock. Until they agree, restore by backup or by cluster time."));
         }
     }
 

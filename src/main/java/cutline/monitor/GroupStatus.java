@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param logHolder null while nobody holds its log
  * @param stored null if the store has nothing of it, or cannot be read
  * @param readThrough the last oplog entry that is stored
+ * @param clockAhead how far cluster time was then ahead of its primary's clock
  * @param failing the jobs at which attempt after attempt fails
  */
 public record GroupStatus(
@@ -31,6 +32,7 @@ public record GroupStatus(
         @Nullable Holder logHolder,
         @Nullable Coverage stored,
         ClusterTime readThrough,
+        Duration clockAhead,
         List<Lease> failing) {
     private static final Pattern DIGITS = Pattern.compile("\\d+");
     private static final int WIDEST_NUMBER = 9;
@@ -60,7 +62,8 @@ public record GroupStatus(
 
     /** How far its stored log is behind. */
     public Optional<Duration> lag(Instant now) {
-        return storedThrough().map(time -> Duration.ofSeconds(Math.max(0, now.getEpochSecond() - time.seconds())));
+        return storedThrough()
+                .map(time -> Duration.ofSeconds(Math.max(0, now.plus(clockAhead).getEpochSecond() - time.seconds())));
     }
 
     /** Whether it has an image from which its log leads on unbroken. */

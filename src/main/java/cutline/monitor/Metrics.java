@@ -160,6 +160,10 @@ public final class Metrics {
                     "Whether the group's log leads on unbroken from an image.",
                     view.coverage().willCover(ClusterTime.MAX));
             addBackups(ledger, settings, site.clock().now());
+            gauge(
+                    "clock_ahead_seconds",
+                    "How far cluster time is ahead of the group's clock.",
+                    view.log().clockAhead().toSeconds());
             addLag(view, site.clock().now());
             return view.log().openEpoch().map(_ -> view.log().settled());
         } catch (StoreUnavailable | Failure | LinkageError e) {
@@ -226,7 +230,7 @@ public final class Metrics {
     private void addLag(GroupView view, Instant now) {
         view.log().epochs().stream()
                 .filter(epoch -> !view.coverage().basesIn(epoch).isEmpty())
-                .map(epoch -> epoch.settled().instant())
+                .map(epoch -> epoch.settled().instant().minus(view.log().clockAhead()))
                 .max(Comparator.naturalOrder())
                 .ifPresent(newest -> gauge(
                         "restorable_lag_seconds",

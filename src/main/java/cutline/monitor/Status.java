@@ -27,12 +27,13 @@ public record Status(
         @Nullable Result lastResult,
         Checks checks) {
 
-    /** Both lists are oldest first. They are empty, {@code encrypted} means nothing, and {@code error} says why, if the store could not be read. */
+    /** Both lists are oldest first. They are empty, {@code encrypted} means nothing, and {@code error} says why, if the store could not be read or is {@code foreign}: another cluster's. */
     public record Stored(
             List<Span> restorable,
             List<Outcome> backups,
             boolean encrypted,
-            @Nullable String error) {
+            @Nullable String error,
+            boolean foreign) {
         public Optional<Outcome> lastGoodBackup() {
             return backups.reversed().stream().filter(Outcome::isDone).findFirst();
         }

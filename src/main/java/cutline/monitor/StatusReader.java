@@ -18,8 +18,10 @@ import cutline.control.Rows;
 import cutline.control.Settings;
 import cutline.mongo.Cluster;
 import cutline.mongo.Seeds;
+import cutline.owner.Standing;
 import cutline.store.StoreAddress;
 import cutline.store.Stores;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -38,14 +40,23 @@ public record StatusReader(Cluster cluster, Function<StoreAddress, Archive> arch
 
     private record Reading(Status.Stored stored, List<GroupView> groups, Optional<ArchiveView> view) {
         static Reading nothing(@Nullable String error) {
-            return new Reading(new Status.Stored(List.of(), List.of(), false, error), List.of(), Optional.empty());
+            return new Reading(
+                    new Status.Stored(List.of(), List.of(), false, error, false), List.of(), Optional.empty());
+        }
+
+        static Reading foreign(String refusal) {
+            return new Reading(
+                    new Status.Stored(List.of(), List.of(), false, refusal, true), List.of(), Optional.empty());
         }
     }
 
     public Status read() {
         Control control = cluster.control();
         Optional<Row<Settings>> settings = control.settings().get(Rows.ONLY);
-        Reading store = settings.map(row -> readStore(row.value().store())).orElse(Reading.nothing(null));
+        Reading store = Standing.refusal(control)
+                .map(Reading::foreign)
+                .or(() -> settings.map(row -> readStore(row.value().store())))
+                .orElse(Reading.nothing(null));
         List<Seeds> sets = Topology.of(cluster);
         List<AgentInfo> agents = LiveAgents.of(control).all();
         Optional<Operation> operation = control.operations().running();
@@ -67,14 +78,14 @@ public record StatusReader(Cluster cluster, Function<StoreAddress, Archive> arch
                 operation.map(running -> Running.of(running, leases)).orElse(null),
                 control.dirtyMark().value(Rows.ONLY).orElse(null),
                 control.operations().results().list().stream()
-                        .max(Comparator.comparing(Row::writtenAt))
+                        .min(Comparator.comparing(Row::age))
                         .map(Row::value)
                         .orElse(null),
                 store.view()
                         .map(view -> Checks.of(
                                 view,
                                 sets.stream()
-                                        .flatMap(set -> storedAs(set.name(), store.groups()).stream())
+                                        .flatMap(set -> storedAs(set.name(), agents, store.groups()).stream())
                                         .toList(),
                                 leases.stream().map(Row::value).toList(),
                                 settings.orElseThrow().value()))
@@ -89,7 +100,7 @@ public record StatusReader(Cluster cluster, Function<StoreAddress, Archive> arch
                     .orTimeout(STORE_PATIENCE_SECONDS, TimeUnit.SECONDS)
                     .join();
             return new Reading(
-                    new Status.Stored(view.window().spans(), view.ledger().backups(), Stores.encrypts(), null),
+                    new Status.Stored(view.window().spans(), view.ledger().backups(), Stores.encrypts(), null, false),
                     view.groups(),
                     Optional.of(view));
         } catch (CompletionException e) {
@@ -111,7 +122,7 @@ public record StatusReader(Cluster cluster, Function<StoreAddress, Archive> arch
                         set.members().stream(), agents.stream().map(AgentInfo::host))
                 .distinct()
                 .toList();
-        Optional<GroupView> view = storedAs(name, stored);
+        Optional<GroupView> view = storedAs(name, agents, stored);
         return new GroupStatus(
                 name,
                 members,
@@ -119,17 +130,22 @@ public record StatusReader(Cluster cluster, Function<StoreAddress, Archive> arch
                 logHolder(name, leases).orElse(null),
                 view.map(GroupView::coverage).orElse(null),
                 view.map(group -> group.log().readThrough()).orElse(ClusterTime.MIN),
+                view.map(group -> group.log().clockAhead()).orElse(Duration.ZERO),
                 leases.stream()
                         .map(Row::value)
                         .filter(lease -> lease.group().name().equals(name) && lease.keepsFailing())
                         .toList());
     }
 
-    /** The ledger lists groups in the order they came, so of two sets with one name the later is today's. */
-    private static Optional<GroupView> storedAs(String name, List<GroupView> stored) {
-        return stored.reversed().stream()
+    /** Of several sets with one name, today's is the one that agents stand beside, or else the last to have come. */
+    private static Optional<GroupView> storedAs(String name, List<AgentInfo> agents, List<GroupView> stored) {
+        List<GroupView> named = stored.reversed().stream()
                 .filter(group -> group.group().name().equals(name))
-                .findFirst();
+                .toList();
+        return named.stream()
+                .filter(group -> agents.stream().anyMatch(agent -> agent.group().equals(group.group())))
+                .findFirst()
+                .or(() -> named.stream().findFirst());
     }
 
     private static Optional<Holder> logHolder(String group, List<Row<Lease>> leases) {

@@ -1,6 +1,6 @@
 package cutline.owner;
 
-import cutline.archive.Archive;
+import com.mongodb.MongoException;
 import cutline.archive.Group;
 import cutline.archive.LogPosition;
 import cutline.base.ClusterTime;
@@ -9,7 +9,13 @@ import cutline.base.Refused;
 import cutline.control.Operation;
 import cutline.job.Hold;
 import cutline.job.Job;
+import cutline.owner.OwnerCheck.Verdict;
+import cutline.store.StoreUnavailable;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,14 +33,18 @@ public record AdmittedJob(
         boolean readsOtherStore,
         Supplier<ClusterTime> freshTime)
         implements Job {
+    private static final int STORE_PATIENCE_SECONDS = 3;
 
     @Override
     public void run(Hold hold) {
-        OwnerCheck.Verdict verdict = check.judge();
-        if (operation != null) {
-            admit(operation, verdict, hold.lease().group());
-        } else if (!verdict.isOwn()) {
-            throw new IllegalStateException(verdict.reason());
+        Group group = hold.lease().group();
+        if (operation != null && operation.kind() == Operation.Kind.RESTORE) {
+            admitRestore(operation.id(), group);
+        } else {
+            requireOwn(check.judge());
+        }
+        if (operation != null && !readsOtherStore && !group.leads()) {
+            requireLogInThePast(group);
         }
         hold.progressed();
         job.run(hold);
@@ -45,31 +55,54 @@ public record AdmittedJob(
         job.fail(hold, failure);
     }
 
-    private void admit(Operation running, OwnerCheck.Verdict verdict, Group group) {
+    private void admitRestore(String id, Group group) {
+        Optional<Verdict> verdict = ask(check::judge);
         Standing standing = Standing.toward(check.control, check.address);
-        if (!verdict.isOwn()) {
-            if (standing.refusal() == null || running.kind() == Operation.Kind.BACKUP) {
-                throw new IllegalStateException(verdict.reason());
-            }
-            if (!readsOtherStore) {
-                throw new Refused(standing.refusal());
-            }
+        if (standing.refusal() == null) {
+            verdict.ifPresent(AdmittedJob::requireOwn);
+        } else if (readsOtherStore) {
             return;
+        } else {
+            throw new Refused(standing.refusal());
         }
-        if (running.kind() == Operation.Kind.RESTORE
-                && group.leads()
-                && (running.id().equals(standing.staleOperation()) || hasEndedIn(check.archive, running))) {
+        if (group.leads()
+                && (id.equals(standing.staleOperation())
+                        || verdict.flatMap(_ -> ask(() -> hasEndedInStore(id))).orElse(false))) {
             throw new Refused("the control tables have gone back to a time when this restore was running, and it may"
                     + " have ended since; check the data, and run it again if you still want it");
         }
-        if (!group.leads() && !readsOtherStore) {
-            requireLogInThePast(group);
+    }
+
+    /** Empty if the cluster's own store is gone, which must not hold up a restore from another. It stays guarded. */
+    private <T> Optional<T> ask(Supplier<T> question) {
+        if (!readsOtherStore) {
+            return Optional.of(question.get());
+        }
+        try {
+            return Optional.of(check.archive.store().ahead(question).get(STORE_PATIENCE_SECONDS, TimeUnit.SECONDS));
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof MongoException database) {
+                throw database;
+            }
+            return Optional.empty();
+        } catch (TimeoutException e) {
+            return Optional.empty();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new CancellationException();
         }
     }
 
-    private static boolean hasEndedIn(Archive archive, Operation restore) {
-        return archive.ledger().read().dirty().stream()
-                .anyMatch(span -> span.operation().equals(restore.id()) && !span.isOpen());
+    /** It passes: either the agents decide that the store is the cluster's, or they end the operation. */
+    private static void requireOwn(Verdict verdict) {
+        if (!verdict.isOwn()) {
+            throw new StoreUnavailable(verdict.reason(), null);
+        }
+    }
+
+    private boolean hasEndedInStore(String restore) {
+        return check.archive.ledger().read().dirty().stream()
+                .anyMatch(span -> span.operation().equals(restore) && !span.isOpen());
     }
 
     /** Otherwise what the operation waits to see logged would be there already, from another timeline. */

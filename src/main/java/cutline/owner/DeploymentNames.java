@@ -2,6 +2,7 @@ package cutline.owner;
 
 import cutline.control.AgentInfo;
 import cutline.control.Control;
+import cutline.control.LiveAgents;
 import cutline.control.Row;
 import cutline.control.Rows;
 import java.util.List;
@@ -30,10 +31,8 @@ public record DeploymentNames(Control control) {
                 .filter(agent -> agent.name().equals(name))
                 .map(Named::host)
                 .collect(Collectors.toSet());
-        List<String> alive = control.agents().list().stream()
-                .filter(row -> row.age().compareTo(AgentInfo.MISSING_AFTER) <= 0)
-                .map(row -> row.value().host())
-                .toList();
+        List<String> alive =
+                LiveAgents.of(control).all().stream().map(AgentInfo::host).toList();
         return !alive.isEmpty() && named.containsAll(alive);
     }
 

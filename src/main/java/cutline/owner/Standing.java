@@ -38,7 +38,11 @@ public record Standing(
     }
 
     public static void requireNoRefusal(Control control) {
-        refusal(control).ifPresent(reason -> {
+        refuse(refusal(control));
+    }
+
+    static void refuse(Optional<String> refusal) {
+        refusal.ifPresent(reason -> {
             throw new Refused(reason);
         });
     }

@@ -1,5 +1,6 @@
 package cutline.owner;
 
+import com.google.common.base.Suppliers;
 import cutline.archive.Archive;
 import cutline.archive.LogState;
 import cutline.base.Clock;
@@ -17,6 +18,7 @@ import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * A command's test of a store. A command may have neither the right to read an oplog nor a way past the router, so it
@@ -30,14 +32,18 @@ public record StoreOwnership(Cluster cluster, StoreAddress address, Archive arch
 
     /** Throws {@link Refused}, with what to type, if the store is another cluster's. */
     public void require() {
-        refusal().ifPresent(reason -> {
-            throw new Refused(reason);
-        });
+        Standing.refuse(refusal());
     }
 
     public Optional<String> refusal() {
         return Optional.ofNullable(Standing.toward(cluster.control(), address).refusal())
                 .or(() -> StoreOwner.of(archive).flatMap(this::signOfCopy));
+    }
+
+    /** For a command that may not need to change the store at all. It is tested at the first change. */
+    public Archive guarded() {
+        Supplier<Optional<String>> refusal = Suppliers.memoize(this::refusal);
+        return new Archive(new GuardedStore(archive.store(), () -> Standing.refuse(refusal.get())));
     }
 
     /** The operator says that this cluster is the store's own. It is refused while another still writes there. */
@@ -67,7 +73,9 @@ public record StoreOwnership(Cluster cluster, StoreAddress address, Archive arch
 
     private Optional<String> signOfCopy(StoreOwner owner) {
         Link<LogState, RunRef> tail = tailOf(owner);
+        // A command does not see hidden members, and the log's holder may be beside one.
         return owner.refusalOf(members(), address, tail)
+                .filter(_ -> !owner.hosts().isEmpty() && !isOurs(tail))
                 .or(() -> hasOtherWriter(owner, tail)
                         ? Optional.of(owner.copyBecause("that one is still writing there", address, tail))
                         : Optional.empty());

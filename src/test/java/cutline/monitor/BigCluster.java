@@ -93,7 +93,7 @@ public final class BigCluster {
         return new Status(
                 NOW,
                 settings,
-                new Status.Stored(spans, backups, false, null),
+                new Status.Stored(spans, backups, false, null, false),
                 groups,
                 running,
                 dirty,
@@ -148,6 +148,7 @@ public final class BigCluster {
                 new Holder(members.getFirst(), "run", 1),
                 new Coverage(group, List.of(epochs), bases),
                 ClusterTime.MIN,
+                Duration.ZERO,
                 List.of());
     }
 

@@ -2,7 +2,9 @@ package cutline.sim;
 
 import com.mongodb.MongoException;
 import cutline.archive.Group;
+import cutline.archive.LogPosition;
 import cutline.base.ClusterTime;
+import cutline.owner.Lineage;
 import cutline.run.Key;
 import cutline.run.Version;
 import java.nio.charset.StandardCharsets;
@@ -10,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 
@@ -23,6 +26,10 @@ final class FakeGroup {
     private final World world;
     private final long clockError;
     private final List<Version> writes = new ArrayList<>();
+    /** Each entry's hash is the number of the timeline that wrote it. */
+    private final NavigableMap<ClusterTime, Long> oplog = new TreeMap<>();
+
+    private final long timeline;
     private ClusterTime newest = ClusterTime.MIN;
     private ClusterTime committed = ClusterTime.MIN;
     private ClusterTime oplogStart = ClusterTime.MIN;
@@ -33,6 +40,19 @@ final class FakeGroup {
         this.world = world;
         this.group = group;
         this.clockError = world.random.nextInt(CLOCK_ERROR_SECONDS);
+        this.timeline = 0;
+    }
+
+    /** On a snapshot of {@code original}'s disks. */
+    FakeGroup(World world, FakeGroup original) {
+        this.world = world;
+        this.group = original.group;
+        this.clockError = original.clockError;
+        this.timeline = world.random.nextLong();
+        this.newest = original.newest;
+        this.committed = original.newest;
+        writes.addAll(original.writes);
+        oplog.putAll(original.oplog);
     }
 
     static Key key(int document) {
@@ -48,7 +68,7 @@ final class FakeGroup {
                     time,
                     0,
                     delete ? Version.Kind.DELETE : Version.Kind.REPLACE,
-                    delete ? new byte[0] : time.toString().getBytes(StandardCharsets.UTF_8)));
+                    delete ? new byte[0] : (time + " on " + timeline).getBytes(StandardCharsets.UTF_8)));
         }
     }
 
@@ -61,6 +81,7 @@ final class FakeGroup {
         newest = newest.max(gossiped)
                 .max(ClusterTime.of(world.now().getEpochSecond() + clockError, 0))
                 .next();
+        oplog.put(newest, timeline);
         return newest;
     }
 
@@ -91,8 +112,18 @@ final class FakeGroup {
         return state;
     }
 
-    boolean hasOplogFrom(ClusterTime time) {
-        return !time.isBefore(oplogStart);
+    LogPosition positionAt(ClusterTime time) {
+        return new LogPosition(time, 1, oplog.get(time), time);
+    }
+
+    Lineage lineageOf(LogPosition entry) {
+        if (entry.time().isBefore(oplogStart)) {
+            return Lineage.DROPPED;
+        }
+        if (entry.time().isAfter(committed())) {
+            return Lineage.NOT_YET;
+        }
+        return Objects.equals(oplog.get(entry.time()), entry.hash()) ? Lineage.HOLDS : Lineage.LACKS;
     }
 
     void dropOplog() {

@@ -2,7 +2,6 @@ package cutline.sim;
 
 import cutline.archive.Epoch;
 import cutline.archive.Group;
-import cutline.archive.LogPosition;
 import cutline.archive.LogState;
 import cutline.archive.Membership;
 import cutline.base.ClusterTime;
@@ -10,6 +9,7 @@ import cutline.chain.ChainWriter;
 import cutline.control.Operation;
 import cutline.job.Hold;
 import cutline.job.Job;
+import cutline.owner.Lineage;
 import cutline.run.RunRef;
 import cutline.run.RunWriter;
 import cutline.run.Version;
@@ -42,9 +42,9 @@ record FakeLog(World world, FakeGroup source, SimProcess process, Supplier<Opera
             if (!source.committed().isBefore(now)) {
                 extend(chain, new Epoch(state.nextEpochNumber(), now, now, shards(), null), now);
             }
-        } else if (source.hasOplogFrom(state.position().time())) {
+        } else if (source.lineageOf(state.position()) == Lineage.HOLDS) {
             extend(chain, state.epochs().getLast(), source.committed());
-        } else {
+        } else if (source.lineageOf(state.position()) != Lineage.NOT_YET) {
             chain.commit(state.with(state.epochs().getLast().ended("gap"), null, 0), List.of(), List.of());
         }
     }
@@ -54,7 +54,7 @@ record FakeLog(World world, FakeGroup source, SimProcess process, Supplier<Opera
         List<RunRef> runs = writes.isEmpty() ? List.of() : List.of(chain.put(RunWriter.write(writes)));
         Epoch longer = new Epoch(epoch.number(), epoch.start(), through, epoch.shards(), null);
         chain.commit(
-                chain.state().with(longer, new LogPosition(through, 1, 0, through), 0),
+                chain.state().with(longer, source.positionAt(through), 0),
                 runs,
                 runs.stream().map(RunRef::object).toList());
     }

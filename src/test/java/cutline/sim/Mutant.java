@@ -32,6 +32,11 @@ enum Mutant {
             "backup/BackupJob.java",
             "hold.save(new Part(null, fresh));",
             "hold.save(new Part(null, ClusterTime.MIN));"),
+    NO_LINEAGE("owner/OwnerCheck.java", "lineage == Lineage.HOLDS || lineage == Lineage.DROPPED ? own : forked", "own"),
+    NO_SECOND_WRITER("owner/OwnerWatch.java", "foreignEnds.size() >= ENDS_OF_A_LIVE_LOG", "false"),
+    NO_HOSTS("owner/StoreOwner.java", "known.isEmpty() || !Collections.disjoint(known, members)", "true"),
+    NO_LOOK_BACK("chain/Chain.java", "if (store.get(before).isEmpty()) {", "if (false) {"),
+    NO_STORE_CLOCK("retention/Expiry.java", "presentSecond(leader.get())", "leader.get().log().settled().seconds()"),
     NO_PROOF("restore/steps/Leader.java", "swaps.requireNoWrites(frozen);", ""),
     NO_DIRTY_SPAN("restore/steps/History.java", "own.ledger().beginDirty(dirty.operation(), after)", "{}"),
     NO_LAST_MOMENT_TO_CANCEL("restore/steps/Ending.java", "if (state.phase().changesLiveData()) {", "if (false) {"),
@@ -50,6 +55,9 @@ enum Mutant {
     }
 
     Class<? extends LongConsumer> seeds() {
+        if (file.startsWith("owner/") || this == NO_LOOK_BACK || this == NO_STORE_CLOCK) {
+            return HistorySimulation.Seeds.class;
+        }
         return file.startsWith("restore/") ? RestoreSimulation.Seeds.class : Simulation.Seeds.class;
     }
 

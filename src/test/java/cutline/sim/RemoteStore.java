@@ -18,7 +18,8 @@ record RemoteStore(SimProcess process, World world) implements ObjectStore {
         Hold writer = SimProcess.hold();
         return call(() -> {
             boolean created = world.store.putIfAbsent(key, bytes);
-            if (created) {
+            // Tokens go back with the disks and with the bucket.
+            if (created && world.site == null) {
                 world.onlyTheCurrentHolder.created(key, bytes, writer);
             }
             return created;

@@ -3,6 +3,7 @@ package cutline.sim;
 import cutline.backup.BackupJob;
 import cutline.backup.MajorityWatch;
 import cutline.backup.MajorityWatch.Watched;
+import cutline.base.ClusterTime;
 import cutline.base.Fenced;
 import cutline.control.Board;
 import cutline.control.Lease;
@@ -11,6 +12,9 @@ import cutline.control.Operation;
 import cutline.job.Hold;
 import cutline.job.Job;
 import cutline.job.Turn;
+import cutline.owner.AdmittedJob;
+import cutline.owner.OwnerCheck;
+import cutline.owner.OwnerWatch;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -27,6 +31,7 @@ final class SimAgent {
     private final FakeGroup group;
     private final SimProcess process;
     private final Set<String> running = new HashSet<>();
+    private final OwnerCheck owner;
     private Board board = Board.EMPTY;
     private int runs;
 
@@ -34,6 +39,12 @@ final class SimAgent {
         this.world = world;
         this.group = group;
         this.process = process;
+        this.owner = new OwnerCheck(
+                HistorySimulation.STORE,
+                process.archive,
+                process.control,
+                new FakeLeadingGroup(world),
+                world.deployment);
     }
 
     /** Starts an agent, and starts another whenever it crashes. */
@@ -43,6 +54,9 @@ final class SimAgent {
                 SimAgent agent = new SimAgent(world, group, new SimProcess(world, host + "#" + life, fragile));
                 world.scheduler.spawn(agent::serve);
                 world.scheduler.spawn(agent::watchBackups);
+                if (world.site != null) {
+                    world.scheduler.spawn(agent::watchOwner);
+                }
                 if (group.group.leads()) {
                     world.scheduler.spawn(agent::repairRestores);
                 }
@@ -86,6 +100,7 @@ final class SimAgent {
     private void offer(String name, Job job) {
         if (running.contains(name)
                 || group.isDown()
+                || owner.last().filter(verdict -> !verdict.isOwn()).isPresent()
                 || !board.lease(name).map(Leases::isFree).orElse(true)) {
             return;
         }
@@ -97,7 +112,7 @@ final class SimAgent {
                     running.add(name);
                     boolean[] ended = {false};
                     world.scheduler.spawn(() -> {
-                        SimProcess.holding(hold, () -> new Turn(job, hold).play());
+                        SimProcess.holding(hold, () -> new Turn(admitted(name, job), hold).play());
                         ended[0] = true;
                         running.remove(name);
                     });
@@ -107,6 +122,24 @@ final class SimAgent {
                         }
                     });
                 });
+    }
+
+    private Job admitted(String name, Job job) {
+        Operation operation = Optional.ofNullable(board.operation())
+                .filter(running -> running.id().equals(name))
+                .orElse(null);
+        return world.site == null
+                ? job
+                : new AdmittedJob(job, owner, operation, false, () -> group.tick(ClusterTime.MIN));
+    }
+
+    private void watchOwner() {
+        OwnerWatch watch = new OwnerWatch(owner, process);
+        while (true) {
+            boolean own = process.insist(group.group.leads() ? watch::look : owner::judge)
+                    .isOwn();
+            process.sleep(own ? LOOK_EVERY : STEP);
+        }
     }
 
     /** A holder that loses its lease is not told, so that only the fence can stop it. */

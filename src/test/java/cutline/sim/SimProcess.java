@@ -65,7 +65,7 @@ final class SimProcess implements Clock {
         while (uptime().compareTo(pausedUntil) < 0) {
             world.scheduler.sleep(pausedUntil.minus(uptime()));
         }
-        if (crashed) {
+        if (crashed || world.destroyed) {
             throw new Scheduler.Stop();
         }
     }

@@ -32,6 +32,12 @@ class SimulationTest {
                 .isEmpty();
     }
 
+    @Test
+    void everySeedOfCopiesOldDisksAndWrongClocksKeepsThem() {
+        assertThat(failures(new HistorySimulation.Seeds(), FIRST, FIRST + SEEDS / 2))
+                .isEmpty();
+    }
+
     @ParameterizedTest
     @EnumSource
     void aMissingSafeguardBreaksOne(Mutant mutant, @TempDir Path folder) throws Exception {

@@ -28,25 +28,14 @@ final class World implements Clock {
     static final String INJECTED = "an injected fault";
     private static final Instant START = Instant.parse("2027-01-05T14:00:00Z");
 
-    final Scheduler scheduler = new Scheduler();
+    final Scheduler scheduler;
     final SplittableRandom random;
     final MemoryTable table = new MemoryTable(this);
-    final MemoryStore store = new MemoryStore() {
-        @Override
-        public <T, R> List<R> each(Collection<T> items, Function<T, R> call) {
-            return items.stream().map(call).toList();
-        }
-
-        @Override
-        public <R> Future<R> ahead(Supplier<R> calls) {
-            return CompletableFuture.completedFuture(calls.get());
-        }
-    };
-
+    final MemoryStore store;
     /** These two reach the table and the store at once and without faults, for checking. */
     final Control control = new Control(table, new Silence());
 
-    final Archive archive = new Archive(store);
+    final Archive archive;
     final List<FakeGroup> groups;
     final OnlyTheCurrentHolder onlyTheCurrentHolder = new OnlyTheCurrentHolder(this);
     final OneOperationAtATime oneOperationAtATime = new OneOperationAtATime(this);
@@ -65,15 +54,56 @@ final class World implements Clock {
 
     double processFaults;
 
+    /** The start of its members' host names. Null in runs that have one cluster on one timeline, and check no owner. */
+    String site;
+
+    String deployment;
+    /** Every process of this cluster has stopped for good. */
+    boolean destroyed;
+
     private final long seed;
 
     World(long seed) {
         this.seed = seed;
+        this.scheduler = new Scheduler();
         this.random = new SplittableRandom(seed);
+        this.store = new MemoryStore() {
+            @Override
+            public <T, R> List<R> each(Collection<T> items, Function<T, R> call) {
+                return items.stream().map(call).toList();
+            }
+
+            @Override
+            public <R> Future<R> ahead(Supplier<R> calls) {
+                return CompletableFuture.completedFuture(calls.get());
+            }
+
+            @Override
+            protected Instant date() {
+                return now();
+            }
+        };
+        this.archive = new Archive(store);
         this.groups = List.of(
                 new FakeGroup(this, new Group("c", "config", Group.CONFIG_SHARD, Group.Role.CONFIG)),
                 new FakeGroup(this, new Group("a", "east", "east", Group.Role.SHARD)),
                 new FakeGroup(this, new Group("b", "west", "west", Group.Role.SHARD)));
+    }
+
+    /** A cluster on a snapshot of all of {@code original}'s disks. It has the same store, and nothing runs in it yet. */
+    World(World original) {
+        this.seed = original.seed;
+        this.scheduler = original.scheduler;
+        this.random = original.random;
+        this.store = original.store;
+        this.archive = original.archive;
+        this.site = original.site;
+        this.deployment = original.deployment;
+        this.requestFaults = original.requestFaults;
+        this.groups = original.groups.stream()
+                .map(group -> new FakeGroup(this, group))
+                .toList();
+        original.table.list(List.of("")).forEach(row -> table.insert(row.id(), row.value()));
     }
 
     /** Whatever the story throws comes out as an {@link AssertionError} that names the seed. */

@@ -1,0 +1,40 @@
+# Whose history a store holds
+
+## The problem
+
+A store knew its cluster by replica set id alone. A disk snapshot carries that id and the saved settings, so a staging copy took the log
+from production every 12 s or so, and 26 of the next 27 restorable seconds were wrong. A restore on the copy found production's `mongos`
+in the copied `config.mongos`, and dropped collections there. Old disks raise the same question from the other side: they must go on.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Tokens: stand back if the store has a token that this lease table never issued | The copy has the lease table too, and outbids production. Production would stand back |
+| Hosts alone | Misses a copy in another network, and says nothing of old disks |
+| The oplog: does the leading group hold the stored log's last entry, by time, term and hash? | Settles the ordinary case with one read. It cannot tell a copy from old disks |
+| The oplog, hosts, and watching the stored log for another writer | Chosen. A log that grows has a live owner. One that is still for 30 s has none |
+| Mapping overlapping timelines, after a clock jump and old disks | Layers and windows assume one history for each cluster time. It takes two faults, so it is refused until that time passes |
+
+## Decisions
+
+- **Only the leading group has a record.** A shard belongs to whichever config group lists its hosts.
+- **The watch needs no lease.** A first version waited inside the log job. A copy then holds a live lease, which is the one thing
+  that a command can see without reading an oplog, and one misconfigured agent keeps the job from its peers. Now an agent that is in doubt
+  claims nothing, and the leading group's agents put their conclusion in one control row.
+- **Commands read no oplog.** The operator's role must not, and a command may reach only a router. They go by that row, by hosts, and by
+  whether the stored log's holder has a live lease in their own tables. Failing that they watch the log for 6 s.
+- **A take-over is refused while the log grows.** Letting it name a holder to displace gave a race in which both clusters seal the chain in
+  turn, and one mistyped command on staging would stop production's backups.
+- **The deployment's name is recorded only once every live agent has it.** Recording the first would stop the other 146 during a rollout.
+  Tolerating agents without a name would let in any copy that forgets to set one.
+- **The proof for a router is a new row.** Comparing config hosts is free, but a copy can have the same names.
+- **A span that the lock has lost is closed only if every group's log has broken since it began.** Closing it whenever no dirty row exists
+  is simpler, but if only the config group went back, the shards still hold the mixture and backups would go on over it.
+- **Pins go by their name.** A flag on the pin would be dropped by 0.1.0, and would not free the pins that it left. Freeing every pin lost
+  data in the simulation, whose reader pins without the lock.
+
+## Cost
+
+Counted, not timed: four store requests and three database reads at each job's start and every 20 s in each agent, a GET before each link,
+an oplog read for each image link, two control writes for each router that is chosen, and up to 2 s at an image's end.

@@ -1,0 +1,138 @@
+package cutline.owner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import cutline.base.ClusterTime;
+import cutline.kit.Lab;
+import cutline.lab.sandbox.AgentSpec;
+import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.Child;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.LocalCluster;
+import cutline.lab.sandbox.Node;
+import cutline.lab.sandbox.Sandbox;
+import java.time.Duration;
+import java.util.List;
+import org.bson.BsonTimestamp;
+import org.bson.Document;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Routine changes after which a name, or a server, no longer means what it did. */
+class ChangedTopologyIT {
+    @RegisterExtension
+    static final Lab LAB = new Lab();
+
+    @Test
+    void aReplicaSetThatIsRestartedAsAShardIsNoLongerBackedUpAsAWholeCluster() {
+        Shop shop = Shop.open(LAB.sandbox(plainSet()));
+        Node member = shop.leader();
+        Child agent = shop.sandbox().agent(member);
+        // The restart is too quick for the agent to see its member down.
+        agent.pause();
+        member.stop();
+        Child shard = Disks.startOn(member, member.port(), shop.sandbox().logs(), "--shardsvr", "--replSet=rs");
+        LAB.closing((AutoCloseable) shard::kill);
+        awaitPrimary(member);
+        ClusterTime converted =
+                ClusterTime.of(member.admin(new Document("hello", 1)).get("operationTime", BsonTimestamp.class));
+        agent.resume();
+
+        Await.until(
+                "the agent to notice",
+                Duration.ofSeconds(40),
+                () -> agent.log().contains("waiting for this shard to be added"));
+        Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(4));
+        assertThat(shop.archive().view().window().spans().getLast().to()).isLessThanOrEqualTo(converted);
+    }
+
+    @Test
+    @Tag("soak")
+    void aNewShardWithARemovedShardsNameIsTheOneThatIsBackedUp() {
+        Shop shop = new Shop(LAB.sandbox(ClusterSpec.sharded(2).members(1).withoutLogins()));
+        LocalCluster cluster = shop.sandbox().cluster();
+        cluster.admin(new Document("enableSharding", Shop.DATABASE).append("primaryShard", "shard0"));
+        Shop.open(shop.sandbox());
+        Await.until(
+                "the shard to go",
+                () -> cluster.admin(new Document("removeShard", "shard1"))
+                        .getString("state")
+                        .equals("completed"));
+
+        Sandbox spare = LAB.sandboxWithoutAgents(plainSet());
+        Node successor = restartEmpty(spare, "--shardsvr", "--replSet=shard1");
+        successor.admin(new Document("replSetInitiate", configOf("shard1", successor)));
+        awaitPrimary(successor);
+        Await.until(
+                "the new shard",
+                () -> cluster.admin(new Document("addShard", "shard1/" + successor.address()))
+                        .containsKey("shardAdded"));
+        Await.until(
+                "the old shard's agent to stand back",
+                Duration.ofSeconds(60),
+                () -> shop.sandbox()
+                        .agent(cluster.shard(1).members().getFirst())
+                        .log()
+                        .contains("standing back"));
+        spare.startAgent(successor, AgentSpec.beside(successor));
+        cluster.admin(new Document("movePrimary", Shop.DATABASE).append("to", "shard1"));
+        shop.order("on the new shard");
+
+        shop.assertBacksUpExactly();
+    }
+
+    @Test
+    @Tag("soak")
+    void replacingEveryMemberNeedsNoCommandAndLeavesNoGap() {
+        Shop shop = Shop.open(LAB.sandbox(plainSet()));
+        Node old = shop.leader();
+        Sandbox spare = LAB.sandboxWithoutAgents(plainSet());
+        Node successor = restartEmpty(spare, "--replSet=rs");
+        Document added = new Document("_id", 1).append("host", successor.address());
+        reconfigure(old, List.of(new Document("_id", 0).append("host", old.address()), added));
+        spare.startAgent(successor, AgentSpec.beside(successor));
+        Await.until(
+                "the successor to lead",
+                () -> successor.admin(new Document("replSetStepUp", 1)).containsKey("ok"));
+        shop.cli().run("backup").succeeded();
+        reconfigure(successor, List.of(added));
+        shop.sandbox().agent(old).kill();
+        old.kill();
+
+        spare.startAgent(successor, AgentSpec.beside(successor));
+        spare.cli().run("backup").succeeded();
+        assertThat(shop.archive().view().window().spans()).hasSize(1);
+    }
+
+    private static ClusterSpec plainSet() {
+        return ClusterSpec.replicaSet().members(1).withoutLogins();
+    }
+
+    private static Node restartEmpty(Sandbox spare, String... arguments) {
+        Node member = spare.cluster().members().getFirst();
+        member.wipe();
+        Child mongod = Disks.startOn(member, member.port(), spare.logs(), arguments);
+        LAB.closing((AutoCloseable) mongod::kill);
+        Await.until("a connection", () -> member.admin(new Document("ping", 1)).containsKey("ok"));
+        return member;
+    }
+
+    private static Document configOf(String name, Node member) {
+        return new Document("_id", name)
+                .append("members", List.of(new Document("_id", 0).append("host", member.address())));
+    }
+
+    private static void reconfigure(Node primary, List<Document> members) {
+        Await.until("the new members", () -> {
+            Document config = primary.admin(new Document("replSetGetConfig", 1)).get("config", Document.class);
+            config.append("members", members).append("version", config.getInteger("version") + 1);
+            return primary.admin(new Document("replSetReconfig", config)).containsKey("ok");
+        });
+    }
+
+    private static void awaitPrimary(Node member) {
+        Await.until("a primary", () -> member.admin(new Document("hello", 1)).getBoolean("isWritablePrimary"));
+    }
+}

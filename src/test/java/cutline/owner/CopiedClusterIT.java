@@ -1,0 +1,111 @@
+package cutline.owner;
+
+import static cutline.owner.Shop.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.mongodb.ConnectionString;
+import com.mongodb.MongoException;
+import cutline.base.Refused;
+import cutline.kit.Lab;
+import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.AgentSpec;
+import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.LocalCluster;
+import cutline.lab.sandbox.LocalStore;
+import cutline.lab.sandbox.Node;
+import cutline.lab.sandbox.Sandbox;
+import cutline.mongo.Cluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A cluster that is made from another's disks has its ids, its settings and its logins. */
+class CopiedClusterIT {
+    @RegisterExtension
+    static final Lab LAB = new Lab();
+
+    private static final String COPY = "looks like a copy";
+
+    @Test
+    void aCopyStandsBackUntilItIsToldThatItIsTheCluster() {
+        Shop production = Shop.open(LAB.sandbox(ClusterSpec.replicaSet().members(1)));
+        LocalStore store = production.sandbox().store();
+        Shop copy = new Shop(LAB.sandboxWithoutAgents(ClusterSpec.replicaSet().members(1)));
+        Disks.clone(
+                Disks.snapshot(production.leader(), LAB.newFolder()),
+                copy.sandbox().cluster().config());
+        copy.order("staging");
+        production.order("production");
+        Snapshot wanted = production.remember();
+        String backup = production.backUp().getString("id");
+
+        assertRefused(copy.cli().run("prune"), COPY, production.leader().address());
+        copy.sandbox().startAgents(AgentSpec::beside);
+        assertRefused(copy.cli().run("backup"), COPY, "cutline init --store", "cutline init --take-over");
+        assertRefused(copy.cli().run("delete", backup, "--dry-run"), COPY);
+        assertRefused(copy.cli().run("init", "--retain", "30d"), COPY);
+        assertRefused(copy.restore(wanted), COPY);
+        assertRefused(copy.cli().run("init", "--take-over"), "is still writing");
+        assertThat(copy.cli().run("status").out()).contains(COPY);
+        copy.assertRestores(wanted, "--from", store.url(), "--endpoint", store.endpoint());
+
+        Snapshot last = production.remember();
+        assertThat(production.spans()).as("no gap, and no restore's hole").hasSize(1);
+
+        production.sandbox().destroyCluster();
+        copy.cli().run("init", "--take-over").succeeded();
+        copy.order("moved");
+        copy.assertBacksUpExactly();
+        copy.assertRestores(last);
+    }
+
+    @Test
+    void aDeploymentsNameTellsACopyWithTheSameHostNames() {
+        Sandbox sandbox = LAB.sandboxWithoutAgents(ClusterSpec.replicaSet().members(1));
+        sandbox.startAgents(member -> named(member, "production"));
+        Shop shop = Shop.open(sandbox);
+        Path owners = sandbox.store().bucketFolder().resolve(LocalStore.PREFIX).resolve("owner");
+        Await.until("the store to name its owner", () -> Files.exists(owners));
+
+        // Nothing on the disks, and nothing in the oplog, differs.
+        sandbox.agent(shop.leader()).stop();
+        sandbox.startAgent(shop.leader(), named(shop.leader(), "staging"));
+        assertRefused(shop.cli().run("backup"), COPY, "'production'", "'staging'");
+
+        sandbox.startAgent(shop.leader(), named(shop.leader(), "production"));
+        Await.until("the refusal to end", () -> shop.cli().run("backup").status() == 0);
+        assertThat(shop.spans()).hasSize(1);
+    }
+
+    @Test
+    void aCopiedConfigGroupUsesNeitherTheOriginalsRouterNorItsShard() {
+        LocalCluster production = LAB.cluster(ClusterSpec.sharded(1).members(1));
+        Node router = production.routers().getFirst();
+        LocalCluster staging = LAB.cluster(ClusterSpec.sharded(0).members(1));
+        staging.routers().getFirst().kill();
+        Disks.clone(Disks.snapshot(production.config().primary(), LAB.newFolder()), staging.config());
+
+        try (Cluster original =
+                        Cluster.connect(new ConnectionString(production.config().uri()));
+                Cluster copy =
+                        Cluster.connect(new ConnectionString(staging.config().uri()))) {
+            assertThat(original.router(List.of(router.address()))).isNotNull();
+            assertThat(original.provenPrimaryOf(original.shards().getFirst())).isNotNull();
+
+            assertThatThrownBy(() -> copy.router(List.of(router.address())))
+                    .isInstanceOf(MongoException.class)
+                    .hasMessageContaining("no mongos of this cluster");
+            assertThatThrownBy(() -> copy.provenPrimaryOf(copy.shards().getFirst()))
+                    .isInstanceOf(Refused.class)
+                    .hasMessageContaining("belongs to another cluster");
+        }
+    }
+
+    private static AgentSpec named(Node member, String deployment) {
+        return AgentSpec.beside(member).with("CUTLINE_DEPLOYMENT", deployment);
+    }
+}

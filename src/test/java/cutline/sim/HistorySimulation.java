@@ -1,0 +1,230 @@
+package cutline.sim;
+
+import cutline.archive.ArchiveView;
+import cutline.archive.Span;
+import cutline.backup.BackupRequest;
+import cutline.backup.Backups;
+import cutline.base.ClusterTime;
+import cutline.base.Refused;
+import cutline.control.Operation;
+import cutline.control.Result;
+import cutline.control.Rows;
+import cutline.control.Settings;
+import cutline.owner.Standing;
+import cutline.store.ObjectStore;
+import cutline.store.StoreAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+
+/**
+ * One seeded run in which a cluster is copied, its disks or its bucket are put back, or a clock jumps. Every time that the
+ * store offers must be from one of the real cluster's timelines, and the real cluster must go on backing up unaided.
+ */
+public final class HistorySimulation {
+    static final StoreAddress STORE = new StoreAddress("bucket", "", null);
+
+    private static final int MEMBERS = 2;
+    private static final Duration SECOND = Duration.ofSeconds(1);
+    private static final Duration LONGEST_RECOVERY = Duration.ofMinutes(4);
+    /** Longer than the groups' clocks differ, and than a request can be late. */
+    private static final Duration DOWNTIME = Duration.ofSeconds(65);
+
+    private final List<World> timelines = new ArrayList<>();
+    private World world;
+    private int backups;
+
+    /** Throws {@link AssertionError} if the seed breaks a promise. */
+    public static final class Seeds implements LongConsumer {
+        @Override
+        public void accept(long seed) {
+            HistorySimulation simulation = new HistorySimulation(seed);
+            simulation.world.run(simulation::run);
+        }
+    }
+
+    private HistorySimulation(long seed) {
+        this.world = new World(seed);
+    }
+
+    private void run() {
+        world.site = "production";
+        world.requestFaults = world.random.nextDouble(0.002);
+        world.control.settings().put(Rows.ONLY, new Settings(STORE, null, Housekeeping.RETAIN, false, null));
+        moveTo(world);
+        requireBackup();
+        switch (world.random.nextInt(5)) {
+            case 0 -> copyBesideTheOriginal();
+            case 1 -> copyWhileTheOriginalIsDown();
+            case 2 -> oldDisks();
+            case 3 -> clockJump();
+            default -> bucketPutBack();
+        }
+        requireBackup();
+        observe(20);
+    }
+
+    /** With or without host names of its own. It must not give up standing back when the original later stops. */
+    private void copyBesideTheOriginal() {
+        World copy = snapshotSoon();
+        copy.site = world.strikes(0.5) ? "staging" : world.site;
+        observe(15);
+        start(copy);
+        observe(45);
+        requireStandsBack(copy);
+        Violation.unless(world.archive.view().window().spans().size() == 1, this, "the copy broke the log");
+        restartAfterDowntime();
+        requireStandsBack(copy);
+    }
+
+    private void copyWhileTheOriginalIsDown() {
+        World copy = snapshotSoon();
+        copy.site = "staging";
+        observe(10);
+        start(copy);
+        restartAfterDowntime();
+        requireStandsBack(copy);
+    }
+
+    /** After a jump, the old disks are behind the store for a while. */
+    private void oldDisks() {
+        World old = snapshotSoon();
+        if (world.strikes(0.5)) {
+            jump(Duration.ofSeconds(150));
+        }
+        observe(20);
+        world.destroyed = true;
+        observe(DOWNTIME.toSeconds());
+        moveTo(old);
+    }
+
+    private void clockJump() {
+        jump(Duration.ofDays(30));
+        requireBackup();
+        observe(10);
+        ClusterTime floor = world.archive.contents().floor();
+        Violation.unless(
+                !floor.instant().isAfter(world.now().minus(Housekeeping.RETAIN)),
+                this,
+                "history up to %s has expired at %s",
+                floor.describe(),
+                world.now());
+    }
+
+    private void bucketPutBack() {
+        // A request that is lost makes a holder start again from the store, which would hide one that does not look.
+        world.requestFaults = 0;
+        ObjectStore store = world.store;
+        Map<String, byte[]> earlier = store.list("").stream()
+                .map(ObjectStore.Listed::key)
+                .collect(Collectors.toMap(key -> key, store::require));
+        observe(5 + world.random.nextInt(10));
+        store.list("").forEach(object -> store.delete(object.key()));
+        earlier.forEach(store::putIfAbsent);
+        world.sleep(Duration.ofSeconds(15));
+        requireBackup();
+    }
+
+    /** A backup may be running in the snapshot. */
+    private World snapshotSoon() {
+        if (world.strikes(0.5)) {
+            startBackup(world);
+        }
+        world.sleep(world.upToSeconds(4));
+        return new World(world);
+    }
+
+    private void restartAfterDowntime() {
+        world.destroyed = true;
+        World same = new World(world);
+        observe(DOWNTIME.toSeconds());
+        moveTo(same);
+    }
+
+    private void jump(Duration by) {
+        ClusterTime future = ClusterTime.of(world.now().plus(by).getEpochSecond(), 0);
+        world.groups.forEach(group -> group.tick(future));
+    }
+
+    private void moveTo(World next) {
+        world = next;
+        timelines.add(next);
+        start(next);
+    }
+
+    private static void start(World cluster) {
+        for (FakeGroup group : cluster.groups) {
+            for (int member = 0; member < MEMBERS; member++) {
+                SimAgent.keepRunning(cluster, group, cluster.site + "-" + group.group.name() + member, false);
+            }
+            cluster.scheduler.spawn(() -> {
+                for (; !cluster.destroyed; cluster.sleep(cluster.upToSeconds(1))) {
+                    group.writeSomething();
+                }
+            });
+        }
+    }
+
+    private void requireStandsBack(World copy) {
+        Violation.unless(Standing.refusal(copy.control).isPresent(), this, "a copy does not stand back");
+        Violation.unless(startBackup(copy).isEmpty(), this, "a copy started a backup");
+    }
+
+    /** It is refused for as long as the store's history is in the cluster's future. */
+    private void requireBackup() {
+        Duration began = world.uptime();
+        Optional<String> running = Optional.empty();
+        List<ClusterTime> acknowledged = List.of();
+        while (true) {
+            Violation.unless(world.since(began).compareTo(LONGEST_RECOVERY) < 0, this, "no backup is done");
+            Optional<Result> result = running.flatMap(world.control.operations()::result);
+            if (result.filter(Result::done).isPresent()) {
+                new ExactlyOneTime(world)
+                        .checkDone(result.get().id(), result.get().time(), acknowledged);
+                return;
+            }
+            if (running.isEmpty() || result.isPresent()) {
+                acknowledged = world.groups.stream().map(FakeGroup::committed).toList();
+                running = startBackup(world);
+            }
+            world.sleep(SECOND);
+        }
+    }
+
+    private Optional<String> startBackup(World cluster) {
+        String id = Operation.id(cluster.now(), "n" + backups++);
+        try {
+            Backups.start(
+                    cluster.control,
+                    Backups.operation(id, "client", cluster.now(), new BackupRequest(cluster.strikes(0.3), 0)));
+            return Optional.of(id);
+        } catch (Refused refused) {
+            return Optional.empty();
+        }
+    }
+
+    private void observe(long seconds) {
+        world.sleep(Duration.ofSeconds(seconds));
+        ArchiveView view = world.archive.view();
+        for (Span span : view.window().spans()) {
+            requireOneTimeline(view, span.from());
+            requireOneTimeline(view, span.to());
+        }
+    }
+
+    private void requireOneTimeline(ArchiveView view, ClusterTime time) {
+        for (World earlier : timelines.subList(0, timelines.size() - 1)) {
+            try {
+                new ExactlyOneTime(earlier).check(view, time);
+                return;
+            } catch (Violation other) {
+                // It may be from a later one.
+            }
+        }
+        new ExactlyOneTime(world).check(view, time);
+    }
+}
