@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * How a backup ended. The first one stored stands for ever.
  *
  * @param time the cut; null if the backup failed
- * @param reason why it failed; null if it is done
+ * @param reason why it failed; if it is done, what it names as not kept, or null
  * @param full whether every group was copied from the database
  * @param logBytes the size of every slice stored up to the cut, from which the next backup works out its own share
  * @param bases the images that this backup copied

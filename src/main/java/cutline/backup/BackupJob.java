@@ -89,11 +89,11 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
             source.requireRestorable(hold); // A copy can take hours.
             check(hold, () -> missingSince(base));
             hold.note("copied");
-            hold.save(new Part(base, fresh.max(base.time())));
+            hold.save(new Part(base, fresh.max(base.time()), source.omissions()));
         } else {
             hold.activate();
             hold.note("nothing to copy");
-            hold.save(new Part(null, fresh));
+            hold.save(new Part(null, fresh, source.omissions()));
         }
     }
 

@@ -52,6 +52,11 @@ public record MongoSource(Site site, Archive archive) implements Source {
     }
 
     @Override
+    public List<String> omissions() {
+        return Omissions.on(site.place().primary(), group().leads());
+    }
+
+    @Override
     public Base copy(ImageRequest request, Hold hold) {
         Base base = ImageCopy.run(site, archive, hold, request);
         awaitLogged(base, hold);

@@ -2,6 +2,7 @@ package cutline.backup;
 
 import cutline.archive.Base;
 import cutline.base.ClusterTime;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,5 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param base null if the group needed no new image
  * @param readyAt no earlier than any chunk, or than any write that the group had acknowledged when the backup began
+ * @param omissions see {@link Omissions}; null from an older agent
  */
-public record Part(@Nullable Base base, ClusterTime readyAt) {}
+public record Part(
+        @Nullable Base base, ClusterTime readyAt, @Nullable List<String> omissions) {}

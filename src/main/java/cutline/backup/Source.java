@@ -20,6 +20,11 @@ public interface Source {
     /** Asks for a new image if the folded catalog is not the database's. Returns what there is to tell. */
     List<String> compareCatalog();
 
+    /** See {@link Omissions}. */
+    default List<String> omissions() {
+        return List.of();
+    }
+
     /** Takes over the group's image chain and finishes the copy. */
     Base copy(ImageRequest request, Hold hold);
 

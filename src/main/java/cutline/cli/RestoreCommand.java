@@ -2,6 +2,7 @@ package cutline.cli;
 
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
+import cutline.archive.LedgerState;
 import cutline.base.ClusterTime;
 import cutline.base.SystemClock;
 import cutline.cli.input.WrongUsage;
@@ -133,6 +134,11 @@ final class RestoreCommand implements Callable<Integer> {
                 return new Checked(asked, blueprint);
             });
             boolean unseen = yes && !dryRun;
+            if (unseen) {
+                LedgerState source = restores.source(from).contents();
+                SideEffects.notRestored(checked.request(), checked.blueprint(), source)
+                        .forEach(omitted -> output.note("Not restored: " + omitted + "."));
+            }
             if (unseen && method != Method.AUTO) {
                 return run(cluster, checked.request());
             }
@@ -170,7 +176,12 @@ final class RestoreCommand implements Callable<Integer> {
                 request,
                 RestorePlan.describe(restores.cluster()),
                 Counts.addTo(forecast, blueprint, newest),
-                SideEffects.of(hosts(restores), request, blueprint, newest));
+                SideEffects.of(
+                        hosts(restores),
+                        request,
+                        blueprint,
+                        newest,
+                        restores.source(request.from()).contents()));
     }
 
     /** The target as its own store last saw it. That store may be the very thing that was lost, so it is only tried. */

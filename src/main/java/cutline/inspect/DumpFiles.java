@@ -2,14 +2,13 @@ package cutline.inspect;
 
 import com.google.common.hash.Hashing;
 import cutline.base.Lossless;
+import cutline.base.PrivateFiles;
 import cutline.oplog.Namespaces;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileAttribute;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.Objects;
@@ -24,11 +23,6 @@ import org.bson.json.JsonWriterSettings;
 
 /** The files of a dump under {@code root}, named and encoded as {@code mongorestore} reads them. Only their owner can. */
 record DumpFiles(Path root) {
-    private static final FileAttribute<?> PRIVATE_FILE =
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
-    private static final FileAttribute<?> PRIVATE_FOLDER =
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
-
     /** A name of just this length with an escaped {@code $} in it tells mongorestore to take the name from the metadata. */
     private static final int LONGEST_STEM = 238;
 
@@ -42,7 +36,7 @@ record DumpFiles(Path root) {
     private static final Pattern SURROGATE = Pattern.compile("\\\\(?:\\\\|u(d[89a-f]\\p{XDigit}{2}))");
 
     static Path createFolders(Path folder) throws IOException {
-        return Files.createDirectories(folder, PRIVATE_FOLDER);
+        return Files.createDirectories(folder, PrivateFiles.FOLDER);
     }
 
     Path documents(String db, String collection) {
@@ -59,7 +53,7 @@ record DumpFiles(Path root) {
 
     private static Path create(Path file) throws IOException {
         createFolders(Objects.requireNonNull(file.getParent()));
-        return Files.createFile(file, PRIVATE_FILE);
+        return Files.createFile(file, PrivateFiles.FILE);
     }
 
     /** By way of a URI, which can name any bytes whatever the locale. */

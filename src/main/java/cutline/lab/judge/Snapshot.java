@@ -67,7 +67,7 @@ public record Snapshot(BsonTimestamp time, Map<String, Contents> namespaces) {
         return withFacts(facts -> Maps.filterEntries(facts, fact::test));
     }
 
-    private Snapshot withFacts(UnaryOperator<Map<String, String>> change) {
+    public Snapshot withFacts(UnaryOperator<Map<String, String>> change) {
         return new Snapshot(
                 time,
                 Map.copyOf(Maps.transformValues(

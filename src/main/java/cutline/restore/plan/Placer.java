@@ -7,6 +7,7 @@ import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import cutline.base.Refused;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,10 +37,17 @@ public final class Placer {
             throw new Refused("the target has no shard to restore to");
         }
         Placer placer = new Placer(usable);
+        // Each zone's first shard chooses before any zone's second, so that a large zone leaves room for the others.
+        Multiset<Set<String>> seen = HashMultiset.create();
+        Map<String, Integer> turns = new HashMap<>();
+        sources.stream()
+                .sorted(Comparator.comparing(ShardZones::name))
+                .forEach(source -> turns.put(source.name(), seen.add(source.held(), 1)));
         List<ShardZones> ordered = sources.stream()
                 .sorted(Comparator.comparing((ShardZones source) -> !placer.staysWhereItWas(source))
                         .thenComparing(source -> source.held().isEmpty())
                         .thenComparing(source -> !usable.containsKey(source.name()))
+                        .thenComparing(source -> turns.getOrDefault(source.name(), 0))
                         .thenComparing(ShardZones::name))
                 .toList();
         ordered.forEach(placer::place);

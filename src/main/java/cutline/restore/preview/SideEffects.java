@@ -2,6 +2,8 @@ package cutline.restore.preview;
 
 import com.google.common.collect.MapDifference;
 import com.google.common.collect.Maps;
+import cutline.archive.LedgerState;
+import cutline.backup.Omissions;
 import cutline.base.Failure;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
@@ -19,6 +21,7 @@ import cutline.restore.target.AccountTables;
 import cutline.restore.target.Catalog;
 import cutline.restore.target.Hosts;
 import cutline.restore.target.Rejected;
+import cutline.restore.target.ZoneLayout;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -29,6 +32,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 
 /** What a restore would change besides collections and views: accounts, stored scripts, placement and zones. */
@@ -51,8 +55,9 @@ public final class SideEffects {
      * stands in for the tables that an operator's login may not read.
      */
     public static Map<String, List<String>> of(
-            Hosts hosts, Request request, Blueprint blueprint, Optional<ClusterAt> newest) {
+            Hosts hosts, Request request, Blueprint blueprint, Optional<ClusterAt> newest, LedgerState source) {
         SideEffects found = new SideEffects(hosts, blueprint, newest);
+        found.add("not restored", notRestored(request, blueprint, source));
         if (request.method() != Request.Method.DOCUMENTS) {
             found.placement();
             found.scripts();
@@ -61,6 +66,19 @@ public final class SideEffects {
             found.accounts();
         }
         return found.effects;
+    }
+
+    /** What the cluster had at the time and will not get back, as far as {@code source}'s backups saw. */
+    public static List<String> notRestored(Request request, Blueprint blueprint, LedgerState source) {
+        if (request.method() == Request.Method.DOCUMENTS) {
+            return List.of();
+        }
+        Stream<String> indexes = blueprint.collections().stream()
+                .flatMap(collection -> collection.source().unevenIndexes().stream()
+                        .map(index -> "what only some shards had of the index " + index + " of "
+                                + collection.name().visible()));
+        return Stream.concat(Omissions.around(request.time(), source).stream(), indexes)
+                .toList();
     }
 
     private void placement() {
@@ -75,6 +93,12 @@ public final class SideEffects {
                                 && !move.source().equals(move.target()))
                         .map(move -> move.source() + " on " + move.target())
                         .toList());
+        add(
+                "shards added to zones",
+                new ZoneLayout(hosts)
+                        .joins(blueprint).entries().stream()
+                                .map(join -> join.getKey() + " to " + join.getValue())
+                                .toList());
     }
 
     private void scripts() {

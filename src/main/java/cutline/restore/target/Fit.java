@@ -5,12 +5,9 @@ import cutline.base.Refused;
 import cutline.bson.Fields;
 import cutline.mongo.Release;
 import cutline.mongo.Server;
-import cutline.mongo.Shard;
 import cutline.past.ClusterAt;
-import cutline.past.ShardAt;
 import cutline.restore.plan.Blueprint;
 import cutline.restore.plan.Name;
-import cutline.restore.plan.Placement;
 import cutline.restore.plan.Planned;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
@@ -32,7 +29,8 @@ public record Fit(Hosts hosts, Request request, ClusterAt past) {
         if (dirty != null) {
             dirty.requireRepairedBy(request);
         }
-        Blueprint blueprint = Blueprint.of(past, request.scope(), placement(), hosts.isSharded());
+        Blueprint blueprint =
+                Blueprint.of(past, request.scope(), new ZoneLayout(hosts).place(past, request), hosts.isSharded());
         blueprint.collections().forEach(this::requireRestorable);
         if (request.scope().as() != null) {
             Stream.concat(blueprint.collections().stream().map(Planned::name), blueprint.views().keySet().stream())
@@ -46,22 +44,6 @@ public record Fit(Hosts hosts, Request request, ClusterAt past) {
             requireFree(request.scope());
         }
         return blueprint;
-    }
-
-    private Placement placement() {
-        List<String> sources = past.shards().stream().map(ShardAt::name).toList();
-        if (!hosts.isSharded()) {
-            List<String> self =
-                    List.of(Fields.text(hosts.leading().run(Server.ADMIN, Server.command("hello")), "setName"));
-            return Placement.of(sources, self, self);
-        }
-        return Placement.of(
-                sources,
-                hosts.shards().stream().map(Shard::name).toList(),
-                hosts.shards().stream()
-                        .filter(shard -> !shard.draining())
-                        .map(Shard::name)
-                        .toList());
     }
 
     private Release requireVersion() {

@@ -1,15 +1,11 @@
 package cutline.restore.target;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.Multimap;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Server;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Sharding;
-import cutline.past.CollectionAt.Zone;
-import cutline.past.ShardAt;
 import cutline.restore.plan.Blueprint;
 import cutline.restore.plan.Name;
 import cutline.restore.plan.Planned;
@@ -52,7 +48,7 @@ public final class Furnishing {
         if (job.request().users()) {
             new Accounts(hosts).restore(blueprint.past());
         }
-        addShardsToZones();
+        new Zones(hosts).addShards(new ZoneLayout(hosts).joins(blueprint));
         Parallel.forEach(Hosts.SIDE_BY_SIDE, blueprint.collections(), collection -> {
             UUID uuid = live.get(collection.name());
             if (uuid != null && collection.isSharded()) {
@@ -107,21 +103,6 @@ public final class Furnishing {
                                 hosts.homeOf(name.db()), List.of(Edit.command("drop", name, uuid, new BsonDocument())));
             }
         });
-    }
-
-    private void addShardsToZones() {
-        Set<String> used = blueprint.collections().stream()
-                .filter(Planned::isSharded)
-                .flatMap(collection -> sharding(collection.source()).zones().stream())
-                .map(Zone::name)
-                .collect(Collectors.toSet());
-        Multimap<String, String> joining = ArrayListMultimap.create();
-        for (ShardAt shard : blueprint.past().shards()) {
-            shard.zones().stream()
-                    .filter(used::contains)
-                    .forEach(zone -> joining.put(blueprint.placement().targetOf(shard.name()), zone));
-        }
-        new Zones(hosts).addShards(joining);
     }
 
     private void restoreBalancing(Planned collection, UUID uuid) {

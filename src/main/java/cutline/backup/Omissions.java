@@ -1,0 +1,138 @@
+package cutline.backup;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
+import cutline.archive.LedgerState;
+import cutline.archive.Outcome;
+import cutline.base.ClusterTime;
+import cutline.base.Units;
+import cutline.bson.Fields;
+import cutline.mongo.Server;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.bson.BsonArray;
+import org.bson.BsonDocument;
+import org.bson.BsonValue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What applications rely on and no restore puts back: search indexes, query settings and the cluster's defaults. Each
+ * backup names those in use, as the reason of its outcome, so that a plan can name them once the cluster is gone.
+ */
+public final class Omissions {
+    private static final String OPENING = "Not in the backup: ";
+    private static final String BETWEEN = "; ";
+    private static final String SEARCH_DATABASE = "__mdb_internal_search";
+    private static final String SEARCH_TABLE = "indexCatalog";
+
+    /** Those that operators set. The server keeps others for itself in the same table. */
+    private static final Set<String> PARAMETERS =
+            Set.of("changeStreamOptions", "defaultMaxTimeMS", "auditConfig", "fleCompactionOptions");
+
+    /** The ledger holds a week of these. */
+    private static final int MOST_CHARS_EACH = 200;
+
+    private static final int MOST_NAMED = 10;
+
+    private Omissions() {}
+
+    /** One phrase for each that {@code primary}'s group has. The leading group holds the cluster's settings. */
+    static List<String> on(Server primary, boolean leads) {
+        List<String> found = new ArrayList<>();
+        if (leads) {
+            defaultConcerns(primary, found);
+            parameters(primary, found);
+        }
+        searchIndexes(primary).ifPresent(found::add);
+        return found.stream()
+                .map(phrase -> Ascii.truncate(phrase, MOST_CHARS_EACH, "..."))
+                .toList();
+    }
+
+    /** Null if there are none. */
+    static @Nullable String sentence(Collection<String> phrases) {
+        List<String> distinct = phrases.stream().distinct().limit(MOST_NAMED).toList();
+        return distinct.isEmpty() ? null : OPENING + String.join(BETWEEN, distinct);
+    }
+
+    /** The phrases of the backups on either side of {@code time}. */
+    public static List<String> around(ClusterTime time, LedgerState ledger) {
+        List<Outcome> done = ledger.backups().stream().filter(Outcome::isDone).toList();
+        Comparator<Outcome> byTime = Comparator.comparing(Omissions::timeOf);
+        return Stream.of(
+                        done.stream()
+                                .filter(each -> !timeOf(each).isAfter(time))
+                                .max(byTime),
+                        done.stream()
+                                .filter(each -> !timeOf(each).isBefore(time))
+                                .min(byTime))
+                .flatMap(backup -> backup.map(Outcome::reason).stream())
+                .filter(reason -> reason.startsWith(OPENING))
+                .flatMap(reason -> Splitter.on(BETWEEN).splitToStream(reason.substring(OPENING.length())))
+                .distinct()
+                .toList();
+    }
+
+    private static ClusterTime timeOf(Outcome done) {
+        return Objects.requireNonNull(done.time());
+    }
+
+    private static void defaultConcerns(Server primary, List<String> found) {
+        for (BsonDocument defaults :
+                primary.find(Server.CONFIG, "settings", Fields.of("_id", "ReadWriteConcernDefaults"))) {
+            if (defaults.isDocument("defaultReadConcern")) {
+                found.add("the default read concern "
+                        + defaults.getDocument("defaultReadConcern").toJson());
+            }
+            if (defaults.isDocument("defaultWriteConcern")) {
+                found.add("the default write concern "
+                        + defaults.getDocument("defaultWriteConcern").toJson());
+            }
+        }
+    }
+
+    private static void parameters(Server primary, List<String> found) {
+        for (BsonDocument parameter : primary.find(Server.CONFIG, "clusterParameters", new BsonDocument())) {
+            String name = Fields.text(parameter, "_id");
+            int shapes = parameter.getArray("settingsArray", new BsonArray()).size();
+            if (name.equals("querySettings") && shapes > 0) {
+                found.add("query settings for " + Units.count(shapes, "query shape"));
+            } else if (PARAMETERS.contains(name)) {
+                found.add("the cluster parameter " + name);
+            }
+        }
+    }
+
+    /** The search process finds its collection by UUID, and a load gives every collection a new one. */
+    private static Optional<String> searchIndexes(Server primary) {
+        List<BsonDocument> definitions = primary.find(SEARCH_DATABASE, SEARCH_TABLE, new BsonDocument());
+        if (!definitions.isEmpty()) {
+            Set<String> names = new TreeSet<>();
+            definitions.forEach(each -> namesIn("", each).forEach(names::add));
+            return Optional.of("search indexes " + names + ", which a loaded collection loses");
+        }
+        BsonDocument started = primary.run(Server.ADMIN, Server.command("getCmdLineOpts"));
+        return started.getDocument("parsed")
+                        .getDocument("setParameter", new BsonDocument())
+                        .containsKey("mongotHost")
+                ? Optional.of("any search indexes, which a loaded collection loses")
+                : Optional.empty();
+    }
+
+    /** At any depth, as the form of these documents is the search process's own. */
+    private static Stream<String> namesIn(String name, BsonValue value) {
+        if (value.isDocument()) {
+            return value.asDocument().entrySet().stream().flatMap(field -> namesIn(field.getKey(), field.getValue()));
+        }
+        return Set.of("name", "indexName").contains(name) && value.isString()
+                ? Stream.of(value.asString().getValue())
+                : Stream.empty();
+    }
+}
