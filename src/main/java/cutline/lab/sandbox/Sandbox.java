@@ -20,8 +20,8 @@ import org.bson.Document;
 public final class Sandbox implements AutoCloseable {
     private static final String CLUSTER_VARIABLE = "CUTLINE_CLUSTER";
     /** The commands that need more than the operator's role. */
-    private static final Map<String, Access> LEVELS = Map.of(
-            "init", Access.BACKUP, "doctor", Access.BACKUP, "verify", Access.BACKUP, "resume-ttl", Access.RESTORE);
+    private static final Map<String, Access> LEVELS =
+            Map.of("init", Access.BACKUP, "doctor", Access.BACKUP, "verify", Access.BACKUP);
 
     private final Path folder;
     private final LocalCluster cluster;

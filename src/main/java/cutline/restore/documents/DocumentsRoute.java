@@ -1,10 +1,12 @@
 package cutline.restore.documents;
 
+import com.google.common.collect.Lists;
 import com.mongodb.client.ClientSession;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Refused;
 import cutline.bson.Fields;
+import cutline.bson.RawDocument;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Server;
 import cutline.past.ClusterAt;
@@ -19,12 +21,15 @@ import cutline.restore.steps.Shift;
 import cutline.restore.steps.Swap;
 import cutline.restore.steps.UndoPoint;
 import cutline.restore.target.Assignment;
+import cutline.restore.target.Catalog;
+import cutline.restore.target.DueDocuments;
 import cutline.restore.target.Endpoint;
-import cutline.restore.target.Expiry;
 import cutline.restore.target.Hosts;
+import cutline.restore.target.Indexes;
 import cutline.restore.target.InsertOptions;
 import cutline.restore.target.MongoTarget;
 import cutline.restore.target.Rejected;
+import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import org.bson.BsonDocument;
@@ -57,7 +62,34 @@ public final class DocumentsRoute implements Route {
             throw new Refused(name + " is a view, a capped collection or a time series, whose documents cannot be put"
                     + " back one by one; restore all of it");
         }
-        liveUuid(hosts, blueprint.collections().getFirst().name());
+        Planned collection = blueprint.collections().getFirst();
+        requireNoneDue(request, blueprint, hosts, liveUuid(hosts, collection.name()));
+    }
+
+    /** The server would delete such a document again within a minute. The rules that count are those of today. */
+    private static void requireNoneDue(Request request, Blueprint blueprint, Hosts hosts, UUID uuid) {
+        Planned collection = blueprint.collections().getFirst();
+        Endpoint router = hosts.router();
+        DueDocuments due = new DueDocuments(
+                router,
+                Catalog.options(router, collection.name(), uuid).orElseGet(BsonDocument::new),
+                new Indexes(router, collection.name(), uuid).list(),
+                Instant.ofEpochMilli(router.run(Server.ADMIN, Server.command("hello"))
+                        .getDateTime("localTime")
+                        .getValue()));
+        if (!due.canBeAny()) {
+            return;
+        }
+        for (DocumentKey key : Lists.transform(request.ids(), DocumentKey::new)) {
+            if (Exchange.stored(blueprint.past(), collection.source(), key)
+                    .filter(document ->
+                            due.count(List.of(RawDocument.of(document).copy())) > 0)
+                    .isPresent()) {
+                throw new Refused("the document " + key + " is past its TTL, and " + collection.name()
+                        + " would delete it again at once; read it with 'cutline get', restore a copy with --as in"
+                        + " place of --id, or lengthen the TTL first");
+            }
+        }
     }
 
     /** Whether {@code key} stood for a document. It is refused, with the keys to choose from, if it stood for several. */
@@ -105,10 +137,7 @@ public final class DocumentsRoute implements Route {
 
     @Override
     public List<String> remarks() {
-        return Expiry.rulesOf(collection.source()).isEmpty()
-                ? List.of()
-                : List.of(
-                        "The collection has a TTL index: a document that is past its time goes again within a minute.");
+        return List.of();
     }
 
     @Override

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param from another cluster's store, which is only read; null for the target's own
  * @param ids for {@link Method#DOCUMENTS}, each as {@code {_id: value}}
  * @param users whether users and roles are restored too
- * @param keepTtlPaused whether documents still do not expire after the restore
+ * @param keepTtlPaused whether documents still do not expire after the restore; always so for a copy under a new name
  * @param undoable whether to wait until the state that is replaced can itself be restored
  * @param routers the addresses that the command was given, which the agents try first
  */
@@ -36,6 +36,7 @@ public record Request(
     public Request {
         Preconditions.checkArgument(
                 ids.isEmpty() || method == Method.DOCUMENTS, "%s would restore more than the ids", method);
+        keepTtlPaused |= scope.as() != null;
     }
 
     public Request by(Method other) {

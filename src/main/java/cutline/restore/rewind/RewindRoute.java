@@ -103,14 +103,16 @@ public final class RewindRoute implements Route {
     public void change(Crew crew, ClusterTime blockedAt) {
         guard.keepUpDuring(crew, stagings.through(Task.FIRST_BLOCKED_ROUND), rounds(crew)::run);
         furnishing.vacate(crew);
+        new Placeholders(job).put(crew, renamed(crew));
     }
 
     @Override
     public Optional<List<Swap>> replan(Crew crew) {
         int last = rounds(crew).current();
-        if (IntStream.rangeClosed(Task.FIRST_BLOCKED_ROUND + 1, last)
-                .mapToObj(Task.FILL::in)
-                .noneMatch(crew::hasStarted)) {
+        if (renamed(crew).isEmpty()
+                && IntStream.rangeClosed(Task.FIRST_BLOCKED_ROUND + 1, last)
+                        .mapToObj(Task.FILL::in)
+                        .noneMatch(crew::hasStarted)) {
             return Optional.empty();
         }
         return Optional.of(swaps(crew, last));
@@ -196,6 +198,12 @@ public final class RewindRoute implements Route {
     /** The log was asked to hurry to this time when the restore began. */
     private ClusterTime startTime() {
         return job.site().control().operations().running().map(Operation::cut).orElseGet(job.target()::now);
+    }
+
+    private List<Kept> renamed(Crew crew) {
+        return outlook.kept(new Order(rounds(crew).provedAt(), kept(crew))).stream()
+                .filter(Kept::isRenamed)
+                .toList();
     }
 
     private List<UUID> kept(Crew crew) {

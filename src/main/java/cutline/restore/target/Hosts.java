@@ -88,7 +88,7 @@ public final class Hosts {
                 .filter(candidate -> candidate.name().equals(name))
                 .findAny()
                 .orElseThrow(() -> new Failure("shard " + name + " has been removed from the target"));
-        return primaries.computeIfAbsent(name, _ -> new Endpoint(cluster.primaryOf(shard), pulse));
+        return primaries.computeIfAbsent(name, _ -> new Endpoint(cluster.provenPrimaryOf(shard), pulse));
     }
 
     /** The primary of every group that can hold user data. */

@@ -6,9 +6,11 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.ObjIntConsumer;
 
 /**
  * One agent's way to MongoDB, as a SOCKS5 relay to loopback. While it is cut, bytes wait; then they arrive late. Closing
@@ -24,7 +26,15 @@ public final class Cable implements AutoCloseable {
     private final Set<Socket> agents = ConcurrentHashMap.newKeySet();
     private volatile CountDownLatch mended = new CountDownLatch(0);
 
+    private final ObjIntConsumer<byte[]> beforeRequest;
+
     public Cable() throws IOException {
+        this(null);
+    }
+
+    /** {@code beforeRequest} gets each unencrypted message with its server's port, and holds it up for as long as it runs. */
+    public Cable(ObjIntConsumer<byte[]> beforeRequest) throws IOException {
+        this.beforeRequest = beforeRequest;
         Thread.startVirtualThread(this::accept);
     }
 
@@ -66,7 +76,11 @@ public final class Cable implements AutoCloseable {
                 Socket server = new Socket(InetAddress.getLoopbackAddress(), requestedPort(agent))) {
             agent.getOutputStream().write(CONNECTED);
             Thread.startVirtualThread(() -> copy(server, agent));
-            copy(agent, server);
+            if (beforeRequest == null) {
+                copy(agent, server);
+            } else {
+                copyRequests(agent, server);
+            }
         } catch (IOException e) {
             // The server is down, which the agent learns from its closed socket.
         } finally {
@@ -82,6 +96,20 @@ public final class Cable implements AutoCloseable {
         in.skipNBytes(3);
         in.skipNBytes(in.readUnsignedByte() == IPV4 ? Integer.BYTES : in.readUnsignedByte());
         return in.readUnsignedShort();
+    }
+
+    private void copyRequests(Socket agent, Socket server) throws IOException {
+        server.setTcpNoDelay(true);
+        DataInputStream in = new DataInputStream(agent.getInputStream());
+        while (true) {
+            int length = in.readInt();
+            byte[] message = ByteBuffer.allocate(Integer.reverseBytes(length))
+                    .putInt(length)
+                    .array();
+            in.readFully(message, Integer.BYTES, message.length - Integer.BYTES);
+            beforeRequest.accept(message, server.getPort());
+            server.getOutputStream().write(message);
+        }
     }
 
     private void copy(Socket from, Socket to) {
