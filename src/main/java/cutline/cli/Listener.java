@@ -7,7 +7,6 @@ import cutline.agent.Agent;
 import cutline.agent.AgentState;
 import cutline.base.Failure;
 import cutline.cli.input.WrongUsage;
-import cutline.cli.output.Json;
 import cutline.job.Site;
 import cutline.monitor.Metrics;
 import cutline.monitor.MonitorServer;
@@ -85,6 +84,6 @@ final class Listener implements AutoCloseable {
 
     private static String statusJson(Agent agent) {
         Site site = agent.state().map(AgentState::site).orElseThrow(() -> new Failure(agent.whyNoGroup()));
-        return Json.plain(StatusJson.of(new StatusReader(site.cluster(), site.archives(), site.clock()).read()));
+        return PageJson.of(new StatusReader(site.cluster(), site.archives(), site.clock()).read());
     }
 }

@@ -1,0 +1,73 @@
+package cutline.cli;
+
+import cutline.archive.Outcome;
+import cutline.cli.output.Json;
+import cutline.control.AgentInfo;
+import cutline.control.Result;
+import cutline.monitor.GroupStatus;
+import cutline.monitor.Status;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.bson.BsonArray;
+import org.bson.BsonDocument;
+import org.bson.BsonString;
+import org.bson.BsonValue;
+
+/**
+ * The JSON of the status page, which has no login. It is that of {@code status} without the causes of failures: a cause
+ * can quote the server, and the server quotes documents.
+ */
+final class PageJson {
+    private static final String LEFT_OUT = "('cutline status' has the cause)";
+
+    private PageJson() {}
+
+    static String of(Status status) {
+        // Longest first, as one cause may quote another.
+        List<String> causes = causes(status)
+                .filter(cause -> !cause.isBlank())
+                .distinct()
+                .sorted(Comparator.comparingInt(String::length).reversed())
+                .toList();
+        return Json.plain(without(causes, StatusJson.of(status)).asDocument());
+    }
+
+    private static Stream<String> causes(Status status) {
+        return Stream.of(
+                        Stream.ofNullable(status.lastResult()).map(Result::reason),
+                        status.stored().backups().stream().map(Outcome::reason),
+                        status.groups().stream().flatMap(PageJson::causes))
+                .flatMap(causes -> causes.filter(Objects::nonNull).map(String::valueOf));
+    }
+
+    private static Stream<String> causes(GroupStatus group) {
+        Stream<String> warnings = group.agents().stream()
+                .map(AgentInfo::abilities)
+                .filter(Objects::nonNull)
+                .flatMap(abilities -> abilities.warnings().stream());
+        Stream<String> failures =
+                group.failing().stream().map(lease -> lease.failedAttempts().cause());
+        Stream<String> gaps = Optional.ofNullable(group.stored()).stream()
+                .flatMap(stored -> stored.epochs().stream())
+                .flatMap(epoch -> Stream.ofNullable(epoch.endReason()));
+        return Stream.concat(gaps, Stream.concat(warnings, failures));
+    }
+
+    private static BsonValue without(List<String> causes, BsonValue value) {
+        return switch (value) {
+            case BsonString text ->
+                new BsonString(causes.stream().reduce(text.getValue(), (rest, cause) -> rest.replace(cause, LEFT_OUT)));
+            case BsonArray array ->
+                new BsonArray(array.stream().map(each -> without(causes, each)).toList());
+            case BsonDocument document -> {
+                BsonDocument copy = new BsonDocument();
+                document.forEach((name, each) -> copy.put(name, without(causes, each)));
+                yield copy;
+            }
+            default -> value;
+        };
+    }
+}

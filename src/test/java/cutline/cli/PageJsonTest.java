@@ -1,0 +1,22 @@
+package cutline.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import cutline.monitor.BigCluster;
+import cutline.monitor.Status;
+import org.junit.jupiter.api.Test;
+
+class PageJsonTest {
+    @Test
+    void thePageSaysWhatFailedButNotWhy() {
+        Status status = new BigCluster()
+                .afterFailedRestore()
+                .broken(7, "cannot read { email: \"alice@example.com\" }")
+                .status();
+
+        assertThat(StatusJson.of(status).toJson()).contains("alice@example.com", "lost its majority");
+        assertThat(PageJson.of(status))
+                .contains("The last restore failed", "a new image of shard7")
+                .doesNotContain("alice", "lost its majority");
+    }
+}
