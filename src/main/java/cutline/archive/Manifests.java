@@ -9,6 +9,7 @@ import cutline.archive.Manifest.Page;
 import cutline.run.Key;
 import cutline.run.RunRef;
 import cutline.store.ObjectStore;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,10 +21,14 @@ import java.util.function.Function;
 final class Manifests {
     private static final long TABLE_CACHE_BYTES = 6 << 20;
     private static final long PAGE_CACHE_BYTES = 10 << 20;
+    /** So that a reader which comes back now and then, as the self-check does, leaves an idle agent small. */
+    private static final Duration FORGET_AFTER = Duration.ofSeconds(30);
+
     private static final int ENTRY_OVERHEAD_BYTES = 300;
 
     private static final Cache<Name, Manifest> TABLES = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
+            .expireAfterAccess(FORGET_AFTER)
             .maximumWeight(TABLE_CACHE_BYTES)
             .<Name, Manifest>weigher((_, manifest) -> manifest.headBytes()
                     + ENTRY_OVERHEAD_BYTES
@@ -33,6 +38,7 @@ final class Manifests {
             .build();
     private static final Cache<Place, List<RunRef>> PAGES = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
+            .expireAfterAccess(FORGET_AFTER)
             .maximumWeight(PAGE_CACHE_BYTES)
             .<Place, List<RunRef>>weigher((_, runs) -> ENTRY_OVERHEAD_BYTES
                     + runs.stream()

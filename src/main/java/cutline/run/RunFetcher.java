@@ -4,6 +4,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import cutline.base.Damaged;
 import cutline.store.ObjectStore;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
@@ -16,17 +17,22 @@ final class RunFetcher {
 
     private static final long INDEX_CACHE_BYTES = 24 << 20;
     private static final long READ_CACHE_BYTES = 8 << 20;
+    /** So that a reader which comes back now and then, as the self-check does, leaves an idle agent small. */
+    private static final Duration FORGET_AFTER = Duration.ofSeconds(30);
+
     private static final int ENTRY_OVERHEAD_BYTES = 400;
     private static final int BLOCK_OVERHEAD_BYTES = 80;
 
     private static final Cache<Place, RunIndex> INDEXES = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
+            .expireAfterAccess(FORGET_AFTER)
             .maximumWeight(INDEX_CACHE_BYTES)
             .<Place, RunIndex>weigher((place, index) ->
                     ENTRY_OVERHEAD_BYTES + place.length() + index.blocks().size() * BLOCK_OVERHEAD_BYTES)
             .build();
     private static final Cache<Place, byte[]> SMALL_READS = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
+            .expireAfterAccess(FORGET_AFTER)
             .maximumWeight(READ_CACHE_BYTES)
             .<Place, byte[]>weigher((place, bytes) -> ENTRY_OVERHEAD_BYTES + bytes.length)
             .build();

@@ -154,7 +154,8 @@ public final class SelfCheck {
                             : moment.state().collection(key.collection());
                     ClusterTime lastGood = collection
                             .filter(ClusterCheck::counts)
-                            .map(_ -> Onset.beforeLastWholeVersions(moment, List.of(key), new TreeSet<>()))
+                            .map(_ -> Onset.beforeLastWholeVersions(moment, List.of(key), new TreeSet<>())
+                                    .max(moment.base().time().previous()))
                             .orElse(ClusterTime.MAX);
                     String reason = "in %s, what is stored of %s cannot be folded"
                             .formatted(

@@ -14,10 +14,10 @@ import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Sandbox;
-import cutline.mongo.Access;
 import cutline.past.ClusterAt;
 import cutline.restore.MixedWorkload.Moment;
 import cutline.run.RunReader;
+import cutline.selfcheck.ConstantComparison;
 import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
 import cutline.store.Stores;
@@ -73,6 +73,7 @@ class RandomMixIT {
     void mix(int seed, String version, int count) {
         Random random = new Random(seed);
         Sandbox source = LAB.sandbox(sourceShape(seed, version)
+                .withoutLogins()
                 .members(1)
                 .cacheMb(1024)
                 .version(version)
@@ -82,6 +83,8 @@ class RandomMixIT {
                         "--setParameter=reshardingMinimumOperationDurationMillis=0",
                         "--setParameter=reshardingDelayBeforeRemainingOperationTimeQueryMillis=0"));
         source.init();
+        ConstantComparison comparison =
+                LAB.closing(new ConstantComparison(source, source.cluster().members()));
         MixedWorkload workload = new MixedWorkload(source, version, random);
         List<Moment> moments = new ArrayList<>(workload.run(count));
         // Or restored documents would expire before the judge could read them.
@@ -100,10 +103,14 @@ class RandomMixIT {
         unseen.subList(0, count / 3).forEach(time -> compareRoutes(source, time));
         moments.forEach(moment -> restore(source, moment, "--method", "load"));
         moments.subList(0, count / 3).forEach(moment -> restoreDatabase(source, moment, random, "load"));
+        comparison.alarms().forEach(alarm -> differences.add("a false alarm: " + alarm));
+        assertThat(comparison.finishedRounds()).isPositive();
         source.destroyCluster();
 
         upgraded = random.nextBoolean() && !version.equals(NEWEST_VERSION);
+        // Neither cluster has logins: --users from another cluster would end the sessions of the judge.
         Sandbox target = LAB.sandbox(otherShape(seed)
+                .withoutLogins()
                 .members(1)
                 .prefix("other-")
                 .version(upgraded ? NEWEST_VERSION : version)
@@ -159,7 +166,6 @@ class RandomMixIT {
     }
 
     private void restore(Sandbox target, Moment moment, String... options) {
-        target.cluster().setAgentsLevel(Access.ACCOUNTS);
         Snapshot data = target.cluster().routers().isEmpty() ? moment.data().withoutShardKeys() : moment.data();
         restore(
                 target,

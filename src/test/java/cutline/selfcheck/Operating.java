@@ -18,6 +18,7 @@ import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalStore;
 import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.Ports;
+import cutline.lab.sandbox.ReplicaSet;
 import cutline.lab.sandbox.Sandbox;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,6 +27,7 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -139,6 +141,10 @@ record Operating(Sandbox sandbox) {
             alone.stop();
         }
         member.start();
-        sandbox.cluster().groups().forEach(group -> group.awaitHealthy());
+        sandbox.cluster().groups().forEach(ReplicaSet::awaitHealthy);
+        // A member that has just started refuses signed cluster times until it has read its keys.
+        Await.value(
+                "the cluster's time",
+                () -> Optional.of(new Judge(sandbox.cluster().client()).time()));
     }
 }

@@ -71,6 +71,8 @@ class UnloggedChangesIT {
         assertThat(shop.cli().run("status").out()).contains("shop.orders").doesNotContain("Nothing needs attention");
         shop.cli().json("get", "shop.stock", "--id", "7", "--time", before);
 
+        Await.until("a new image", () -> shop.backups().size() == 2);
+        shop.awaitIdle();
         shop.assertRestores(shop.remember());
     }
 
