@@ -1,9 +1,11 @@
 package cutline.archive;
 
+import cutline.base.Damaged;
 import cutline.chain.Chain;
 import cutline.chain.StoredForm;
 import cutline.run.RunRef;
 import cutline.store.ObjectStore;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -53,8 +55,19 @@ public record Archive(ObjectStore store) {
         return "groups/" + group;
     }
 
+    /** For one that is damaged, the ledger answers. It has no answer yet while it has the backup as undecided. */
     public Optional<Outcome> outcome(String backup) {
-        return OUTCOME.get(store, outcomeKey(backup));
+        try {
+            return OUTCOME.get(store, outcomeKey(backup));
+        } catch (Damaged damaged) {
+            if (damaged.isAsWritten()) {
+                throw damaged;
+            }
+            LedgerState ledger = ledger().read();
+            return ledger.undecided().contains(backup)
+                    ? Optional.empty()
+                    : ledger.backup(backup).or(() -> Optional.of(unreadable(backup, Instant.EPOCH)));
+        }
     }
 
     /** Tells readers to look for this backup's outcome. It must come before a done outcome. */
@@ -66,7 +79,9 @@ public record Archive(ObjectStore store) {
     /** Ends a backup for good. Returns the outcome that stands, which is another's if that came first. */
     public Outcome decide(Outcome proposed) {
         String key = outcomeKey(proposed.id());
-        Outcome outcome = store.putIfAbsent(key, OUTCOME.encode(proposed)) ? proposed : OUTCOME.require(store, key);
+        Outcome outcome = store.putIfAbsent(key, OUTCOME.encode(proposed))
+                ? proposed
+                : outcome(proposed.id()).orElseGet(() -> unreadable(proposed.id(), proposed.endedAt()));
         ledger().update(state -> state.withOutcome(outcome));
         return outcome;
     }
@@ -97,6 +112,10 @@ public record Archive(ObjectStore store) {
 
     public GroupView group(Group group, LedgerState ledger) {
         return new GroupView(this, group, ledger.backups());
+    }
+
+    private static Outcome unreadable(String backup, Instant endedAt) {
+        return Outcome.failed(backup, "its stored outcome is damaged", endedAt);
     }
 
     private static String outcomeKey(String backup) {

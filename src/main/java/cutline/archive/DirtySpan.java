@@ -7,6 +7,9 @@ import cutline.base.ClusterTime;
  * changing it. {@code until} is {@link ClusterTime#MAX} while that lasts.
  */
 public record DirtySpan(String operation, ClusterTime after, ClusterTime until) {
+    /** Of a span that a damaged version of the ledger may have held. The next backup ends it. */
+    public static final String UNKNOWN_OPERATION = "unknown";
+
     public boolean contains(ClusterTime time) {
         return time.isAfter(after) && time.isBefore(until);
     }

@@ -51,6 +51,13 @@ public final class GroupView {
         return group;
     }
 
+    /** A reader can do without a chain's newest link. Whoever lets data go cannot. */
+    public GroupView requireSound() {
+        archive.log(group.id()).requireSound(logTail);
+        archive.layers(group.id()).requireSound(layersTail);
+        return this;
+    }
+
     public LogState log() {
         return log;
     }

@@ -25,13 +25,13 @@ public final class Ledger {
     }
 
     public LedgerState read() {
-        return versions.last().map(Sequence.Numbered::value).orElse(LedgerState.EMPTY);
+        return last().map(Sequence.Numbered::value).orElse(LedgerState.EMPTY);
     }
 
     /** {@code change} may run more than once, also on a state that already shows it. */
     public LedgerState update(UnaryOperator<LedgerState> change) {
         while (true) {
-            Optional<Sequence.Numbered<LedgerState>> last = versions.last();
+            Optional<Sequence.Numbered<LedgerState>> last = last();
             LedgerState before = last.map(Sequence.Numbered::value).orElse(LedgerState.EMPTY);
             LedgerState after = change.apply(before.requireWritable());
             long next = last.map(version -> version.index() + 1).orElse(0L);
@@ -39,6 +39,16 @@ public final class Ledger {
                 return after;
             }
         }
+    }
+
+    private Optional<Sequence.Numbered<LedgerState>> last() {
+        return versions.last(damaged -> versions.get(damaged - 1).map(Ledger::allowingForARestore));
+    }
+
+    /** The version after {@code state} is lost. It may have said that a restore began, though not before the last backup. */
+    private static LedgerState allowingForARestore(LedgerState state) {
+        ClusterTime clean = state.lastDone().map(Outcome::time).orElse(ClusterTime.MIN);
+        return state.withDirty(plus(state.dirty(), new DirtySpan(DirtySpan.UNKNOWN_OPERATION, clean, ClusterTime.MAX)));
     }
 
     /** Refuses the leading group of a second cluster. */

@@ -5,14 +5,17 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import cutline.base.Damaged;
+import cutline.base.Refused;
 import cutline.chain.StoredForm;
 import cutline.run.Key;
 import cutline.run.RunRef;
+import cutline.store.MissingObject;
 import cutline.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,9 +32,7 @@ public final class Manifest {
 
     private final ObjectStore store;
     private final String key;
-    private final byte[] head;
-    private final int firstPageOffset;
-    private final Table table;
+    private final Head head;
 
     /** {@code offset} counts from the end of the table. */
     public record Page(Key firstKey, Key lastKey, long offset, int length) {}
@@ -41,13 +42,12 @@ public final class Manifest {
 
     public record Runs(List<RunRef> runs) {}
 
+    private record Head(byte[] bytes, int firstPageOffset, Table table) {}
+
     public Manifest(ObjectStore store, String key) {
         this.store = store;
         this.key = key;
-        this.head = store.getRange(key, 0, HEAD_BYTES);
-        int tableBytes = Ints.fromByteArray(bytesAt(0, Integer.BYTES));
-        this.table = TABLE.decode(key, bytesAt(Integer.BYTES, tableBytes));
-        this.firstPageOffset = Integer.BYTES + tableBytes;
+        this.head = store.reread(this::readHead);
     }
 
     public static byte[] encode(List<RunRef> runs) {
@@ -69,17 +69,31 @@ public final class Manifest {
     }
 
     public List<Page> pages() {
-        return table.pages();
+        return head.table().pages();
     }
 
     /** Whether a fold that wrote its runs put each {@code _id} where the server did. */
     public boolean hasIdsAsStored() {
-        return table.idsAsStored() != null;
+        return head.table().idsAsStored() != null;
     }
 
+    /** A stand-in gives way to the runs of its link, where those can be found. */
     public List<RunRef> runsOn(Page page) {
-        return RUNS.decode(key, bytesAt(firstPageOffset + page.offset(), page.length()))
-                .runs();
+        return listedOn(page).stream()
+                .flatMap(run -> run.isUnread() ? new LostLink(store, run).runs().stream() : Stream.of(run))
+                .toList();
+    }
+
+    public List<RunRef> listedOn(Page page) {
+        long offset = head.firstPageOffset() + page.offset();
+        try {
+            return RUNS.decode(key, bytesAt(head.bytes(), offset, page.length()))
+                    .runs();
+        } catch (Damaged | MissingObject | Refused doubtful) {
+            // The page may have come with the head, whose own checksum does not cover it.
+            return store.reread(() -> RUNS.decode(key, bytesAt(new byte[0], offset, page.length())))
+                    .runs();
+        }
     }
 
     /** In order of their first keys. */
@@ -88,15 +102,22 @@ public final class Manifest {
     }
 
     int headBytes() {
-        return head.length;
+        return head.bytes().length;
     }
 
-    private byte[] bytesAt(long offset, int length) {
+    private Head readHead() {
+        byte[] start = store.getRange(key, 0, HEAD_BYTES);
+        int tableBytes = Ints.fromByteArray(bytesAt(start, 0, Integer.BYTES));
+        return new Head(
+                start, Integer.BYTES + tableBytes, TABLE.decode(key, bytesAt(start, Integer.BYTES, tableBytes)));
+    }
+
+    private byte[] bytesAt(byte[] start, long offset, int length) {
         if (offset < 0 || length < 0 || length > StoredForm.MAX_BSON_BYTES) {
             throw new Damaged(key, "it gives impossible sizes");
         }
-        if (offset + length <= head.length) {
-            return Arrays.copyOfRange(head, (int) offset, (int) offset + length);
+        if (offset + length <= start.length) {
+            return Arrays.copyOfRange(start, (int) offset, (int) offset + length);
         }
         byte[] bytes = store.getRange(key, offset, length);
         if (bytes.length != length) {

@@ -11,7 +11,7 @@ import java.util.Objects;
 /**
  * What one link of a group's log adds to it.
  *
- * @param runs with a {@linkplain RunRef#lostWith stand-in} for those of any unreadable links just before it
+ * @param runs with those of any unreadable links just before it, or stand-ins for them
  */
 public record Slice(long link, ClusterTime settled, List<RunRef> runs) {
     /** Those that {@code merged} does not hold yet, up to and including {@code last}. */
@@ -26,8 +26,14 @@ public record Slice(long link, ClusterTime settled, List<RunRef> runs) {
             boolean follows = after == null
                     || after.equals(settled)
                     || link.state().settled().equals(settled);
-            if (link.index() > expected || !follows) {
-                // A lost change took effect after what was settled before it, and had been read by this link.
+            // A lost change took effect after what was settled before it, and had been read by this link.
+            if (link.index() > expected && isLastBefore(log, expected, settled)) {
+                for (long unread = expected; unread < link.index(); unread++) {
+                    RunRef standIn = RunRef.unreadIn(
+                            log.linkKey(unread), settled.next(), link.state().readThrough());
+                    runs.addAll(new LostLink(log.store(), standIn).runs());
+                }
+            } else if (link.index() > expected || !follows) {
                 runs.add(RunRef.lostWith(
                         log.linkKey(link.index() - 1),
                         settled.min(Objects.requireNonNullElse(after, settled)).next(),
@@ -44,5 +50,13 @@ public record Slice(long link, ClusterTime settled, List<RunRef> runs) {
             slices.add(new Slice(last.index(), settled, List.of(lost)));
         }
         return slices;
+    }
+
+    /** False if the links before {@code index} are not those that led to {@code settled}. */
+    private static boolean isLastBefore(Chain<LogState, RunRef> log, long index, ClusterTime settled) {
+        return index == 0
+                || log.readableLink(index - 1)
+                        .map(before -> before.state().settled().equals(settled))
+                        .orElse(true);
     }
 }

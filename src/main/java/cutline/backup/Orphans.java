@@ -7,6 +7,7 @@ import cutline.archive.LogState;
 import cutline.archive.Outcome;
 import cutline.archive.Pin;
 import cutline.base.ClusterTime;
+import cutline.control.Rows;
 import cutline.job.Hold;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -44,15 +45,18 @@ record Orphans(BackupJob job, Hold hold) {
 
     /**
      * Ends {@code spans} at {@code time} if every group's log has broken since they began, as it does when all disks go
-     * back. A group whose log runs on still has what the restore did to it, and the mixture is then real.
+     * back. A group whose log runs on still has what the restore did to it, and the mixture is then real. Of a span that
+     * is only feared, the control tables know better.
      */
     boolean endDirty(List<DirtySpan> spans, List<LogState> logs, ClusterTime time) {
         boolean undone = spans.stream()
+                .filter(span -> !span.operation().equals(DirtySpan.UNKNOWN_OPERATION)
+                        || job.control().dirtyMark().value(Rows.ONLY).isPresent())
                 .allMatch(span -> logs.stream()
                         .flatMap(log -> log.openEpoch().stream())
                         .allMatch(epoch -> epoch.start().isAfter(span.after())));
         if (undone && stillHasLock()) {
-            hold.post("every group has gone back to before a restore that the store had as unfinished");
+            hold.post("the cluster shows nothing of a restore that the store had as unfinished");
             job.archive().ledger().endDirty(time);
         }
         return undone;

@@ -26,6 +26,7 @@ public final class Chain<S extends Record, E extends Record> {
 
     static final int SLOTS_AHEAD = 8;
     private static final byte[] PLUG = new byte[0];
+    private static final String UNREADABLE = "the holder of a damaged link";
 
     private final ObjectStore store;
     private final String folder;
@@ -38,13 +39,44 @@ public final class Chain<S extends Record, E extends Record> {
         this.folder = folder;
         this.slotPrefix = folder + SLOTS;
         this.links = new Sequence<>(
-                store, folder + "/links", StoredForm.ofGeneric(Link.class, initialState.getClass(), entryType));
+                store, folder + "/links", StoredForm.ofGeneric(Link.class, initialState.getClass(), entryType), false);
         this.beforeFirst = new Link<>(-1, 0, "", true, 0, 0, List.of(), initialState, List.of());
     }
 
-    /** The last link. An empty chain gives one with index -1 and the initial state. */
+    /**
+     * The last link. An empty chain gives one with index -1 and the initial state. A damaged one reads as if it had
+     * committed nothing, which a seal after it makes true; see {@link #requireSound}.
+     */
     public Link<S, E> tail() {
-        return links.last().map(Sequence.Numbered::value).orElse(beforeFirst);
+        return links.last(this::asIfEmpty).map(Sequence.Numbered::value).orElse(beforeFirst);
+    }
+
+    /** For whoever merges or deletes by what {@code tail} says: the holder that wrote a damaged link may yet build on it. */
+    public Link<S, E> requireSound(Link<S, E> tail) {
+        if (tail.holder().equals(UNREADABLE)) {
+            throw new Damaged(linkKey(tail.index()), "it is the newest link of its chain, and is damaged");
+        }
+        return tail;
+    }
+
+    /** The slots that the damaged link may have reserved are skipped, and none is plugged, as a layer may name it. */
+    private Optional<Link<S, E>> asIfEmpty(long index) {
+        return readableLink(index - 1)
+                .filter(before -> !before.seal()
+                        || before.index() == 0
+                        || readableLink(index - 2)
+                                .filter(earlier -> leadsTo(earlier, before))
+                                .isPresent())
+                .map(before -> new Link<>(
+                        index,
+                        before.token(),
+                        UNREADABLE,
+                        true,
+                        before.appends(),
+                        before.nextSlot() + SLOTS_AHEAD,
+                        List.of(),
+                        before.state(),
+                        List.of()));
     }
 
     /** The links from {@code from} up to and including {@code last}, which the caller has read. */
@@ -78,19 +110,19 @@ public final class Chain<S extends Record, E extends Record> {
 
     public Optional<Link<S, E>> readableLink(long index) {
         try {
-            return links.get(index);
-        } catch (Damaged damaged) {
+            return Optional.of(links.require(index));
+        } catch (Damaged | MissingObject unreadable) {
             return Optional.empty();
         }
     }
 
     /** A stale successor can leave its seal where a deleted link used to be. */
-    private static boolean leadsTo(Link<?, ?> link, Link<?, ?> next) {
+    public static boolean leadsTo(Link<?, ?> link, Link<?, ?> next) {
         return link.appends() == next.appends() - (next.seal() ? 0 : 1);
     }
 
     public Link<S, E> link(long index) {
-        return links.get(index).orElseThrow(() -> new MissingObject(links.key(index)));
+        return links.require(index);
     }
 
     /** Shuts out every earlier holder. Throws {@link Fenced} if the chain has seen this token or a higher one. */
@@ -110,16 +142,17 @@ public final class Chain<S extends Record, E extends Record> {
     /** The one field that can be read from a link of any chain. */
     public record LinkKind(boolean seal) {}
 
-    /** False if there is no such link any more. A damaged one may have been a seal, and so counts as one. */
+    /** One that cannot be read may be a seal, and so counts as one. */
     public static boolean isSeal(ObjectStore store, String linkKey) {
         try {
-            return StoredForm.of(LinkKind.class)
-                    .get(store, linkKey)
-                    .filter(LinkKind::seal)
-                    .isPresent();
-        } catch (Damaged damaged) {
+            return StoredForm.of(LinkKind.class).require(store, linkKey).seal();
+        } catch (Damaged | MissingObject unreadable) {
             return true;
         }
+    }
+
+    public ObjectStore store() {
+        return store;
     }
 
     public String folder() {
@@ -128,6 +161,10 @@ public final class Chain<S extends Record, E extends Record> {
 
     public String linkKey(long index) {
         return links.key(index);
+    }
+
+    public long indexOf(String linkKey) {
+        return links.indexOf(linkKey);
     }
 
     /** The prefix of every slot's key. */

@@ -3,35 +3,56 @@ package cutline.chain;
 import com.google.common.base.Strings;
 import com.google.common.primitives.Longs;
 import cutline.base.Damaged;
+import cutline.base.Refused;
 import cutline.store.ObjectStore;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Records numbered 0, 1, 2… in one folder, each created once. Their keys count down, so one listing finds the last. */
+/**
+ * Records numbered 0, 1, 2… in one folder, each created once. Their keys count down, so one listing finds the last. Only the
+ * last one counts, so each has a spare copy, except in a chain, where the next link is never long in coming.
+ */
 public final class Sequence<T> {
+    public static final String SPARES = "spares/";
+
+    private static final Logger LOG = LoggerFactory.getLogger(Sequence.class);
     private static final long KEY_OF_FIRST = 999_999_999_999L;
     private static final int DIGITS = 12;
 
     private final ObjectStore store;
     private final String prefix;
     private final StoredForm<T> form;
+    private final boolean keepsSpares;
 
     public record Numbered<T>(long index, T value) {}
 
     public Sequence(ObjectStore store, String folder, StoredForm<T> form) {
+        this(store, folder, form, true);
+    }
+
+    Sequence(ObjectStore store, String folder, StoredForm<T> form, boolean keepsSpares) {
         this.store = store;
         this.prefix = folder + "/";
         this.form = form;
+        this.keepsSpares = keepsSpares;
     }
 
     public Optional<Numbered<T>> last() {
+        return last(_ -> Optional.empty());
+    }
+
+    /** If the last record is damaged and has no spare, {@code instead} is given its number and may give what stands for it. */
+    public Optional<Numbered<T>> last(LongFunction<Optional<T>> instead) {
         while (true) {
             List<ObjectStore.Listed> first = store.list(prefix, 1);
             if (first.isEmpty()) {
                 return Optional.empty();
             }
             long index = indexOf(first.getFirst().key());
-            Optional<T> value = get(index);
+            Optional<T> value = getOr(index, instead);
             // It can only be gone if a later one has been written since the listing.
             if (value.isPresent()) {
                 return Optional.of(new Numbered<>(index, value.get()));
@@ -40,12 +61,38 @@ public final class Sequence<T> {
     }
 
     public Optional<T> get(long index) {
-        return form.get(store, key(index));
+        return getOr(index, _ -> Optional.empty());
+    }
+
+    public T require(long index) {
+        return form.require(store, key(index));
     }
 
     /** True if that place now holds {@code value}. */
     public boolean create(long index, T value) {
-        return store.create(key(index), form.encode(value));
+        byte[] bytes = form.encode(value);
+        boolean created = store.create(key(index), bytes);
+        // Another spare is there if the record was once removed by hand.
+        while (created && keepsSpares && !store.create(SPARES + key(index), bytes)) {
+            store.delete(SPARES + key(index));
+        }
+        return created;
+    }
+
+    private Optional<T> getOr(long index, LongFunction<Optional<T>> instead) {
+        try {
+            return form.get(store, key(index));
+        } catch (Damaged | Refused unreadable) {
+            Optional<T> spare = keepsSpares ? form.get(store, SPARES + key(index)) : Optional.empty();
+            if (spare.isPresent()) {
+                LOG.warn("{}; its spare copy is used", unreadable.getMessage());
+                return spare;
+            }
+            boolean spoiled = unreadable instanceof Damaged damaged && !damaged.isAsWritten() && index > 0;
+            T standIn = (spoiled ? instead.apply(index) : Optional.<T>empty()).orElseThrow(() -> unreadable);
+            LOG.warn("{}; the one before it is used, so the latest times are not offered", unreadable.getMessage());
+            return Optional.of(standIn);
+        }
     }
 
     public String key(long index) {
@@ -56,7 +103,7 @@ public final class Sequence<T> {
         return Strings.padStart(Long.toString(number), DIGITS, '0');
     }
 
-    private long indexOf(String key) {
+    long indexOf(String key) {
         Long number = Longs.tryParse(key.substring(prefix.length()));
         if (number == null || !key.equals(key(KEY_OF_FIRST - number))) {
             throw new Damaged(key, "Cutline did not write it; move it out of the store");

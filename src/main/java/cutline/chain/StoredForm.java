@@ -70,27 +70,29 @@ public final class StoredForm<T> {
             throw new Damaged(key, "it is not a Cutline document");
         }
         int version = fields.getInt();
-        if (version != FORMAT_VERSION) {
-            throw new Damaged(key, "its format version " + version + " is unknown to this release");
-        }
         int length = fields.getInt();
         int end = object.length - CHECKSUM_BYTES;
-        if (fields.getInt(end) != checksum(object) || length < 0 || length > MAX_BSON_BYTES) {
+        boolean intact = fields.getInt(end) == checksum(object);
+        if (version != FORMAT_VERSION) {
+            String problem = "its format version " + version + " is unknown to this release";
+            throw intact ? Damaged.notUnderstood(key, problem, null) : new Damaged(key, problem);
+        }
+        if (!intact || length < 0 || length > MAX_BSON_BYTES) {
             throw new Damaged(key, "its checksum or length is wrong");
         }
         try {
             return Records.fromBytes(Zstd.decompress(Arrays.copyOfRange(object, HEADER_BYTES, end), length), codec);
         } catch (ZstdException | BSONException | CodecConfigurationException | IllegalArgumentException e) {
-            throw new Damaged(key, "its content cannot be parsed", e);
+            throw Damaged.notUnderstood(key, "its content cannot be parsed", e);
         }
     }
 
     public Optional<T> get(ObjectStore store, String key) {
-        return store.get(key).map(object -> decode(key, object));
+        return store.reread(() -> store.get(key).map(object -> decode(key, object)));
     }
 
     public T require(ObjectStore store, String key) {
-        return decode(key, store.require(key));
+        return store.reread(() -> decode(key, store.require(key)));
     }
 
     private static int checksum(byte[] object) {

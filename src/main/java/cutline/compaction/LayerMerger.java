@@ -60,7 +60,7 @@ public final class LayerMerger {
     /** Merges the oldest unmerged slices into one layer. True if more are waiting. */
     private boolean absorbSlices(Tiers tiers) {
         Layers merged = writer.state();
-        Link<LogState, RunRef> tail = log.tail();
+        Link<LogState, RunRef> tail = log.requireSound(log.tail());
         if (tail.index() < merged.nextLogLink()) {
             return false;
         }

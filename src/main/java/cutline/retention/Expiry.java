@@ -61,7 +61,8 @@ public record Expiry(Archive archive, Duration retain) {
 
     /** The floor is never above a done backup, so no shard of today's cluster has a log that ends below it. */
     public static boolean isGone(GroupView group, ClusterTime floor) {
-        return !group.log().epochs().isEmpty() && group.log().settled().isBefore(floor);
+        return !group.requireSound().log().epochs().isEmpty()
+                && group.log().settled().isBefore(floor);
     }
 
     static Set<Base> unneededBases(ArchiveView view, ClusterTime floor) {

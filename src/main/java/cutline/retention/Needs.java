@@ -16,7 +16,7 @@ import java.util.List;
  */
 public record Needs(List<Base> bases, List<Base> unneededBases, ClusterTime logAfter) {
     public static Needs of(GroupView group, ClusterTime floor) {
-        Coverage coverage = group.coverage();
+        Coverage coverage = group.requireSound().coverage();
         List<Base> needed = new ArrayList<>();
         for (Epoch epoch : coverage.epochs()) {
             for (Base base : coverage.basesIn(epoch)) {

@@ -8,10 +8,12 @@ import cutline.archive.GroupView;
 import cutline.archive.Layers;
 import cutline.archive.LedgerState;
 import cutline.archive.LogState;
+import cutline.archive.LostLink;
 import cutline.archive.Manifest;
-import cutline.archive.Outcome;
+import cutline.base.Damaged;
 import cutline.chain.Chain;
 import cutline.run.RunRef;
+import cutline.store.MissingObject;
 import cutline.store.ObjectStore;
 import cutline.store.ObjectStore.Listed;
 import java.util.ArrayList;
@@ -23,7 +25,9 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Finds one group's garbage: what is in its folder, less what is named. The listing comes first. An object in it was
@@ -65,12 +69,14 @@ public final class Sweep {
                 archive.log(group.id()).folder(), archive.layers(group.id()).folder()));
         List<String> images = imageBackups(unnamed);
         chains.forEach(folder -> dropPermanent(unnamed, folder));
+        // The link before a tail stands in for it, should that be damaged.
+        chains.forEach(folder -> under(unnamed, folder + Chain.LINKS).pollFirstEntry());
         images.forEach(backup -> dropPermanent(unnamed, Archive.imageFolder(backup, group.id())));
 
         // Outcomes before the ledger, so that a backup that ends in between is seen as running.
         chains.addAll(endedImages(images, unnamed));
         LedgerState ledger = contents.get().requireWritable();
-        GroupView view = archive.group(group, ledger);
+        GroupView view = archive.group(group, ledger).requireSound();
         dropNamed(unnamed, view, layers.apply(view), ledger);
         for (String folder : chains) {
             garbage.addAll(under(unnamed, folder + Chain.SLOTS).values());
@@ -118,23 +124,45 @@ public final class Sweep {
         log.between(layers.nextLogLink(), view.logTail())
                 .forEach(link -> link.entries().forEach(run -> objects.remove(run.object())));
 
-        List<String> manifests = new ArrayList<>(layers.manifests());
-        ledger.backups().stream()
-                .map(Outcome::bases)
-                .flatMap(List::stream)
+        List<String> bases = Stream.concat(
+                        layers.bases().stream(), ledger.backups().stream().flatMap(backup -> backup.bases().stream()))
                 .filter(base -> base.group().equals(group.id()))
                 .map(Base::manifest)
-                .forEach(manifests::add);
-        manifests.forEach(objects::remove);
-        for (List<String> some : Lists.partition(manifests, MANIFESTS_AT_ONCE)) {
+                .toList();
+        bases.forEach(manifest -> dropBase(objects, manifest));
+        List<String> others =
+                layers.manifests().stream().filter(key -> !bases.contains(key)).toList();
+        others.forEach(objects::remove);
+        for (List<String> some : Lists.partition(others, MANIFESTS_AT_ONCE)) {
             store.each(some, key -> new Manifest(store, key)).forEach(manifest -> dropRuns(objects, manifest));
+        }
+    }
+
+    /** A base can name only earlier slots of its own chain, so one that cannot be read holds up nothing else. */
+    private void dropBase(NavigableMap<String, Listed> objects, String manifest) {
+        objects.remove(manifest);
+        try {
+            dropRuns(objects, new Manifest(store, manifest));
+        } catch (Damaged | MissingObject unreadable) {
+            objects.subMap(manifest.substring(0, manifest.lastIndexOf('/') + 1), manifest)
+                    .clear();
         }
     }
 
     private void dropRuns(NavigableMap<String, Listed> objects, Manifest manifest) {
         for (List<Manifest.Page> some : Lists.partition(manifest.pages(), PAGES_AT_ONCE)) {
-            store.each(some, manifest::runsOn).forEach(runs -> runs.forEach(run -> objects.remove(run.object())));
+            store.each(some, manifest::listedOn).forEach(runs -> runs.forEach(run -> dropRun(objects, run)));
         }
+    }
+
+    private void dropRun(NavigableMap<String, Listed> objects, RunRef run) {
+        if (run.isUnread()) {
+            Predicate<String> exists = key -> !store.list(key, 1).isEmpty();
+            under(objects, archive.log(group.id()).folder())
+                    .keySet()
+                    .removeIf(new LostLink(store, run).mayNeed(exists));
+        }
+        objects.remove(run.object());
     }
 
     private List<Listed> withoutSeals(SortedMap<String, Listed> links) {

@@ -24,6 +24,12 @@ record Block(long offset, int storedBytes, int rawBytes, int checksum) {
 
     /** Decodes this block from {@code bytes}, which start at {@code bytesOffset} in the run. */
     Iterator<Version> read(String object, byte[] bytes, long bytesOffset) {
+        check(object, bytes, bytesOffset);
+        int start = (int) (offset - bytesOffset);
+        return new BlockReader(object, Compression.decompress(object, bytes, start, storedBytes, rawBytes));
+    }
+
+    void check(String object, byte[] bytes, long bytesOffset) {
         int start = (int) (offset - bytesOffset);
         if (storedBytes > bytes.length - start) {
             throw new Damaged(object, "it is cut short");
@@ -31,6 +37,5 @@ record Block(long offset, int storedBytes, int rawBytes, int checksum) {
         if (checksum(bytes, start, storedBytes) != checksum) {
             throw new Damaged(object, "the block at byte " + offset + " fails its checksum");
         }
-        return new BlockReader(object, Compression.decompress(object, bytes, start, storedBytes, rawBytes));
     }
 }

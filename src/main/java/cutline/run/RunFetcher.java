@@ -53,23 +53,47 @@ final class RunFetcher {
         Place place = new Place(identity, run.object(), run.indexOffset(), (int) length);
         RunIndex index = INDEXES.getIfPresent(place);
         if (index == null) {
-            index = RunIndex.decode(run, isSmall(run) ? whole(run) : get(place));
+            index = reread(run, place, () -> RunIndex.decode(run, isSmall(run) ? whole(run) : get(place)));
             INDEXES.put(place, index);
         }
         return index;
     }
 
+    /** Throws unless each of the extent's blocks passes its checksum. */
     byte[] read(RunRef run, Extent extent) {
-        if (isSmall(run)) {
-            int offset = (int) extent.offset();
-            return Arrays.copyOfRange(whole(run), offset, offset + extent.length());
-        }
         Place place = new Place(identity, run.object(), extent.offset(), extent.length());
-        return extent.length() <= SMALL_READ_BYTES ? getCached(place) : get(place);
+        return reread(run, place, () -> {
+            byte[] bytes = bytesOf(run, place);
+            extent.blocks().forEach(block -> block.check(run.object(), bytes, extent.offset()));
+            return bytes;
+        });
     }
 
     <T> Future<T> ahead(Supplier<T> reading) {
         return store.ahead(reading);
+    }
+
+    private byte[] bytesOf(RunRef run, Place place) {
+        if (isSmall(run)) {
+            int offset = (int) place.offset();
+            return Arrays.copyOfRange(whole(run), offset, offset + place.length());
+        }
+        return place.length() <= SMALL_READ_BYTES ? getCached(place) : get(place);
+    }
+
+    private <T> T reread(RunRef run, Place place, Supplier<T> reading) {
+        return store.reread(() -> {
+            try {
+                return reading.get();
+            } catch (Damaged damaged) {
+                SMALL_READS.invalidate(isSmall(run) ? placeOfWhole(run) : place);
+                throw damaged;
+            }
+        });
+    }
+
+    private Place placeOfWhole(RunRef run) {
+        return new Place(identity, run.object(), 0, (int) run.storedBytes());
     }
 
     private static boolean isSmall(RunRef run) {
@@ -77,7 +101,7 @@ final class RunFetcher {
     }
 
     private byte[] whole(RunRef run) {
-        return getCached(new Place(identity, run.object(), 0, (int) run.storedBytes()));
+        return getCached(placeOfWhole(run));
     }
 
     private byte[] getCached(Place place) {

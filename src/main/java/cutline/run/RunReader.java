@@ -76,7 +76,10 @@ public final class RunReader {
 
     /** Reads the whole run afresh, and throws unless every byte of it is sound and it is what {@code run} describes. */
     public void check(RunRef run) {
-        StoredRun.of(run, store.require(run.object())).check();
+        store.reread(() -> {
+            StoredRun.of(run, store.require(run.object())).check();
+            return run;
+        });
     }
 
     private static List<Lane> lanes(List<RunRef> runs, Selection selection) {

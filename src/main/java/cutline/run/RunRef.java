@@ -33,6 +33,17 @@ public record RunRef(
         return new RunRef(record, 1, 0, 1, 1, 1, Key.first(Key.CATALOG), afterAll, oldest, newest);
     }
 
+    /** As {@link #lostWith}, but it stands for the runs of that one record and no others, so they may yet be found. */
+    public static RunRef unreadIn(String record, ClusterTime oldest, ClusterTime newest) {
+        RunRef lost = lostWith(record, oldest, newest);
+        return new RunRef(record, 1, 0, 0, 1, 1, lost.firstKey, lost.lastKey, oldest, newest);
+    }
+
+    /** A real run has at least one version. */
+    public boolean isUnread() {
+        return versions == 0;
+    }
+
     public static long storedBytes(Collection<RunRef> runs) {
         return runs.stream().mapToLong(RunRef::storedBytes).sum();
     }

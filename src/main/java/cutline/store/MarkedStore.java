@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a store all plain or all under one key file. The first write to a store leaves a mark, and every process reads
@@ -20,6 +22,8 @@ final class MarkedStore implements ObjectStore {
     static final String MARK = "encryption";
     private static final byte[] MARK_TEXT = "cutline store, format 1\n".getBytes(StandardCharsets.US_ASCII);
 
+    private static final String FIRST_LEDGER = "ledger/999999999999";
+    private static final Logger LOG = LoggerFactory.getLogger(MarkedStore.class);
     /** A bucket can be emptied, and begun again under another key, while an agent is writing to it. */
     private static final Duration MARK_TRUSTED_FOR = Duration.ofSeconds(30);
 
@@ -78,17 +82,57 @@ final class MarkedStore implements ObjectStore {
     /** A store with no mark has not been written to, and a reader leaves it so. */
     private ObjectStore checked() {
         if (!markMatches) {
-            raw.get(MARK).ifPresent(this::accept);
+            acceptOrProveOtherwise(() -> raw.get(MARK));
         }
         return store;
     }
 
     private boolean mark() {
-        accept(raw.get(MARK).orElseGet(() -> {
+        acceptOrProveOtherwise(() -> raw.get(MARK).or(() -> {
             store.putIfAbsent(MARK, MARK_TEXT);
-            return raw.require(MARK);
+            return Optional.of(raw.require(MARK));
         }));
         return true;
+    }
+
+    private void acceptOrProveOtherwise(Supplier<Optional<byte[]>> mark) {
+        try {
+            raw.reread(() -> {
+                mark.get().ifPresent(this::accept);
+                return markMatches;
+            });
+        } catch (Damaged | Refused doubtful) {
+            if (!isDamaged(raw.require(MARK)) || !opensLedger()) {
+                throw doubtful;
+            }
+            LOG.warn("the stored object {} is damaged; the ledger shows that this is the right key, or none", MARK);
+            markMatches = true;
+        }
+    }
+
+    /** A whole mark of a later format is no damage. */
+    private boolean isDamaged(byte[] mark) {
+        try {
+            byte[] text = keys != null && Envelope.isOne(mark) ? keys.prove(MARK, mark) : mark;
+            return !new String(text, StandardCharsets.US_ASCII).matches("cutline store, format \\d+\n");
+        } catch (Damaged | Refused unreadable) {
+            return true;
+        }
+    }
+
+    /** The ledger's first version was written just after the mark, and in the same way. */
+    private boolean opensLedger() {
+        Optional<byte[]> first = raw.get(FIRST_LEDGER);
+        if (first.isEmpty() || keys == null) {
+            return first.filter(bytes -> new String(bytes, StandardCharsets.US_ASCII).startsWith("CTLD"))
+                    .isPresent();
+        }
+        try {
+            keys.prove(FIRST_LEDGER, first.get());
+            return true;
+        } catch (Damaged | Refused otherKey) {
+            return false;
+        }
     }
 
     private void accept(byte[] mark) {
@@ -100,7 +144,7 @@ final class MarkedStore implements ObjectStore {
             throw new Refused("this store is not encrypted, but " + KeyFile.VARIABLE + " names " + keys
                     + ". Unset it, or start encrypted backups with 'cutline init' and a new prefix.");
         }
-        if (!Arrays.equals(keys != null && Envelope.isOne(mark) ? keys.prove(mark) : mark, MARK_TEXT)) {
+        if (!Arrays.equals(keys != null && Envelope.isOne(mark) ? keys.prove(MARK, mark) : mark, MARK_TEXT)) {
             throw new Damaged(
                     MARK, "it is not in a format that this release knows. Check that the endpoint is an S3 server");
         }

@@ -1,6 +1,8 @@
 package cutline.store;
 
+import cutline.base.Damaged;
 import cutline.base.Parallel;
+import cutline.base.Refused;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collection;
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public interface ObjectStore extends AutoCloseable {
     int SIDE_BY_SIDE_CALLS = 64;
+    int READS_BEFORE_BELIEF = 3;
 
     /** False means the key was taken, perhaps by an earlier try of this same call. Most callers want {@link #create}. */
     boolean putIfAbsent(String key, byte[] bytes);
@@ -50,6 +53,24 @@ public interface ObjectStore extends AutoCloseable {
         return putIfAbsent(key, bytes)
                 || get(key).filter(held -> Arrays.equals(held, bytes)).isPresent();
     }
+
+    /**
+     * Runs {@code reading}, which reads an object that should be there and checks it. A reply can be wrong while the object
+     * is sound, so a bad one is read again. A changed bit can also look like a wrong key.
+     */
+    default <R> R reread(Supplier<R> reading) {
+        for (int reads = 1; reads < READS_BEFORE_BELIEF; reads++) {
+            try {
+                return reading.get();
+            } catch (Damaged | MissingObject | Refused doubtful) {
+                forgetReplies();
+            }
+        }
+        return reading.get();
+    }
+
+    /** For a store that remembers what it has read. */
+    default void forgetReplies() {}
 
     /** Runs calls to this store side by side, and returns their results in order. */
     default <T, R> List<R> each(Collection<T> items, Function<T, R> call) {

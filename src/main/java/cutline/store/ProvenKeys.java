@@ -18,18 +18,18 @@ final class ProvenKeys {
     private @Nullable Proof proof;
     private @Nullable Keys rejected;
 
-    private record Proof(Keys keys, byte[] mark) {}
+    private record Proof(Keys keys, String name, byte[] mark) {}
 
     ProvenKeys(KeyFile file) {
         this.file = file;
     }
 
-    /** Returns the mark's text. Throws if neither the file nor the keys in use open it. */
-    synchronized byte[] prove(byte[] mark) {
+    /** Returns the text of the mark, or of what stands for it. Throws if neither the file nor the keys in use open it. */
+    synchronized byte[] prove(String name, byte[] mark) {
         Keys inUse = current();
-        Keys keys = opens(inUse, mark) ? inUse : file.keys();
-        byte[] text = open(keys, mark);
-        proof = new Proof(keys, mark);
+        Keys keys = opens(inUse, name, mark) ? inUse : file.keys();
+        byte[] text = open(keys, name, mark);
+        proof = new Proof(keys, name, mark);
         return text;
     }
 
@@ -41,9 +41,9 @@ final class ProvenKeys {
         }
         if (!latest.equals(proof.keys()) && !latest.equals(rejected)) {
             // A copy from before a rotation opens the mark, but not what was written since.
-            if (opens(latest, proof.mark())
+            if (opens(latest, proof.name(), proof.mark())
                     && latest.cipher(proof.keys().primaryId()).isPresent()) {
-                proof = new Proof(latest, proof.mark());
+                proof = new Proof(latest, proof.name(), proof.mark());
             } else {
                 rejected = latest;
                 LOG.warn("{} does not open this store any more, so its earlier keys stay in use", file);
@@ -59,18 +59,18 @@ final class ProvenKeys {
                         + " at the latest copy of this store's key file."));
     }
 
-    private boolean opens(Keys keys, byte[] mark) {
+    private boolean opens(Keys keys, String name, byte[] mark) {
         try {
-            open(keys, mark);
+            open(keys, name, mark);
             return true;
         } catch (Refused | Damaged otherKeys) {
             return false;
         }
     }
 
-    private byte[] open(Keys keys, byte[] mark) {
-        Envelope envelope = new Envelope(MarkedStore.MARK, mark);
-        return envelope.openWhole(cipher(keys, MarkedStore.MARK, envelope.keyId()), mark);
+    private byte[] open(Keys keys, String name, byte[] mark) {
+        Envelope envelope = new Envelope(name, mark);
+        return envelope.openWhole(cipher(keys, name, envelope.keyId()), mark);
     }
 
     @Override

@@ -57,6 +57,11 @@ public final class RememberingStore implements ObjectStore {
     }
 
     @Override
+    public void forgetReplies() {
+        known.invalidateAll();
+    }
+
+    @Override
     public void close() {
         known.invalidateAll();
     }

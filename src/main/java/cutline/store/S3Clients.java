@@ -1,9 +1,11 @@
 package cutline.store;
 
+import com.google.common.base.Throwables;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.time.Duration;
 import javax.net.ssl.TrustManager;
+import javax.xml.stream.XMLStreamException;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProviderChain;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
@@ -87,13 +89,15 @@ final class S3Clients {
                 .getRegion();
     }
 
-    /** 409 says that another call on the key interfered, not that the key exists. */
+    /** 409 says that another call on the key interfered, not that the key exists. A listing that is cut short is bad XML. */
     private static RetryStrategy retries() {
         return AwsRetryStrategy.standardRetryStrategy().toBuilder()
                 .maxAttempts(MAX_ATTEMPTS)
                 .circuitBreakerEnabled(false)
                 .retryOnException(
                         e -> e instanceof S3Exception s3 && s3.statusCode() == HttpURLConnection.HTTP_CONFLICT)
+                .retryOnException(
+                        e -> Throwables.getCausalChain(e).stream().anyMatch(XMLStreamException.class::isInstance))
                 .build();
     }
 }

@@ -163,6 +163,8 @@ class RetentionTest {
         group.advance(10, 10);
         ClusterTime spoiled = group.now();
         String link = archive.log("g").linkKey(archive.log("g").tail().index());
+        // With its slice, the links on either side would make up for it.
+        store.delete(archive.log("g").tail().entries().getFirst().object());
         group.advance(10, 10);
         group.done("after", group.copy("after", 1));
         ClusterTime after = group.now();

@@ -100,6 +100,8 @@ class StoreFaultsIT {
         store.create("key", BYTES);
         proxy.inject(StoreCall::isGet, Fault.CUT_REPLY, 1);
         assertThat(store.require("key")).isEqualTo(BYTES);
+        proxy.inject(StoreCall::isGet, Fault.CUT_REPLY, 2);
+        assertThat(store.list("")).hasSize(1);
         proxy.inject(StoreCall::isGet, Fault.CUT_REPLY);
         assertThatThrownBy(() -> store.getRange("key", 10, 1000)).isInstanceOf(StoreUnavailable.class);
         assertThatThrownBy(() -> store.list("")).isInstanceOf(StoreUnavailable.class);
