@@ -91,6 +91,10 @@ class PartialRestoreIT {
         Snapshot good = cluster.remember();
         run("one", "{delete: 'orders', deletes: [{q: {_id: {$in: [1, 2]}}, limit: 0}]}");
         insert("one", "orders", 1, _ -> "{_id: 2, k: 99}");
+        assertRefused(cluster.attempt(good, "--only", "one.orders", "--id", "1", "--id", "2"), "another shard key");
+        assertThat(collection("one", "orders").deleteOne(Filters.eq("k", 99)).getDeletedCount())
+                .isOne();
+        insert("one", "orders", 1, _ -> "{_id: 2, k: 2}");
         run("one", "{update: 'orders', updates: [{q: {}, u: {$set: {state: 'lost'}}, multi: true}]}");
 
         cluster.restore(good, "--only", "one.orders", "--id", "1", "--id", "2", "--id", "3");

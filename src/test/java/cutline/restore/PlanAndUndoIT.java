@@ -63,6 +63,19 @@ final class PlanAndUndoIT {
     }
 
     @Test
+    void thePlanNamesAZoneThatAShardWillRejoin() {
+        Rewinding db = Rewinding.in(sandbox, "zoned");
+        db.admin("{addShardToZone: 'shard0', zone: 'EU'}");
+        db.shardByK("orders");
+        db.admin("{updateZoneKeyRange: 'zoned.orders', min: {k: 0}, max: {k: 10}, zone: 'EU'}");
+        Snapshot good = db.remember();
+        db.run("{drop: 'orders'}");
+        db.admin("{removeShardFromZone: 'shard0', zone: 'EU'}");
+
+        assertThat(plan(good, "--only=zoned")).contains("Shards added to zones: shard0 to EU.");
+    }
+
+    @Test
     void puttingBackADroppedCollectionCanBeUndoneAsPrinted() {
         Rewinding db = Rewinding.in(sandbox, "dropped");
         List.of("orders", "notes").forEach(name -> db.insert(name, 3, _ -> "{}"));

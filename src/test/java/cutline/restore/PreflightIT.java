@@ -2,7 +2,9 @@ package cutline.restore;
 
 import static cutline.restore.Attempts.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.mongodb.MongoException;
 import com.mongodb.client.MongoClient;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
@@ -57,6 +59,45 @@ final class PreflightIT {
         db.restoring().assertHolds(live);
     }
 
+    /** As a view does that uses a stage which a later MongoDB has removed. */
+    @Test
+    void aViewThatTheServerNoLongerAcceptsIsRefused() {
+        Rewinding db = Rewinding.in(sandbox, "retired");
+        db.insert("orders", 3, _ -> "{}");
+        db.run("{create: 'old', viewOn: 'orders', pipeline: []}");
+        Menagerie.run(shard(), "admin", """
+                {applyOps: [{op: 'u', ns: 'retired.system.views', o2: {_id: 'retired.old'},
+                             o: {_id: 'retired.old', viewOn: 'orders', pipeline: [{$retired: {}}]}}]}""");
+        Snapshot good = db.remember();
+        db.run("{drop: 'old'}");
+        db.delete("orders", "{}");
+        Snapshot live = db.remember();
+
+        assertRefused(restore(good, "--only", "retired"), "retired.old", "$retired");
+        db.restoring().assertHolds(live);
+    }
+
+    @Test
+    void anIndexThatTheServerNoLongerAcceptsIsRefusedBeforeARewindBegins() {
+        Rewinding db = Rewinding.in(sandbox, "indexed");
+        db.insert("orders", 3, _ -> "{}");
+        db.run("{createIndexes: 'orders', indexes: [{key: {a: 1}, name: 'a'}]}");
+        Snapshot good = db.remember();
+        db.run("{dropIndexes: 'orders', index: 'a'}");
+        db.delete("orders", "{}");
+        Snapshot live = db.remember();
+
+        Menagerie.run(shard(), "admin", """
+                {configureFailPoint: 'failCommand', mode: 'alwaysOn',
+                 data: {failCommands: ['createIndexes'], errorCode: 67, appName: 'cutline'}}""");
+        try {
+            assertRefused(restore(good, "--only", "indexed", "--method", "rewind"), "indexed.orders", "createIndexes");
+        } finally {
+            Menagerie.run(shard(), "admin", "{configureFailPoint: 'failCommand', mode: 'off'}");
+        }
+        db.restoring().assertHolds(live);
+    }
+
     @Test
     void aViewThatIsMadeWhileTheRestorePreparesIsSeenToo() {
         Rewinding db = Rewinding.in(sandbox, "late_view");
@@ -107,6 +148,26 @@ final class PreflightIT {
                     Duration.ofSeconds(50),
                     () -> sandbox.cli().run("status").out().contains("createIndexes on late_build.orders"));
             db.insert("orders", 1, _ -> "{}");
+        }
+
+        restore.await().succeeded();
+        db.restoring().assertHolds(good);
+    }
+
+    @Test
+    void anIndexBuildThatBeginsAfterTheLastCheckDoesNotHoldUpTheSwitch() {
+        Rewinding db = Rewinding.in(sandbox, "last_build");
+        db.shardByK("orders");
+        db.insert("orders", 3, _ -> "{}");
+        Snapshot good = db.remember();
+
+        Trap renaming = Trap.on(db.restoring().client(), "renameCollection");
+        Cli.Running restore = db.restoring().start(good, "--only", "last_build");
+        renaming.awaitHits(1);
+        Runnable aborted = () -> assertThatThrownBy(() -> db.run(TTL_BUILD)).isInstanceOf(MongoException.class);
+        try (Held _ = Held.at(shard(), "hangAfterStartingIndexBuild", aborted)) {
+            renaming.close();
+            assertThat(restore.result()).succeedsWithin(Duration.ofMinutes(1));
         }
 
         restore.await().succeeded();

@@ -1,5 +1,6 @@
 package cutline.restore.preflight;
 
+import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.bson.Fields;
@@ -20,7 +21,6 @@ import cutline.restore.target.Indexes;
 import cutline.restore.target.Rejected;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -76,8 +76,8 @@ final class CatalogRehearsal {
             rehearse(collection.name().visible(), options, scratch -> {
                 Name stored = collection.name().holdsBuckets() ? scratch.buckets() : scratch;
                 Endpoint home = hosts.homeOf(scratch.db());
-                UUID uuid = Objects.requireNonNull(
-                        Catalog.read(home, scratch.db()::equals).collections().get(stored));
+                UUID uuid =
+                        Catalog.uuid(home, stored).orElseThrow(() -> new Failure("something else dropped " + stored));
                 new Indexes(home, stored, uuid).build(specs);
             });
         }

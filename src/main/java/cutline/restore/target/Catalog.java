@@ -62,7 +62,7 @@ public record Catalog(Map<Name, UUID> collections, Map<Name, BsonDocument> views
         return options(endpoint, name, uuid).isPresent();
     }
 
-    static Optional<UUID> uuid(Endpoint endpoint, Name name) {
+    public static Optional<UUID> uuid(Endpoint endpoint, Name name) {
         Catalog catalog = new Catalog(new TreeMap<>(), new TreeMap<>());
         catalog.add(list(endpoint, name.db(), Fields.of("name", name.collection())));
         return Optional.ofNullable(catalog.collections().get(name));

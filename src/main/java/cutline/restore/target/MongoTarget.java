@@ -110,11 +110,14 @@ public record MongoTarget(Hosts hosts) implements Target {
         if (outgoing != null) {
             rename.putAll(Fields.of("dropTarget", outgoing));
         }
-        Rejected.unless(
-                () -> ddlEndpoint(from, to).change(Server.ADMIN, rename),
-                ErrorCodes.UUID_MISMATCH,
-                ErrorCodes.NAMESPACE_NOT_FOUND,
-                ErrorCodes.NAMESPACE_EXISTS);
+        try (BuildAborter _ = BuildAborter.start(
+                hosts, outgoing == null ? Map.of(from, incoming) : Map.of(from, incoming, to, outgoing))) {
+            Rejected.unless(
+                    () -> ddlEndpoint(from, to).change(Server.ADMIN, rename),
+                    ErrorCodes.UUID_MISMATCH,
+                    ErrorCodes.NAMESPACE_NOT_FOUND,
+                    ErrorCodes.NAMESPACE_EXISTS);
+        }
     }
 
     @Override
