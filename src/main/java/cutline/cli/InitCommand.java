@@ -4,7 +4,6 @@ import com.google.common.base.Ascii;
 import cutline.archive.Archive;
 import cutline.backup.BackupRequest;
 import cutline.base.Refused;
-import cutline.base.Units;
 import cutline.cli.input.WrongUsage;
 import cutline.cli.output.Output;
 import cutline.control.AgentInfo;
@@ -101,7 +100,7 @@ final class InitCommand implements Runnable {
             Settings saved = Failovers.outlast(() -> save(connected));
             output.result(
                     StatusJson.settings(saved),
-                    "Saved: " + describe(saved) + "\nThe store is "
+                    "Saved: " + StatusScreen.describe(saved) + "\nThe store is "
                             + (KeyFile.fromEnvironment().isPresent() ? "" : "not ") + "encrypted.\n"
                             + begin(connected.control(), saved));
         }
@@ -154,16 +153,10 @@ final class InitCommand implements Runnable {
                 .filter(left -> !isSameFolder(left, saved.store()))
                 .ifPresent(left -> output.note("Leaving " + left.describe()
                         + " as it is; --from can still read it, with its own key file if it has one."));
-        String before =
-                old.map(settings -> " (before: " + describe(settings) + ")").orElse("");
-        control.bulletin().post("settings", User.name(), "saved " + describe(saved) + before);
+        String before = old.map(settings -> " (before: " + StatusScreen.describe(settings) + ")")
+                .orElse("");
+        control.bulletin().post("settings", User.name(), "saved " + StatusScreen.describe(saved) + before);
         control.bulletin().ring("settings");
-    }
-
-    private static String describe(Settings settings) {
-        Settings.Shortening later = settings.shortening();
-        return StatusScreen.describe(settings)
-                + (later == null ? "" : ", to be kept " + Units.span(later.retain()) + " from " + later.from());
     }
 
     /** The first write decides for good whether a store is encrypted, so this comes before it. */

@@ -53,7 +53,10 @@ final class StatusScreen {
     }
 
     static String describe(Settings settings) {
-        return settings.store().describe() + ", kept " + Units.span(settings.retain()) + ", schedule "
+        Settings.Shortening later = settings.shortening();
+        return settings.store().describe() + ", kept " + Units.span(settings.retain())
+                + (later == null ? "" : " (to be kept " + Units.span(later.retain()) + " from " + later.from() + ")")
+                + ", schedule "
                 + Objects.requireNonNullElse(settings.schedule(), "off");
     }
 
