@@ -2,16 +2,21 @@ package cutline.backup;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
+import com.mongodb.MongoCommandException;
 import cutline.archive.LedgerState;
 import cutline.archive.Outcome;
 import cutline.base.ClusterTime;
 import cutline.base.Units;
 import cutline.bson.Fields;
+import cutline.fold.CatalogEntry;
+import cutline.mongo.RawCursor;
 import cutline.mongo.Server;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -20,10 +25,11 @@ import java.util.stream.Stream;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;
+import org.bson.RawBsonDocument;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What applications rely on and no restore puts back: search indexes, query settings and the cluster's defaults. Each
+ * What applications rely on and no restore puts back: search indexes, query settings, the cluster's defaults and broken validators. Each
  * backup names those in use, as the reason of its outcome, so that a plan can name them once the cluster is gone.
  */
 public final class Omissions {
@@ -35,6 +41,13 @@ public final class Omissions {
     /** Those that operators set. The server keeps others for itself in the same table. */
     private static final Set<String> PARAMETERS =
             Set.of("changeStreamOptions", "defaultMaxTimeMS", "auditConfig", "fleCompactionOptions");
+
+    private static final BsonDocument VALIDATED = BsonDocument.parse("""
+            {aggregate: 1, cursor: {}, pipeline: [{$listCatalog: {}},
+              {$match: {'md.options.validator': {$exists: true}, 'md.options.timeseries': {$exists: false}}}]}""");
+
+    /** A bad value, a failed parse, a wrong type, an unknown expression, and a bad regular expression. */
+    private static final Set<Integer> SYNTAX_ERRORS = Set.of(2, 9, 14, 168, 51091);
 
     /** The ledger holds a week of these. */
     private static final int MOST_CHARS_EACH = 200;
@@ -51,6 +64,7 @@ public final class Omissions {
             parameters(primary, found);
         }
         searchIndexes(primary).ifPresent(found::add);
+        brokenValidators(primary, found);
         return found.stream()
                 .map(phrase -> Ascii.truncate(phrase, MOST_CHARS_EACH, "..."))
                 .toList();
@@ -107,6 +121,33 @@ public final class Omissions {
             } else if (PARAMETERS.contains(name)) {
                 found.add("the cluster parameter " + name);
             }
+        }
+    }
+
+    /** A server keeps a validator that an upgrade has made invalid, but creates no collection with it. */
+    private static void brokenValidators(Server primary, List<String> found) {
+        Map<BsonDocument, Boolean> parsed = new HashMap<>();
+        try (RawCursor validated = primary.open(Server.ADMIN, VALIDATED)) {
+            validated.forEach(listed -> {
+                CatalogEntry entry = CatalogEntry.fromListCatalog(new RawBsonDocument(listed));
+                if (!parsed.computeIfAbsent(
+                        entry.options().getDocument("validator"), filter -> parses(primary, filter))) {
+                    found.add("the validator of " + entry.namespace()
+                            + ", which the server no longer accepts and which stops a load");
+                }
+            });
+        }
+    }
+
+    /** A query goes on to work out constants, which a validator does not, so an error in that step says nothing. */
+    private static boolean parses(Server primary, BsonDocument filter) {
+        try {
+            primary.open(Server.ADMIN, Fields.of("find", "cutline.nothing", "filter", filter))
+                    .close();
+            return true;
+        } catch (MongoCommandException e) {
+            return !SYNTAX_ERRORS.contains(e.getErrorCode())
+                    || e.getErrorMessage().contains("optimize");
         }
     }
 

@@ -32,7 +32,7 @@ import picocli.CommandLine.Option;
         footer = {
             "%nExamples:",
             "  cutline export --time 2027-01-05T14:03:07Z --only tollmere.shipments --out dump",
-            "  mongorestore --uri mongodb://localhost:27017 --bypassDocumentValidation dump"
+            "  mongorestore --uri mongodb://localhost:27017 --bypassDocumentValidation --keepIndexVersion dump"
         })
 final class ExportCommand implements Runnable {
     @Option(names = "--out", paramLabel = "DIR", required = true, description = "A folder that is new or empty.")
@@ -88,9 +88,10 @@ final class ExportCommand implements Runnable {
         Supplier<ClusterAt> afresh = () -> ClusterAt.of(archive.view().about(only), cluster.time());
         long documents;
         try (Progress progress = output.progress()) {
-            documents = new Export(
-                            cluster, afresh, out, more -> progress.update("exporting", bytes.addAndGet(more), total))
-                    .write(collections, views);
+            Export export = new Export(
+                    cluster, afresh, out, more -> progress.update("exporting", bytes.addAndGet(more), total));
+            documents = export.write(collections, views);
+            export.remarks().forEach(output::note);
         }
         output.result(
                 Json.object(

@@ -6,6 +6,8 @@ import com.google.common.util.concurrent.Striped;
 import cutline.base.Failure;
 import cutline.base.Refused;
 import cutline.bson.Fields;
+import cutline.fold.CatalogEntry;
+import cutline.fold.Definitions;
 import cutline.fold.Folded;
 import cutline.mongo.Creatable;
 import cutline.mongo.Release;
@@ -22,6 +24,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -43,6 +46,7 @@ public final class Export {
     private final LongConsumer onBytes;
     private final Set<String> unordered = ConcurrentHashMap.newKeySet();
     private final Set<String> mixedSeries = ConcurrentHashMap.newKeySet();
+    private final List<String> remarks = new ArrayList<>();
     private volatile ClusterAt cluster;
 
     /** {@code afresh} gives the same time from a new view of the store: an export pins nothing, and can take days. */
@@ -82,6 +86,11 @@ public final class Export {
         }
     }
 
+    /** After {@link #write}: a sentence for each index that will not be as it was. */
+    public List<String> remarks() {
+        return remarks;
+    }
+
     private long writeFiles(List<CollectionAt> collections, List<ViewAt> views) throws IOException {
         Release release = Release.ofFeatures(cluster.version());
         for (ViewAt view : views) {
@@ -116,6 +125,10 @@ public final class Export {
     }
 
     private void writeMetadata(CollectionAt collection, Release release) throws IOException {
+        collection
+                .unevenIndexes()
+                .forEach(index -> remarks.add("The shards of " + collection.namespace() + " differed in the index "
+                        + index + "; only what all had is kept."));
         BsonDocument options = Creatable.options(collection.options(), release);
         List<BsonDocument> indexes = collection.indexes().stream()
                 .map(spec -> Creatable.asRequested(Creatable.index(spec, collection.options())))
@@ -127,9 +140,26 @@ public final class Export {
         if (mixedSeries.contains(collection.namespace())) {
             TimeSeries.allowMixedTypes(options);
         }
+        TimeSeries series = new TimeSeries(collection);
         List<BsonDocument> visible =
-                indexes.stream().map(new TimeSeries(collection)::index).toList();
+                series.defaultIndex().map(standard -> beside(standard, indexes, collection)).orElse(indexes).stream()
+                        .map(series::index)
+                        .toList();
         writeMetadata(collection.db(), collection.visibleName(), "timeseries", options, visible);
+    }
+
+    /** A dump cannot drop, hide or rename the index that the server makes, and {@code mongorestore} fails on its twin. */
+    private List<BsonDocument> beside(BsonDocument standard, List<BsonDocument> indexes, CollectionAt series) {
+        if (indexes.stream()
+                .anyMatch(spec -> Definitions.differentIndex(List.of(standard), List.of(spec))
+                        .isEmpty())) {
+            return indexes;
+        }
+        remarks.add(series.db() + "." + series.visibleName() + " will get the server's own index "
+                + CatalogEntry.indexName(standard) + ", which it had dropped, hidden or named otherwise.");
+        return indexes.stream()
+                .filter(spec -> !Definitions.sameIndex(standard, spec, "hidden"))
+                .toList();
     }
 
     private void writeMetadata(String db, String name, String type, BsonDocument options, List<BsonDocument> indexes)

@@ -4,9 +4,11 @@ import cutline.bson.Field;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
 import cutline.bson.SortKey;
+import cutline.fold.Definitions;
 import cutline.past.CollectionAt;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.bson.BsonDocument;
@@ -26,6 +28,19 @@ record TimeSeries(CollectionAt buckets) {
         BsonDocument original = spec.getDocument("originalSpec").clone();
         original.compute("hidden", (flag, _) -> spec.get(flag));
         return original;
+    }
+
+    /** The index that a server gives every new time series with a {@code metaField}, in terms of its buckets. */
+    Optional<BsonDocument> defaultIndex() {
+        BsonDocument series = buckets.options().getDocument("timeseries");
+        if (!series.containsKey("metaField")) {
+            return Optional.empty();
+        }
+        String time = Fields.text(series, "timeField");
+        return Optional.of(Fields.of(
+                "name", Fields.text(series, "metaField") + "_1_" + time + "_1",
+                "key", Fields.of(META, 1, "control.min." + time, 1, "control.max." + time, 1),
+                "collation", Definitions.collation(buckets.options())));
     }
 
     /** Whether a bucket has two types in one field, as old servers wrote them. Its bounds then differ in type. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Maps;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Sandbox;
 import java.io.IOException;
@@ -59,8 +60,6 @@ class ExportIT {
         db.run("{createIndexes: 'heat', indexes: [{name: 'v', key: {v: 1}}, {name: 'w', key: {w: -1}, hidden: true}]}");
         db.run("{collMod: 'heat', index: {name: 'v', hidden: true}}");
         db.run("{collMod: 'heat', index: {name: 'w', hidden: false}}");
-        db.run("{create: 'veiled', timeseries: {timeField: 't', metaField: 'm'}}");
-        db.run("{collMod: 'veiled', index: {name: 'm_1_t_1', hidden: true}}");
         db.run("{create: 'mixed', timeseries: {timeField: 't'}}");
         db.run("{collMod: 'mixed', timeseriesBucketsMayHaveMixedSchemaData: true}");
         db.run(MixedSchemaIT.BUCKET.formatted("mixed"));
@@ -68,6 +67,25 @@ class ExportIT {
         db.run("{createIndexes: 'notes', indexes: [{name: 'words', key: {a: 'text'}, expireAfterSeconds: 5}]}");
 
         assertLoads(db);
+    }
+
+    @Test
+    void aTimeSeriesLoadsThoughADumpCannotHideTheServersOwnIndex() {
+        Rewinding db = Rewinding.in(sandbox, "veiled");
+        db.run("{create: 'heat', timeseries: {timeField: 't', metaField: 'm'}}");
+        db.insert("heat", 1, _ -> "{t: {$date: 0}}");
+        Snapshot visible = db.remember().only(name -> name.startsWith("veiled."));
+        db.run("{collMod: 'heat', index: {name: 'm_1_t_1', hidden: true}}");
+        db.remember();
+        Path dump = LAB.newFolder();
+
+        Cli.Result export = sandbox.cli()
+                .run("export", "--only", "veiled", "--out", dump.toString())
+                .succeeded();
+
+        assertThat(export.err()).contains("veiled.heat", "m_1_t_1");
+        assertThat(visible.differencesTo(exports.load(dump, ClusterSpec.DEFAULT_VERSION)))
+                .isEmpty();
     }
 
     private static Path assertLoads(Rewinding db) {

@@ -76,6 +76,7 @@ class OddDefinitionsIT {
                 .formatted(ENCRYPTION));
         old.insert("kept", 3, i -> "{_id: %d, at: {$date: %d}}".formatted(i, System.currentTimeMillis() - 86_400_000));
         for (String check : List.of(
+                "allowSettingMalformedCollectionValidators",
                 "skipIndexCreateFieldNameValidation",
                 "skipTTLIndexValidationOnCreateIndex",
                 "skipTTLIndexInvalidExpireAfterSecondsValidationForCreateIndex")) {
@@ -105,6 +106,12 @@ class OddDefinitionsIT {
         fresh.sandbox().init();
         fresh.restoring().restore(good, old.restoring().asSource());
         assertMeaningIsIntact(fresh);
+
+        old.run("{create: 'sound', validator: {$expr: {$divide: [1, 0]}}}");
+        old.run("{collMod: 'kept', validator: {a: {$regex: '(?P<x'}}}");
+        assertThat(old.sandbox().cli().json("backup").getString("reason"))
+                .contains("the validator of odd.kept")
+                .doesNotContain("odd.sound");
     }
 
     @Test
