@@ -61,7 +61,7 @@ final class BackupCommand implements Callable<Integer> {
                 return Outcomes.running(output, id, null);
             }
             output.note("Started backup " + id + ". It goes on if you stop waiting; 'cutline cancel' ends it.");
-            return Outcomes.await(output, control, id, store);
+            return Outcomes.await(output, connected, id, store);
         }
     }
 }

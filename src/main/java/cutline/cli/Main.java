@@ -42,6 +42,7 @@ public final class Main {
             // Restoring
             RestoreCommand.class,
             ResumeTtlCommand.class,
+            AcceptDirtyCommand.class,
 
             // Looking into the past
             GetCommand.class,

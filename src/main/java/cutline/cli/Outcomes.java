@@ -1,16 +1,20 @@
 package cutline.cli;
 
+import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
 import cutline.base.SystemClock;
 import cutline.base.Units;
+import cutline.bson.Fields;
 import cutline.cli.output.Json;
 import cutline.cli.output.Output;
 import cutline.cli.output.Progress;
-import cutline.control.Control;
 import cutline.control.Operation;
 import cutline.control.Result;
+import cutline.mongo.AnnouncedResult;
+import cutline.mongo.Cluster;
 import cutline.store.StoreAddress;
 import cutline.store.Stores;
+import java.util.Optional;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
 
@@ -25,12 +29,33 @@ public final class Outcomes {
     }
 
     /** Shows progress until the operation ends. {@code store} is the cluster's own, if the caller has read it. */
-    public static int await(Output output, Control control, String id, @Nullable StoreAddress store) {
+    public static int await(Output output, Cluster cluster, String id, @Nullable StoreAddress store) {
+        Optional<AnnouncedResult> announced = store == null && restoresUsers(cluster, id)
+                ? Optional.of(AnnouncedResult.listen(cluster.config(), id))
+                : Optional.empty();
         Result result;
         try (Progress progress = output.progress()) {
-            result = new Waiter(control, Stores::open, new SystemClock(), progress, id).await(store);
+            result = new Waiter(cluster.control(), Stores::open, new SystemClock(), progress, id).await(store);
+        } catch (MongoException refusedLogin) {
+            result = announced
+                    .orElseThrow(() -> refusedLogin)
+                    .await()
+                    .orElseThrow(() -> Waiter.lostTrack(id, "it has removed your login"));
         }
         return ended(output, result);
+    }
+
+    /** Such a restore may remove the login that waits for it. */
+    private static boolean restoresUsers(Cluster cluster, String id) {
+        try {
+            return cluster.control()
+                    .operations()
+                    .running()
+                    .filter(running -> running.id().equals(id) && Fields.flag(running.request(), "users", false))
+                    .isPresent();
+        } catch (MongoException leftToTheWaiter) {
+            return false;
+        }
     }
 
     public static int ended(Output output, Result result) {

@@ -140,13 +140,13 @@ final class RestoreCommand implements Callable<Integer> {
                         .forEach(omitted -> output.note("Not restored: " + omitted + "."));
             }
             if (unseen && method != Method.AUTO) {
-                return run(cluster, checked.request());
+                return run(restores, checked.request());
             }
             Forecast forecast = Failovers.outlast(() -> forecast(restores, checked));
             Request request = checked.request().by(forecast.method());
             if (unseen) {
                 output.note(RestorePlan.route(forecast));
-                return run(cluster, request);
+                return run(restores, request);
             }
             RestorePlan plan = Failovers.outlast(() -> plan(restores, request, checked.blueprint(), forecast));
             if (dryRun) {
@@ -154,7 +154,7 @@ final class RestoreCommand implements Callable<Integer> {
                 return ExitStatus.DONE;
             }
             plan.confirm(output);
-            return run(cluster, request);
+            return run(restores, request);
         }
     }
 
@@ -238,7 +238,12 @@ final class RestoreCommand implements Callable<Integer> {
                 : Past.timeOfBackup(source.contents(), when.backup);
     }
 
-    private int run(Cluster cluster, Request request) {
+    private int run(Restores restores, Request request) {
+        Cluster cluster = restores.cluster();
+        Failovers.outlast(() -> {
+            restores.requireAgents();
+            return request;
+        });
         Operation restore = Restores.operation(request, User.name(), Instant.now());
         Failovers.outlast(() -> {
             cluster.control().operations().start(restore);
@@ -249,6 +254,6 @@ final class RestoreCommand implements Callable<Integer> {
         }
         output.note("Started restore " + restore.id() + " to " + request.time().describe() + " on "
                 + String.join(",", request.routers()) + ". It goes on if you stop waiting.");
-        return Outcomes.await(output, cluster.control(), restore.id(), null);
+        return Outcomes.await(output, cluster, restore.id(), null);
     }
 }

@@ -45,7 +45,7 @@ final class WaitCommand implements Callable<Integer> {
             }
         }
         try (Cluster cluster = store.cluster().connect()) {
-            return Outcomes.await(output, cluster.control(), wanted, null);
+            return Outcomes.await(output, cluster, wanted, null);
         }
     }
 

@@ -5,6 +5,7 @@ import cutline.archive.Archive;
 import cutline.backup.Ending;
 import cutline.base.Clock;
 import cutline.base.Failure;
+import cutline.base.Units;
 import cutline.cli.output.Progress;
 import cutline.control.Control;
 import cutline.control.Operation;
@@ -12,6 +13,7 @@ import cutline.control.Result;
 import cutline.control.Rows;
 import cutline.control.Settings;
 import cutline.monitor.Running;
+import cutline.restore.steps.Verdicts;
 import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
 import cutline.store.StoreUnavailable;
@@ -20,12 +22,17 @@ import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Follows one backup or restore to its end. It only reads, so stopping it stops nothing. */
+/** Follows one backup or restore to its end. Stopping it stops nothing. */
 final class Waiter {
     private static final long SHORTEST_PAUSE_MS = 20;
     private static final long LONGEST_PAUSE_MS = 500;
     /** Looking at intervals of a hundredth of the time so far adds at most that share to the wait. */
     private static final int LOOKS = 100;
+
+    /** Longer than any election. A backup's outcome is in the store too, and there it is followed for as long as that answers. */
+    private static final Duration LONGEST_SILENCE = Duration.ofSeconds(75);
+
+    private static final Duration CHECK_EXPIRY_EVERY = Duration.ofSeconds(5);
 
     private final Control control;
     private final Function<StoreAddress, ObjectStore> stores;
@@ -34,10 +41,15 @@ final class Waiter {
     private final String id;
     private Optional<StoreAddress> store = Optional.empty();
     private boolean begun;
+    private boolean isBackup;
     private boolean configAnswers = true;
+    private Duration lastHeard;
+    private Duration expiryCheckedAt;
 
     Waiter(Control control, Function<StoreAddress, ObjectStore> stores, Clock clock, Progress progress, String id) {
         this.control = control;
+        this.lastHeard = clock.uptime();
+        this.expiryCheckedAt = lastHeard;
         this.stores = stores;
         this.clock = clock;
         this.progress = progress;
@@ -47,6 +59,7 @@ final class Waiter {
     /** {@code knownStore} is where to look if the config group is lost before it has been asked. */
     Result await(@Nullable StoreAddress knownStore) {
         store = Optional.ofNullable(knownStore);
+        isBackup = store.isPresent();
         Duration start = clock.uptime();
         while (true) {
             Optional<Result> result = look();
@@ -62,10 +75,14 @@ final class Waiter {
         try {
             Optional<Result> result = begun ? askControl() : firstLook();
             configAnswers = true;
+            lastHeard = clock.uptime();
             return result;
         } catch (MongoException e) {
             if (!Failovers.mayPass(e)) {
                 throw e;
+            }
+            if (clock.since(lastHeard).compareTo(LONGEST_SILENCE) > 0) {
+                throw lostTrack(id, "the cluster has not answered at this address for " + Units.span(LONGEST_SILENCE));
             }
             if (configAnswers) {
                 progress.say("The config group does not answer; still waiting for " + id + ".");
@@ -80,8 +97,10 @@ final class Waiter {
         if (store.isEmpty()) {
             store = control.settings().value(Rows.ONLY).map(Settings::store);
         }
-        begun = running().isPresent();
+        Optional<Operation> running = running();
+        begun = running.isPresent();
         if (begun) {
+            isBackup = running.get().kind() == Operation.Kind.BACKUP;
             return askControl();
         }
         return Optional.of(control.operations()
@@ -99,7 +118,18 @@ final class Waiter {
                 progress.update(now.doing(), now.bytesDone(), now.bytesTotal());
             });
         }
+        if (result.isEmpty() && !isBackup && clock.since(expiryCheckedAt).compareTo(CHECK_EXPIRY_EVERY) > 0) {
+            expiryCheckedAt = clock.uptime();
+            running()
+                    .filter(operation -> operation.kind() == Operation.Kind.RESTORE)
+                    .ifPresent(new Verdicts(control)::expireIfUnclaimed);
+        }
         return result;
+    }
+
+    static Failure lostTrack(String id, String why) {
+        return new Failure("the outcome of " + id + " is not known, as " + why
+                + ". It goes on, or has ended; ask with another login or router: cutline wait " + id);
     }
 
     private Optional<Operation> running() {
@@ -108,7 +138,11 @@ final class Waiter {
 
     private Optional<Result> askStoreIfUp() {
         try {
-            return askStore();
+            Optional<Result> result = askStore();
+            if (isBackup && store.isPresent()) {
+                lastHeard = clock.uptime();
+            }
+            return result;
         } catch (StoreUnavailable alsoDown) {
             return Optional.empty();
         }

@@ -1,9 +1,13 @@
 package cutline.control;
 
 import cutline.base.ClusterTime;
+import cutline.base.Records;
 import cutline.base.Refused;
 import java.time.Duration;
 import java.util.Optional;
+import org.bson.BsonDocument;
+import org.bson.json.JsonMode;
+import org.bson.json.JsonWriterSettings;
 import org.jspecify.annotations.Nullable;
 
 /** The operation lock, and the results of the operations that have held it. */
@@ -51,6 +55,14 @@ public final class Operations {
         return running().filter(operation -> operation.id().equals(id)).isPresent();
     }
 
+    /** How long ago it took the lock or published a cut, on the database's clock. Zero unless it is running. */
+    public Duration untouchedFor(String id) {
+        return lock.get(Rows.ONLY)
+                .filter(row -> row.value().id().equals(id))
+                .map(Row::age)
+                .orElse(Duration.ZERO);
+    }
+
     public boolean hasEnded(String id) {
         return result(id).isPresent();
     }
@@ -82,6 +94,23 @@ public final class Operations {
                 .orElseThrow();
         release(result.id());
         return result;
+    }
+
+    /** Also gives a recorded result to a command that can no longer log in to read it. */
+    public void announce(Result result) {
+        JsonWriterSettings exact =
+                JsonWriterSettings.builder().outputMode(JsonMode.EXTENDED).build();
+        bulletin.ring(announcement(result.id()) + Records.toDocument(result).toJson(exact));
+    }
+
+    /** What that operation's announcement starts with. */
+    public static String announcement(String id) {
+        return "result " + id + " ";
+    }
+
+    public static Result announced(String id, String announcement) {
+        return Records.fromDocument(
+                BsonDocument.parse(announcement.substring(announcement(id).length())), Result.class);
     }
 
     /** Frees the lock if that operation holds it. */

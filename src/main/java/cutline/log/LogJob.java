@@ -1,5 +1,6 @@
 package cutline.log;
 
+import com.google.common.primitives.Bytes;
 import com.mongodb.MongoException;
 import cutline.archive.Archive;
 import cutline.archive.Epoch;
@@ -9,6 +10,7 @@ import cutline.archive.LogState;
 import cutline.archive.Membership;
 import cutline.base.ClusterTime;
 import cutline.chain.ChainWriter;
+import cutline.control.DirtySpans;
 import cutline.control.Lease;
 import cutline.job.Hold;
 import cutline.job.Job;
@@ -17,6 +19,7 @@ import cutline.mongo.Coordinators;
 import cutline.mongo.NoOp;
 import cutline.oplog.NotUnderstood;
 import cutline.run.RunRef;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -28,6 +31,8 @@ public final class LogJob implements Job {
 
     /** After a batch this large there is probably more to read at once. */
     private static final int BACKLOG_BYTES = 4 << 20;
+
+    private static final byte[] DIRTY_SPANS = DirtySpans.ROW.getBytes(StandardCharsets.UTF_8);
 
     private final Site site;
     private final Archive archive;
@@ -76,6 +81,7 @@ public final class LogJob implements Job {
             ClusterTime readFrom,
             @Nullable LogPosition resumeAt) {
         ShardRoll shards = tracksShards() ? new ShardRoll(site.member().server(), epoch.shards()) : null;
+        copyDirtySpans();
         try (Tail tail = new Oplog(site, hold).tailFrom(readFrom);
                 Slicer slicer = new Slicer(chain, archive.wrongTimes(), hold, epoch, resumeAt, shards);
                 Coordinators coordinators = new Coordinators(site.cluster(), site.clock())) {
@@ -94,6 +100,9 @@ public final class LogJob implements Job {
     private void read(Tail tail, Slicer slicer, Coordinators coordinators, Pace pace, Hold hold) {
         while (true) {
             List<byte[]> entries = tail.batch();
+            if (site.group().leads() && entries.stream().anyMatch(LogJob::mayChangeDirtySpans)) {
+                copyDirtySpans();
+            }
             entries.forEach(slicer::accept);
             slicer.learnFrom(coordinators);
             hold.progressed();
@@ -107,6 +116,17 @@ public final class LogJob implements Job {
             }
             tail.advance();
         }
+    }
+
+    /** No time may become restorable before the ledger knows whether a restore was changing the cluster then. */
+    private void copyDirtySpans() {
+        if (site.group().leads()) {
+            new DirtySpans(site.control()).copyTo(archive.ledger());
+        }
+    }
+
+    private static boolean mayChangeDirtySpans(byte[] entry) {
+        return Bytes.indexOf(entry, DIRTY_SPANS) >= 0;
     }
 
     private static void endEpoch(ChainWriter<LogState, RunRef> chain, Hold hold, String reason) {

@@ -81,6 +81,21 @@ final class FreshViews implements Route {
     }
 
     @Override
+    public Set<Name> views() {
+        return call(Route::views);
+    }
+
+    @Override
+    public Optional<String> laterWrite(Crew crew) {
+        return call(current -> current.laterWrite(crew));
+    }
+
+    @Override
+    public void removeCopy(Crew crew) {
+        run(current -> current.removeCopy(crew));
+    }
+
+    @Override
     public List<Name> unordered(Crew crew) {
         return call(current -> current.unordered(crew));
     }

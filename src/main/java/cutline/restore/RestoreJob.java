@@ -92,8 +92,7 @@ public final class RestoreJob implements Job {
         hold.renew();
         if (State.rows(site.control())
                 .value(Rows.ONLY)
-                .filter(state -> state.operation().equals(operation.id())
-                        && !state.phase().isDecided())
+                .filter(state -> state.operation().equals(operation.id()) && state.isAtWork())
                 .isEmpty()) {
             throw new Fenced("restore " + operation.id() + " has ended", 0);
         }

@@ -1,10 +1,14 @@
 package cutline.restore;
 
+import com.google.common.collect.Lists;
 import cutline.archive.Archive;
+import cutline.archive.Group;
 import cutline.base.Clock;
 import cutline.base.Failure;
 import cutline.base.Records;
 import cutline.base.Refused;
+import cutline.base.Units;
+import cutline.control.AgentInfo;
 import cutline.control.Control;
 import cutline.control.LiveAgents;
 import cutline.control.Operation;
@@ -12,6 +16,7 @@ import cutline.control.Result;
 import cutline.control.Rows;
 import cutline.mongo.Cluster;
 import cutline.mongo.ErrorCodes;
+import cutline.mongo.Shard;
 import cutline.owner.Standing;
 import cutline.owner.StoreOwnership;
 import cutline.past.ClusterAt;
@@ -21,10 +26,12 @@ import cutline.restore.plan.Name;
 import cutline.restore.plan.Request;
 import cutline.restore.preview.Preview;
 import cutline.restore.rewind.Rewindable;
+import cutline.restore.steps.Acceptance;
 import cutline.restore.steps.Dirty;
 import cutline.restore.steps.Ending;
 import cutline.restore.steps.History;
 import cutline.restore.steps.State;
+import cutline.restore.steps.Verdicts;
 import cutline.restore.target.Fit;
 import cutline.restore.target.Hosts;
 import cutline.restore.target.MongoTarget;
@@ -38,6 +45,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -47,7 +56,8 @@ import org.jspecify.annotations.Nullable;
 public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives, Clock clock) {
     private static final Duration AGENT_PATIENCE = Duration.ofSeconds(30);
     private static final Duration POLL = Duration.ofMillis(100);
-    private static final String CANCELLED_BY = "cancelled by ";
+    private static final Duration AGENTS_START_WITHIN = Duration.ofSeconds(15);
+    private static final Duration AGENTS_AT_WORK = Duration.ofSeconds(5);
 
     /** For one restore, which looks at the same links, manifests and catalogs many times. */
     public static Restores forOne(Cluster cluster, Function<StoreAddress, Archive> archives, Clock clock) {
@@ -94,25 +104,35 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
         control().operations().requireIdle();
     }
 
-    /** Leaves the cluster as it was and frees the lock. It is refused once live data has begun to change. */
-    public Result cancel(Operation restore, String cancelledBy) {
-        Rejected.unless(
-                () -> ending(Records.fromDocument(restore.request(), Request.class))
-                        .cancel(restore, CANCELLED_BY + cancelledBy),
-                ErrorCodes.UNAUTHORIZED);
-        // A user who may only give commands cannot lift the write block, and waits for an agent to do it.
+    /** Refuses unless every group has a running agent. */
+    public void requireAgents() {
         Duration start = clock.uptime();
-        while (control().operations().result(restore.id()).isEmpty()
-                && clock.since(start).compareTo(AGENT_PATIENCE) < 0) {
+        // An agent that has just been started may not have reported yet.
+        while (!groupsWithoutAgent().isEmpty() && clock.since(start).compareTo(AGENTS_START_WITHIN) < 0) {
             clock.sleep(POLL);
         }
-        Result result = control()
-                .operations()
-                .result(restore.id())
+        List<String> lacking = groupsWithoutAgent();
+        if (!lacking.isEmpty()) {
+            throw new Refused("no agent is running for " + Units.some(lacking)
+                    + "; start one beside each mongod, and see 'cutline status'");
+        }
+    }
+
+    /** Leaves the cluster as it was and frees the lock. It is refused once live data has begun to change. */
+    public Result cancel(Operation restore, String cancelledBy) {
+        Ending ending = ending(Records.fromDocument(restore.request(), Request.class));
+        Verdicts verdicts = new Verdicts(control());
+        boolean cancelled = verdicts.cancel(restore, "cancelled by " + cancelledBy);
+        // The agents do the rest, as this user may lack their privileges. If they are away, it does what it can.
+        if (awaitResult(restore.id(), AGENTS_AT_WORK).isEmpty()) {
+            verdicts.reportUntidied(restore.id());
+        }
+        Result result = awaitResult(restore.id(), AGENT_PATIENCE)
+                .or(() -> completeAlone(ending, restore.id()))
                 .orElseThrow(() -> new Failure("restore " + restore.id()
-                        + " is cancelled, but no agent has lifted its write block yet; see 'cutline status'"));
+                        + " has ended, but no agent has lifted its write block yet; see 'cutline status'"));
         // A restore that failed by itself may have changed live data.
-        if (!result.done() && !String.valueOf(result.reason()).startsWith(CANCELLED_BY)) {
+        if (!result.done() && !cancelled) {
             throw new Refused("restore " + restore.id() + " failed first: " + result.reason());
         }
         return result;
@@ -120,10 +140,23 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
 
     /** See {@link Ending#repair}. It costs a few small reads when there is nothing to do. */
     public void repair() {
+        if (Acceptance.isAsked(control())) {
+            new Acceptance(new MongoTarget(hosts(List.of())), history()).carryOut();
+        }
         State.rows(control())
                 .value(Rows.ONLY)
                 .ifPresent(state -> ending(state.request()).repair());
         expiry().resumeDue();
+    }
+
+    /** Says what a restore has left mixed, if anything. */
+    public Optional<String> mixture() {
+        return Acceptance.mixture(history());
+    }
+
+    /** Has the agents take the mixed state for a proper one, and waits for them. */
+    public void acceptDirty(String acceptedBy) {
+        Acceptance.ask(control(), acceptedBy, clock);
     }
 
     /** See {@link History#unpinEnded}. */
@@ -185,6 +218,30 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
             Rewindable.check(request, source(request.from()), blueprint);
         }
         return blueprint;
+    }
+
+    private List<String> groupsWithoutAgent() {
+        List<Group> staffed =
+                LiveAgents.of(control()).all().stream().map(AgentInfo::group).toList();
+        Set<String> lacking = new TreeSet<>(Lists.transform(cluster.shards(), Shard::name));
+        staffed.forEach(group -> lacking.remove(group.shard()));
+        if (staffed.stream().noneMatch(Group::leads)) {
+            lacking.add(cluster.isSharded() ? Group.CONFIG_SHARD : "this replica set");
+        }
+        return List.copyOf(lacking);
+    }
+
+    private Optional<Result> awaitResult(String id, Duration patience) {
+        Duration start = clock.uptime();
+        while (!control().operations().hasEnded(id) && clock.since(start).compareTo(patience) < 0) {
+            clock.sleep(POLL);
+        }
+        return control().operations().result(id);
+    }
+
+    private Optional<Result> completeAlone(Ending ending, String id) {
+        Rejected.unless(() -> ending.complete(id), ErrorCodes.UNAUTHORIZED);
+        return control().operations().result(id);
     }
 
     private Optional<Dirty> dirty() {

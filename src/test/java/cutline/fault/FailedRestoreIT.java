@@ -84,10 +84,8 @@ class FailedRestoreIT {
     @ParameterizedTest
     @ValueSource(strings = {RestoreDrill.LOAD, RestoreDrill.REWIND})
     void aFailureHalfwaySaysSoAndRunningItAgainRepairsIt(String method) {
-        boolean loads = method.equals(RestoreDrill.LOAD);
-        Node server = loads ? restores.router() : restores.home().primary();
-        // Every one: a rewind takes a refusal as the sign to try its other way of writing.
-        FailPoints.refuseAll(server, loads ? "renameCollection" : "delete");
+        Node server = restores.router();
+        FailPoints.refuseAll(server, "renameCollection");
         String failed = restores.start(method);
 
         Cli.Result told = drill.cli().run("wait", failed, "--json");

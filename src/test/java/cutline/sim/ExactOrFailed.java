@@ -5,6 +5,7 @@ import cutline.archive.Span;
 import cutline.base.ClusterTime;
 import cutline.control.Result;
 import cutline.control.Rows;
+import cutline.restore.plan.Name;
 import cutline.restore.steps.State;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,12 +13,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.UUID;
 
 /** Promise 5. A restore succeeds at exactly its time or fails, and a mixed state is never passed off as anything else. */
 final class ExactOrFailed {
     private final World world;
     private final List<String> begun = new ArrayList<>();
     private final Map<String, State.Verdict> verdicts = new HashMap<>();
+    private final Map<String, ClusterTime> blockedAt = new HashMap<>();
     private final NavigableMap<ClusterTime, String> successes = new TreeMap<>();
     private final NavigableMap<ClusterTime, String> liveChanges = new TreeMap<>();
 
@@ -35,6 +38,7 @@ final class ExactOrFailed {
         if (state.verdict() != null && verdicts.putIfAbsent(restore, state.verdict()) == null) {
             if (state.verdict().cleanAt() != null) {
                 successes.put(state.verdict().cleanAt(), restore);
+                blockedAt.put(restore, state.block().at());
             }
         }
     }
@@ -74,9 +78,16 @@ final class ExactOrFailed {
         Result result = world.control.operations().result(restore).orElse(null);
         Violation.unless(result != null, this, "%s never ended", restore);
         Violation.unless(
-                result.done() == successes.containsValue(restore), this, "%s's result is not its verdict", restore);
+                result.done()
+                        == (successes.containsValue(restore)
+                                && verdicts.get(restore).isSuccess()),
+                this,
+                "%s's result is not its verdict",
+                restore);
         Violation.unless(
-                result.done() || result.reason().contains("mixed state") || !hasChangedLiveData(restore),
+                successes.containsValue(restore)
+                        || result.reason().contains("mixed state")
+                        || !hasChangedLiveData(restore),
                 this,
                 "%s changed live data, and says: %s",
                 restore,
@@ -97,8 +108,22 @@ final class ExactOrFailed {
     }
 
     private void checkSuccess(ClusterTime cleanAt, String restore) {
-        String held = world.cluster.at(cleanAt).visible();
-        String wanted = world.cluster.wantedBy(restore).visible();
+        Contents found = world.cluster.at(cleanAt);
+        Contents asked = world.cluster.wantedBy(restore);
+        if (!verdicts.get(restore).isSuccess()) {
+            // It has said that a client wrote on top, and nothing else may differ.
+            List<UUID> written = world.cluster.writtenByClientsSince(blockedAt.get(restore));
+            Violation.unless(!written.isEmpty(), this, "%s blames a client, and none wrote", restore);
+            for (Map.Entry<Name, Contents.Stored> collection :
+                    found.collections().entrySet()) {
+                if (written.contains(collection.getValue().uuid())
+                        && asked.get(collection.getKey()).isPresent()) {
+                    asked = asked.with(collection.getKey(), collection.getValue());
+                }
+            }
+        }
+        String held = found.visible();
+        String wanted = asked.visible();
         Violation.unless(held.equals(wanted), this, "%s succeeded over %s, not %s", restore, held, wanted);
     }
 

@@ -6,6 +6,7 @@ import cutline.restore.plan.Name;
 import cutline.sim.Contents.Stored;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -139,6 +140,13 @@ final class FakeCluster {
     Optional<ClusterTime> lastBlockChangeSince(UUID request) {
         return Optional.ofNullable(blockRequests.get(request))
                 .map(arrival -> blockChanged.isAfter(arrival) ? blockChanged : ClusterTime.MIN);
+    }
+
+    List<UUID> writtenByClientsSince(ClusterTime time) {
+        return history.tailMap(time, false).values().stream()
+                .filter(change -> change.restore() == null && change.written() != null)
+                .map(Change::written)
+                .toList();
     }
 
     boolean seal(int shard, Rank rank) {

@@ -6,6 +6,7 @@ import cutline.archive.LogState;
 import cutline.archive.Membership;
 import cutline.base.ClusterTime;
 import cutline.chain.ChainWriter;
+import cutline.control.DirtySpans;
 import cutline.control.Operation;
 import cutline.job.Hold;
 import cutline.job.Job;
@@ -37,13 +38,17 @@ record FakeLog(World world, FakeGroup source, SimProcess process, Supplier<Opera
     private void step(ChainWriter<LogState, RunRef> chain) {
         ClusterTime now = source.tick(
                 Optional.ofNullable(running.get()).map(Operation::cut).orElse(ClusterTime.MIN));
+        ClusterTime through = source.committed();
+        if (source.group.leads() && world.cluster.hasRestores()) {
+            new DirtySpans(process.control).copyTo(process.archive.ledger());
+        }
         LogState state = chain.state();
         if (state.position() == null) {
-            if (!source.committed().isBefore(now)) {
+            if (!through.isBefore(now)) {
                 extend(chain, new Epoch(state.nextEpochNumber(), now, now, shards(), null), now);
             }
         } else if (source.lineageOf(state.position()) == Lineage.HOLDS) {
-            extend(chain, state.epochs().getLast(), source.committed());
+            extend(chain, state.epochs().getLast(), through);
         } else if (source.lineageOf(state.position()) != Lineage.NOT_YET) {
             chain.commit(state.with(state.epochs().getLast().ended("gap"), null, 0), List.of(), List.of());
         }

@@ -91,10 +91,10 @@ record FakeRoute(World world, FakeTarget target, Orders orders, int shard, boole
     public void finish(Crew crew, ClusterTime blockedAt) {}
 
     @Override
-    public void prove(Crew crew, ClusterTime blockedAt) {
-        if (rewinds) {
-            Switch.requireNoWrites(target, orders.require(SURVEY + round(crew)).horizon(), Set.copyOf(kept()));
-        }
+    public Optional<String> laterWrite(Crew crew) {
+        return rewinds
+                ? Switch.laterWrite(target, orders.require(SURVEY + round(crew)).horizon(), Set.copyOf(kept()))
+                : Optional.empty();
     }
 
     @Override

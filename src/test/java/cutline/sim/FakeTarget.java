@@ -5,6 +5,7 @@ import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.restore.plan.Name;
 import cutline.restore.steps.Target;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -94,7 +95,42 @@ record FakeTarget(World world, SimProcess process, String restore) implements Ta
 
     @Override
     public Optional<String> stagingChangeSince(ClusterTime time, Set<UUID> collections) {
-        throw new UnsupportedOperationException("every simulated restore blocks writes");
+        return Optional.empty();
+    }
+
+    @Override
+    public Optional<String> indexChangeSince(ClusterTime time, Set<UUID> collections) {
+        return Optional.empty();
+    }
+
+    @Override
+    public Optional<String> clientWriteSince(ClusterTime time) {
+        return call(() -> world.cluster.writtenByClientsSince(time).stream()
+                .map(uuid -> "a write to " + uuid)
+                .findFirst());
+    }
+
+    @Override
+    public boolean privilegedClientWroteSince(ClusterTime time) {
+        return false;
+    }
+
+    @Override
+    public List<String> privilegedClients() {
+        return List.of();
+    }
+
+    @Override
+    public Optional<String> shardWithTransactionPreparedFor(Duration span) {
+        return call(Optional::empty);
+    }
+
+    @Override
+    public void shutOutWorkers(ClusterTime time) {
+        for (int shard = 0; shard < world.shardNames().size(); shard++) {
+            int sealed = shard;
+            call(() -> world.cluster.seal(sealed, new FakeCluster.Rank(time, 0)));
+        }
     }
 
     @Override

@@ -12,6 +12,7 @@ import cutline.control.Rows;
 import cutline.control.Settings;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
+import cutline.restore.steps.Verdicts;
 import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -105,7 +106,8 @@ public final class RestoreSimulation {
                 .ifPresent(running -> {
                     try {
                         client.insist(() -> {
-                            SimRestoreJob.ending(world, client).cancel(running, "cancelled");
+                            new Verdicts(client.control).cancel(running, "cancelled");
+                            SimRestoreJob.ending(world, client).complete(running.id());
                             return running;
                         });
                     } catch (Refused tooLate) {

@@ -15,6 +15,7 @@ import cutline.restore.target.FinalCheck;
 import cutline.restore.target.Furnishing;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 
 /** Builds every collection anew, and swaps them all in. It works on any target. */
@@ -68,6 +69,11 @@ public final class LoadRoute implements Route {
     }
 
     @Override
+    public Set<Name> views() {
+        return job.blueprint().views().keySet();
+    }
+
+    @Override
     public void finish(Crew crew, ClusterTime blockedAt) {
         furnishing.furnish(crew);
     }
@@ -77,6 +83,11 @@ public final class LoadRoute implements Route {
         if (blocksWrites()) {
             new FinalCheck(job).run(blockedAt);
         }
+    }
+
+    @Override
+    public void removeCopy(Crew crew) {
+        furnishing.removeCopy();
     }
 
     @Override

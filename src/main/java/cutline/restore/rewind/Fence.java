@@ -17,12 +17,17 @@ import org.bson.BsonDocument;
  * round's horizon and then by token, so a later round or restore shuts out every worker of an earlier one. There is one
  * document for each transaction that may run at once. They are never deleted.
  */
-record Fence(Endpoint group, ClusterTime horizon, long token) {
+public record Fence(Endpoint group, ClusterTime horizon, long token) {
     static final int LANES = 8;
 
     private static final String COLLECTION = "cutline.fence";
     private static final String HORIZON = "horizon";
     private static final String TOKEN = "token";
+
+    /** For when no rewind follows that would seal the group. */
+    public static void shutOutBefore(Endpoint group, ClusterTime horizon) {
+        new Fence(group, horizon, 0).seal();
+    }
 
     /** Once it has returned, no earlier worker's transaction can commit. */
     void seal() {

@@ -119,6 +119,11 @@ public final class RewindRoute implements Route {
     }
 
     @Override
+    public Set<Name> views() {
+        return job.blueprint().views().keySet();
+    }
+
+    @Override
     public void finish(Crew crew, ClusterTime blockedAt) {
         furnishing.furnish(crew);
         long documents = rounds(crew).documentsRewound();
@@ -133,9 +138,16 @@ public final class RewindRoute implements Route {
     public void prove(Crew crew, ClusterTime blockedAt) {
         if (blocksWrites()) {
             ClusterTime provedAt = rounds(crew).provedAt();
-            Switch.requireNoWrites(job.target(), provedAt, Set.copyOf(kept(crew)));
             new FinalCheck(job).run(provedAt);
         }
+    }
+
+    @Override
+    public Optional<String> laterWrite(Crew crew) {
+        Optional<String> sinceProof = blocksWrites()
+                ? Switch.laterWrite(job.target(), rounds(crew).provedAt(), Set.copyOf(kept(crew)))
+                : Optional.empty();
+        return sinceProof.or(rounds(crew)::unrepaired);
     }
 
     @Override

@@ -161,7 +161,7 @@ final class Rewriter {
 
     private void reached(Pass pass, Key key) {
         if (clock.since(lastSaved).compareTo(SAVE_EVERY) >= 0) {
-            shift.save(new Position(pass, key.bytes()));
+            shift.checkpoint(new Position(pass, key.bytes()));
             lastSaved = clock.uptime();
         }
     }

@@ -1,16 +1,20 @@
 package cutline.restore.rewind;
 
 import cutline.base.ClusterTime;
-import cutline.base.Failure;
+import cutline.base.Units;
 import cutline.past.CollectionAt;
 import cutline.restore.steps.Crew;
 import cutline.restore.steps.Orders;
 import cutline.restore.steps.Orders.Order;
+import cutline.restore.steps.PastTheBlock;
 import cutline.restore.target.Assignment;
 import cutline.restore.target.Expiry;
+import cutline.restore.target.Rejected;
 import cutline.restore.target.TtlChanges;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.UUID;
@@ -23,6 +27,10 @@ import java.util.stream.IntStream;
  */
 record Rounds(Assignment job, Crew crew, Orders orders, Outlook outlook, Stagings stagings) {
     private static final int LAST_ROUND = Task.FIRST_BLOCKED_ROUND + 5;
+
+    private static final String REFUSED_IN = "refused in round ";
+    private static final long LONGEST_WATCH_SECONDS = 30;
+    private static final Duration LOOK_EVERY = Duration.ofMillis(250);
 
     void run() {
         for (int round = current(); ; round++) {
@@ -37,10 +45,12 @@ record Rounds(Assignment job, Crew crew, Orders orders, Outlook outlook, Staging
                 return;
             }
             if (round >= LAST_ROUND) {
-                throw new Failure(damage.documents() + " documents still differ after every round of rewriting; stop"
-                        + " the clients that log in with the root or restore role");
+                if (rewritten && isStillWrittenTo(damage, round)) {
+                    return;
+                }
+                throw new PastTheBlock(damage.documents() + " documents still differ after every round of rewriting");
             }
-            if (crew.hasStarted(Task.REWRITE.in(round)) || quieten(rewrite, damage, rewritten)) {
+            if (crew.hasStarted(Task.REWRITE.in(round)) || quietenOrLoad(round, rewrite, damage, rewritten)) {
                 orders.fix(Task.REWRITE.in(round), () -> rewrite);
                 crew.run(Task.REWRITE.in(round));
             }
@@ -55,6 +65,7 @@ record Rounds(Assignment job, Crew crew, Orders orders, Outlook outlook, Staging
         outlook.kept(survey).forEach(collection -> open.remove(collection.uuid()));
         crew.run(Task.SURVEY.in(round));
         open.addAll(damage(round).unfit());
+        orders.find(REFUSED_IN + (round - 1)).ifPresent(refused -> open.addAll(refused.collections()));
         if (open.isEmpty()) {
             return false;
         }
@@ -71,6 +82,14 @@ record Rounds(Assignment job, Crew crew, Orders orders, Outlook outlook, Staging
     /** After {@link #run}, the time at which the kept collections were proved exact. */
     ClusterTime provedAt() {
         return horizon(current());
+    }
+
+    /** After {@link #run}, what a client wrote during the last round, if it never let one pass. */
+    Optional<String> unrepaired() {
+        Damage left = damage(current());
+        return left.collections().isEmpty()
+                ? Optional.empty()
+                : Optional.of("writes to " + Units.count(left.documents(), "document") + " in the last round");
     }
 
     ClusterTime horizon(int round) {
@@ -96,17 +115,47 @@ record Rounds(Assignment job, Crew crew, Orders orders, Outlook outlook, Staging
                 .findFirst();
     }
 
-    /**
-     * Stops whatever else changes the documents, and the moves after which an undamaged collection would have to be
-     * loaded. False if the survey was out of date by then.
-     */
-    private boolean quieten(Order order, Damage damage, boolean rewritten) {
+    /** The rewind itself writes nothing after the last horizon. A client that spoiled every round comes back soon. */
+    private boolean isStillWrittenTo(Damage damage, int round) {
+        long roundSeconds = horizon(round).seconds() - horizon(round - 1).seconds() + 1;
+        Duration watch = Duration.ofSeconds(Math.min(2 * roundSeconds, LONGEST_WATCH_SECONDS));
+        Duration start = job.site().clock().uptime();
+        while (job.target()
+                .writeSince(horizon(round), Set.copyOf(damage.collections()))
+                .isEmpty()) {
+            if (job.site().clock().since(start).compareTo(watch) > 0) {
+                return false;
+            }
+            job.hold().pause(LOOK_EVERY);
+        }
+        return true;
+    }
+
+    /** If the server refuses to hold the damaged collections still, the next round loads them. */
+    private boolean quietenOrLoad(int round, Order order, Damage damage, boolean rewritten) {
         if (rewritten) {
             job.hold()
                     .post(damage.documents() + " documents changed during the rewind; going round again, with user"
                             + " writes blocked");
             crew.blockWrites();
         }
+        try {
+            return quieten(order, damage);
+        } catch (Rejected rejected) {
+            // Once they are loaded, the refusal can only be about an undamaged collection.
+            List<UUID> loaded = damage.collections().isEmpty() ? order.collections() : damage.collections();
+            orders.fix(REFUSED_IN + round, () -> new Order(order.horizon(), loaded));
+            job.hold()
+                    .post("loading " + Units.count(loaded.size(), "collection") + " instead: " + rejected.getMessage());
+            return false;
+        }
+    }
+
+    /**
+     * Stops whatever else changes the documents, and the moves after which an undamaged collection would have to be
+     * loaded. False if the survey was out of date by then.
+     */
+    private boolean quieten(Order order, Damage damage) {
         crew.check();
         List<Kept> kept = outlook.kept(order);
         new TtlChanges(job.hosts(), job.hosts().fence())

@@ -7,9 +7,12 @@ import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.control.Control;
 import cutline.control.Lease;
+import cutline.control.Leases;
 import cutline.control.Row;
 import cutline.job.Hold;
 import cutline.job.Patience;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,6 +22,9 @@ import java.util.function.Predicate;
 
 /** The holders of all the target's groups, as the leader directs them. A task's name holds no dot. */
 public final class Crew {
+    /** For how long a restore may be left with no agent at work in one of its groups. */
+    static final Duration UNATTENDED = Duration.ofMinutes(2);
+
     private final Control control;
     private final Hold hold;
     private final Clock clock;
@@ -50,6 +56,7 @@ public final class Crew {
     public void start(String task) {
         if (!hasStarted(task)) {
             leadership.advance(state -> state.withTask(task));
+            hold.advanced();
         }
         new Shift(hold, task).serve(route);
     }
@@ -95,8 +102,11 @@ public final class Crew {
 
     private Map<String, Report> await(String task, BiPredicate<String, Report> enough) {
         Patience patience = new Patience(hold, clock);
+        Map<String, Duration> lastHeld = new HashMap<>();
+        long bytesBefore = Long.MAX_VALUE;
         while (true) {
-            Map<String, Report> reports = reports();
+            List<Row<Lease>> leases = control.leases().of(leadership.state().operation());
+            Map<String, Report> reports = reports(leases);
             reports.forEach(Crew::raiseFailure);
             List<String> behind = reports.keySet().stream()
                     .filter(shard -> !enough.test(shard, Objects.requireNonNull(reports.get(shard))))
@@ -104,15 +114,36 @@ public final class Crew {
             if (behind.isEmpty()) {
                 return reports;
             }
+            requireAttended(behind, leases, lastHeld);
+            long bytes = leases.stream()
+                    .mapToLong(row -> row.value().progress().bytesDone())
+                    .sum();
+            if (bytes > bytesBefore) {
+                hold.advanced(); // While it waits, the shards' progress is the leader's.
+            }
+            bytesBefore = bytes;
             patience.pause("waiting for " + Units.some(behind) + " to " + task);
             leadership.check();
         }
     }
 
-    private Map<String, Report> reports() {
+    private void requireAttended(List<String> shards, List<Row<Lease>> leases, Map<String, Duration> lastHeld) {
+        leases.stream()
+                .filter(row -> !Leases.isFree(row))
+                .forEach(row -> lastHeld.put(row.value().group().shard(), clock.uptime()));
+        for (String shard : shards) {
+            Duration unheld = clock.since(lastHeld.computeIfAbsent(shard, _ -> clock.uptime()));
+            if (unheld.compareTo(UNATTENDED) > 0) {
+                throw new Failure("no agent of " + shard + " has worked on it for " + Units.span(UNATTENDED)
+                        + "; see 'cutline status'");
+            }
+        }
+    }
+
+    private Map<String, Report> reports(List<Row<Lease>> leases) {
         Map<String, Report> reports = new TreeMap<>();
         leadership.state().placement().targets().forEach(shard -> reports.put(shard, Report.NOTHING));
-        for (Row<Lease> row : control.leases().of(leadership.state().operation())) {
+        for (Row<Lease> row : leases) {
             Lease lease = row.value();
             if (lease.group().leads() || reports.containsKey(lease.group().shard())) {
                 reports.put(lease.group().shard(), lease.saved(Report.class).orElse(Report.NOTHING));

@@ -16,8 +16,11 @@ import java.util.stream.Stream;
 public record Dirty(String operation, Scope scope, boolean blocked, List<ClusterTime> switchedTo) {
     /** Refuses a restore that would clear the mark without replacing all that it stands for. */
     public void requireRepairedBy(Request request) {
-        if (!request.scope().includes(scope) || request.method() == Request.Method.DOCUMENTS) {
-            throw new Refused(describe() + "; restore at least that first");
+        boolean replacesAll = request.scope().as() == null
+                && request.method() != Request.Method.DOCUMENTS
+                && request.scope().includes(scope);
+        if (!replacesAll) {
+            throw new Refused(describe() + "; restore at least that first, or run 'cutline accept-dirty'");
         }
         if (request.method() == Request.Method.REWIND) {
             requireRewindableTo(request.time());

@@ -1,168 +1,149 @@
 package cutline.restore.steps;
 
 import com.google.common.collect.Maps;
+import com.mongodb.MongoException;
 import cutline.base.Failure;
-import cutline.base.Records;
-import cutline.base.Refused;
 import cutline.control.Control;
-import cutline.control.Lease;
 import cutline.control.Operation;
-import cutline.control.Result;
 import cutline.control.Row;
 import cutline.control.Rows;
 import cutline.restore.plan.Name;
-import cutline.restore.plan.Placement;
-import cutline.restore.plan.Request;
 import cutline.store.StoreUnavailable;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 
-/** Ends a restore. It needs no lease: the leader, {@code cancel} and any agent may all be at it at once. */
+/** Acts on a restore's decided outcome. It needs no lease: the leader and any agent may all be at it at once. */
 public final class Ending {
     private static final Duration SWEEP_AFTER = Duration.ofSeconds(10);
+    private static final Duration REPORT_AFTER = Duration.ofMinutes(1);
 
     private final Target target;
     private final History history;
     private final Control control;
-    private final Rows<State> states;
+    private final Verdicts verdicts;
 
     public Ending(Target target, History history) {
         this.target = target;
         this.history = history;
         this.control = history.control();
-        this.states = State.rows(control);
-    }
-
-    /** Refused once live data has begun to change. */
-    public void cancel(Operation operation, String reason) {
-        decideFailed(operation, reason, false, state -> {
-            if (state.phase().changesLiveData()) {
-                throw new Refused("restore " + operation.id() + " has begun to change live data, and stopping it now"
-                        + " would leave a mixture; let it finish, then restore to "
-                        + state.block().at() + " to undo it");
-            }
-            return true;
-        });
-        complete(operation.id());
+        this.verdicts = new Verdicts(control);
     }
 
     /** For the leader with {@code token}. It does nothing if a newer one has taken over. */
     public void fail(Operation operation, long token, String reason, boolean refused) {
-        decideFailed(operation, reason, refused, state -> state.token() <= token);
+        verdicts.decide(operation, state -> state.token() <= token ? state.failed(reason, refused) : state);
         complete(operation.id());
     }
 
     /** Mends what a holder that died or was replaced has left. The leading group's agents call it every few seconds. */
     public void repair() {
-        Row<State> row = states.get(Rows.ONLY).orElse(null);
+        Row<State> row = State.rows(control).get(Rows.ONLY).orElse(null);
         if (row == null) {
             return;
         }
         State state = row.value();
         if (new WriteBlock(control, target).repair()) {
-            control.bulletin()
-                    .post(
-                            state.operation(),
-                            "agent",
-                            "corrected the write block, as a command for it was late or unanswered");
+            post(state, "corrected the write block, as a command for it was late or unanswered");
         }
         if (state.phase() == Phase.SWEPT) {
-            history.mirror(state);
+            History.mirror(control, state);
         } else if (state.phase().isDecided() && row.age().compareTo(SWEEP_AFTER) > 0) {
             complete(state.operation());
+            History.settle(control, state);
             target.revokeCommands();
-            dropStaging(state);
+            dropWhatItMade(state);
             release(state);
-            advance(state, Phase.ENDED, Phase.SWEPT);
+            verdicts.advance(state, Phase.ENDED, Phase.SWEPT);
         }
     }
 
     /** Acts on the decided outcome, and then reports it. */
-    void complete(String operation) {
-        State state = states.value(Rows.ONLY).orElse(null);
-        if (state == null
-                || !state.operation().equals(operation)
-                || !state.phase().isDecided()) {
+    public void complete(String operation) {
+        Row<State> row = verdicts.decided(operation).orElse(null);
+        if (row == null) {
             return;
         }
-        State.Verdict verdict = Objects.requireNonNull(state.verdict());
+        State state = row.value();
         if (state.phase() == Phase.DECIDED) {
-            actOn(state, verdict);
-            advance(state, Phase.DECIDED, Phase.ENDED);
+            History.settle(control, state);
+            if (state.block().asked()) {
+                applyBlock(row);
+            }
+            tidy(row);
+            verdicts.advance(state, Phase.DECIDED, Phase.ENDED);
         }
-        control.operations().finish(result(state, verdict));
+        verdicts.report(state, "");
     }
 
-    private void actOn(State state, State.Verdict verdict) {
-        if (state.block().asked()) {
-            new WriteBlock(control, target).apply();
+    /** Drops the restore's staging, and a failed copy. Staging goes first, so that a late rename finds nothing. */
+    void dropWhatItMade(State state) {
+        String prefix = Name.stagingPrefix(state.operation());
+        discard(target, name -> name.visible().collection().startsWith(prefix));
+        if (state.hasFailedCopy()) {
+            List<Swap> made = new FrozenPlans(control)
+                    .all(state.operation()).stream()
+                            .filter(swap -> swap.incoming() != null)
+                            .toList();
+            Switch.each(target, made, swap -> target.drop(swap.name(), Objects.requireNonNull(swap.incoming())));
         }
-        history.mirror(state);
-        if (verdict.cleanAt() != null) {
-            history.markClean(verdict.cleanAt());
-        }
+    }
+
+    /** The server needs every shard for this. If one stays away, the outcome is reported first and the agents keep trying. */
+    private void applyBlock(Row<State> row) {
         try {
-            if (verdict.cleanAt() == null) {
+            new WriteBlock(control, target).apply();
+        } catch (MongoException | Failure e) {
+            State state = row.value();
+            if (isOverdue(row)) {
+                String note = ". The write block is not lifted yet, and the agents keep trying: " + e.getMessage();
+                verdicts.report(state, state.wantsWritesBlocked() ? "" : note);
+            }
+            throw e;
+        }
+    }
+
+    /** What made the restore fail may also stop the tidying, and must not keep the lock from being freed. */
+    private void tidy(Row<State> row) {
+        State state = row.value();
+        try {
+            if (Objects.requireNonNull(state.verdict()).cleanAt() == null) {
                 target.revokeCommands();
-                dropStaging(state);
+                dropWhatItMade(state);
             } else {
                 target.resumeExpiry();
             }
             release(state);
-        } catch (Failure | StoreUnavailable e) {
-            // What made the restore fail may also stop the tidying, and must not keep the lock from being freed.
-            control.bulletin().post(state.operation(), "agent", "will tidy up later: " + e.getMessage());
+        } catch (MongoException | Failure e) {
+            if (e instanceof MongoException && !isOverdue(row)) {
+                throw e;
+            }
+            post(state, "will tidy up later: " + e.getMessage());
         }
     }
 
-    private void advance(State state, Phase from, Phase to) {
-        states.update(
-                Rows.ONLY,
-                latest -> latest.operation().equals(state.operation()) && latest.phase() == from
-                        ? latest.in(to)
-                        : latest);
-    }
-
-    private void decideFailed(Operation operation, String reason, boolean refused, Predicate<State> allowed) {
-        while (true) {
-            Optional<Row<State>> row = states.get(Rows.ONLY);
-            if (!control.operations().isRunning(operation.id())) {
-                return;
-            }
-            Optional<State> last = row.map(Row::value);
-            State state = last.filter(own -> own.operation().equals(operation.id()))
-                    .orElseGet(() -> State.begin(
-                            operation.id(),
-                            Records.fromDocument(operation.request(), Request.class),
-                            Placement.NONE,
-                            last.orElse(null)));
-            if (state.phase().isDecided() || !allowed.test(state)) {
-                return;
-            }
-            State failed = state.failed(reason, refused);
-            if (states.writeOver(row, Rows.ONLY, failed).isPresent()) {
-                return;
-            }
-        }
+    private static boolean isOverdue(Row<State> decided) {
+        return decided.age().compareTo(REPORT_AFTER) > 0;
     }
 
     private void release(State state) {
         new FrozenPlans(control).discard(state.operation());
         new Orders(control, state.operation()).discard();
         new Outlines(control, state.operation()).discard();
-        history.unpin(state);
+        try {
+            history.publish(state);
+        } catch (Failure | StoreUnavailable e) {
+            post(state, "the store will be told later: " + e.getMessage());
+        }
     }
 
-    private void dropStaging(State state) {
-        String prefix = Name.stagingPrefix(state.operation());
-        discard(target, name -> name.visible().collection().startsWith(prefix));
+    private void post(State state, String message) {
+        control.bulletin().post(state.operation(), "agent", message);
     }
 
     /**
@@ -191,22 +172,5 @@ public final class Ending {
         Set<Name> left = new HashSet<>(staged.keySet());
         doomed.forEach(collection -> left.remove(collection.getKey()));
         return left;
-    }
-
-    private Result result(State state, State.Verdict verdict) {
-        long bytesRead = control.leases().of(state.operation()).stream()
-                .map(Row::value)
-                .map(Lease::progress)
-                .mapToLong(progress -> progress.bytesRead())
-                .sum();
-        return new Result(
-                state.operation(),
-                Operation.Kind.RESTORE,
-                verdict.isSuccess(),
-                state.request().time(),
-                verdict.describe(),
-                bytesRead,
-                0,
-                verdict.refused());
     }
 }

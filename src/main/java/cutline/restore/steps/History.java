@@ -10,12 +10,15 @@ import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.control.Control;
 import cutline.control.DirtyMark;
+import cutline.control.DirtySpans;
 import cutline.control.Operation;
 import cutline.control.Rows;
 import cutline.job.Hold;
 import cutline.job.Patience;
+import cutline.store.StoreUnavailable;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /** Keeps the target's own backups true across a restore. {@code archive} is empty if the target has no store. */
@@ -73,13 +76,65 @@ public record History(Control control, Optional<Archive> archive, Clock clock) {
         }
     }
 
-    void markDirty(Dirty dirty, ClusterTime after) {
+    /**
+     * Keeps {@code now} from expiring, and so proves that the store takes writes. A restore from another store goes on
+     * without one that does not: the result then has no archive.
+     */
+    History provenWritable(State state, ClusterTime now, Hold hold) {
+        try {
+            return hold.waiting(() -> {
+                archive.ifPresent(own -> own.ledger().pin(state.operation(), now));
+                return this;
+            });
+        } catch (StoreUnavailable | Failure e) {
+            if (state.request().from() == null) {
+                throw e;
+            }
+            hold.post(
+                    "going on without this cluster's own store, so the restore may not be undoable: " + e.getMessage());
+            return new History(control, Optional.empty(), clock);
+        }
+    }
+
+    /** Takes every time after {@code after} out of the window. Only an operation's first call counts. */
+    void beginDirtySpan(String operation, ClusterTime after) {
+        DirtySpans spans = new DirtySpans(control);
+        if (!spans.has(operation)) {
+            archive.ifPresent(own -> own.ledger().beginDirty(operation, after));
+            spans.begin(operation, after);
+        }
+    }
+
+    void markDirty(Dirty dirty) {
         control.dirtyMark().put(Rows.ONLY, new DirtyMark(dirty.operation(), dirty.describe()));
-        archive.ifPresent(own -> own.ledger().beginDirty(dirty.operation(), after));
+    }
+
+    /** Records in the control tables which times {@code state}, whose outcome is decided, has left mixed. */
+    static void settle(Control control, State state) {
+        ClusterTime cleanAt = Objects.requireNonNull(state.verdict()).cleanAt();
+        ClusterTime blockedAt = state.block().at();
+        if (cleanAt != null) {
+            new DirtySpans(control).end(cleanAt);
+        } else if (blockedAt != null && state.frozen() == null && state.canLeaveMixture()) {
+            new DirtySpans(control).abandon(state.operation(), blockedAt);
+        }
+        mirror(control, state);
+    }
+
+    /** Tells the store, after {@link #settle}. If that fails, the log's holder does it before it stores anything later. */
+    void publish(State state) {
+        ClusterTime cleanAt = Objects.requireNonNull(state.verdict()).cleanAt();
+        archive.ifPresent(own -> {
+            new DirtySpans(control).copyTo(own.ledger());
+            if (cleanAt != null) {
+                own.ledger().endDirty(cleanAt);
+            }
+            own.ledger().unpin(state.operation());
+        });
     }
 
     /** Makes the mark that backups read agree with {@code state}, whose outcome is decided. */
-    void mirror(State state) {
+    static void mirror(Control control, State state) {
         Dirty dirty = state.dirty();
         Optional<DirtyMark> wanted =
                 Optional.ofNullable(dirty).map(mark -> new DirtyMark(mark.operation(), mark.describe()));
@@ -100,19 +155,9 @@ public record History(Control control, Optional<Archive> archive, Clock clock) {
         }
     }
 
-    void markClean(ClusterTime cleanAt) {
-        archive.ifPresent(own -> own.ledger().endDirty(cleanAt));
-    }
-
     /** A leader that was paused can pin after its restore has ended, and that would stop retention for ever. */
     public void unpinEnded() {
         archive.ifPresent(own -> own.ledger().unpinEnded(control.operations()::hasEnded));
-    }
-
-    void unpin(State state) {
-        if (state.request().from() == null) {
-            archive.ifPresent(own -> own.ledger().unpin(state.operation()));
-        }
     }
 
     private static boolean willCover(Window window, ClusterTime time) {

@@ -1,12 +1,12 @@
 package cutline.restore.steps;
 
+import com.google.common.base.Suppliers;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Refused;
+import cutline.base.Units;
 import cutline.control.Control;
 import cutline.job.Hold;
-import cutline.past.LostOrder;
-import cutline.restore.plan.Name;
 import cutline.restore.plan.Placement;
 import cutline.restore.plan.Request;
 import java.util.List;
@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes a restore through its {@link Phase}s. It keeps nothing in memory that its successor could not read back. */
 public final class Leader {
-
     private final Control control;
     private final Hold hold;
     private final Target target;
@@ -26,6 +25,8 @@ public final class Leader {
     private final Leadership leadership;
     private final Route route;
     private final Crew crew;
+    private final OtherClients clients;
+    private final Supplier<History> writableHistory;
 
     private Leader(Hold hold, Target target, History history, Leadership leadership, Route route) {
         this.control = history.control();
@@ -35,6 +36,8 @@ public final class Leader {
         this.leadership = leadership;
         this.route = route;
         this.crew = new Crew(control, hold, history.clock(), leadership, route, this::blockLate);
+        this.clients = new OtherClients(target, hold, history.clock());
+        this.writableHistory = Suppliers.memoize(() -> history.provenWritable(state(), target.now(), hold));
     }
 
     /**
@@ -50,15 +53,42 @@ public final class Leader {
             Function<@Nullable Dirty, Placement> check,
             Function<State, Route> routes) {
         String operation = hold.lease().job();
+        Ending ending = new Ending(target, history);
         Leadership leadership = Leadership.take(history.control(), operation, hold.token(), previous -> {
+            if (hold.token() == 1 ? new Verdicts(history.control()).hasWaitedTooLong(operation) : isUnattended(hold)) {
+                throw new Refused(Verdicts.NOT_BEGUN);
+            }
+            if (previous != null && previous.phase() == Phase.DECIDED) {
+                // Its write block would pass for the operator's.
+                ending.complete(previous.operation());
+            }
             Placement placement = check.apply(previous == null ? null : previous.dirty());
             return State.begin(operation, request, placement, previous);
         });
         hold.activate();
+        if (hasExpired(leadership.state(), hold)) {
+            leadership.advance(
+                    state -> state.failed("it expired, as no agent led it for " + Units.span(hold.unheldFor()), false));
+        }
         if (!leadership.state().phase().isDecided()) {
             new Leader(hold, target, history, leadership, routes.apply(leadership.state())).decide();
         }
-        new Ending(target, history).complete(operation);
+        State decided = leadership.state();
+        if (decided.phase() == Phase.DECIDED && decided.hasFailedCopy()) {
+            new Leader(hold, target, history, leadership, routes.apply(decided)).removeCopy(ending);
+        }
+        ending.complete(operation);
+    }
+
+    /** Clients have gone on writing, and nobody expects it any more. Past the point of no return it has to be finished. */
+    private static boolean hasExpired(State state, Hold hold) {
+        return isUnattended(hold)
+                && !state.phase().changesLiveData()
+                && !state.phase().isDecided();
+    }
+
+    private static boolean isUnattended(Hold hold) {
+        return hold.unheldFor().compareTo(Crew.UNATTENDED) > 0;
     }
 
     private void decide() {
@@ -71,9 +101,22 @@ public final class Leader {
                     case CHANGING -> change();
                     default -> switchOver();
                 }
+                hold.advanced();
             }
+        } catch (PastTheBlock failure) {
+            String reason = failure.getMessage() + "; " + PastTheBlock.advice(target);
+            leadership.advance(state -> state.failed(reason, false));
         } catch (Failure failure) {
             leadership.advance(state -> state.failed(String.valueOf(failure.getMessage()), failure instanceof Refused));
+        }
+    }
+
+    private void removeCopy(Ending ending) {
+        try {
+            ending.dropWhatItMade(state());
+            route.removeCopy(crew);
+        } catch (Failure failure) {
+            hold.post("could not remove all of the copy: " + failure.getMessage());
         }
     }
 
@@ -83,11 +126,15 @@ public final class Leader {
             Ending.discardLeftovers(target, state().operation(), crew);
         }
         route.prepare(crew);
+        History writable = writableHistory.get();
         // Only what comes after this is left to search while writes are blocked.
         route.requireStagingIntact(crew);
         if (wantsUndo() && route.blocksWrites()) {
             // A log that is behind catches up now, and not while writes are blocked.
-            history.awaitRestorable(state().operation(), history.justLoggedOr(target.now()), hold);
+            writable.awaitRestorable(state().operation(), history.justLoggedOr(target.now()), hold);
+        }
+        if (state().canLeaveMixture()) {
+            clients.awaitPreparedTransactions();
         }
         Dirty inherited = state().dirty();
         boolean leftBlocked = inherited != null && inherited.blocked();
@@ -101,7 +148,9 @@ public final class Leader {
     }
 
     private void blockAndFreeze() {
+        History writable = writableHistory.get();
         State.Block block = state().block();
+        boolean writerExpected = route.blocksWrites() && clients.mayPassTheBlock(block.since());
         if (block.asked()) {
             announce("blocking user writes");
             new WriteBlock(control, target).apply();
@@ -111,15 +160,25 @@ public final class Leader {
             leadership.advance(state -> state.with(timed));
         }
 
-        boolean undoable = wantsUndo() && history.awaitRestorable(state().operation(), blockedAt(), hold);
-        State.Frozen frozen = freeze(route.plan(crew, blockedAt()), undoable);
+        boolean undoable = wantsUndo() && writable.awaitRestorable(state().operation(), blockedAt(), hold);
+        List<Swap> swaps = route.plan(crew, blockedAt());
+        if (route.blocksWrites()) {
+            clients.requireNoWriter(blockedAt(), writerExpected);
+        }
+        if (state().canLeaveMixture()) {
+            writable.beginDirtySpan(state().operation(), blockedAt());
+        }
+        State.Frozen frozen = freeze(state().isCopy() ? Swap.onlyAdding(swaps) : swaps, undoable);
         leadership.advance(state -> state.changing(frozen));
     }
 
     private void blockLate() {
         if (!state().block().asked()) {
+            clients.awaitPreparedTransactions();
             State.Block block = new State.Block(blockedByOperator(), true, target.now(), blockedAt());
-            leadership.advance(state -> state.with(block).changing(Objects.requireNonNull(state.frozen())));
+            leadership.advance(state -> state.with(block)
+                    .changing(Objects.requireNonNull(state.frozen()))
+                    .in(state.phase()));
         }
         announce("blocking user writes");
         new WriteBlock(control, target).apply();
@@ -129,7 +188,9 @@ public final class Leader {
         announce("changing live data");
         Dirty dirty = state().dirty();
         if (dirty != null) {
-            history.markDirty(dirty, blockedAt());
+            // A leader of release 0.1.0 leaves the span until now.
+            history.beginDirtySpan(dirty.operation(), blockedAt());
+            history.markDirty(dirty);
         }
         State.Frozen frozen = Objects.requireNonNull(state().frozen());
         Optional<List<Swap>> replanned = durably(() -> {
@@ -157,30 +218,14 @@ public final class Leader {
     private void switchOver() {
         announce("switching");
         State.Frozen frozen = Objects.requireNonNull(state().frozen());
-        Switch swaps = new Switch(target, state().request().scope(), new FrozenPlans(control).load(state(), frozen));
-        ClusterTime cleanAt = durably(() -> switchAndProve(swaps, frozen));
-        List<Name> unordered = route.unordered(crew);
-        String inexact =
-                unordered.isEmpty() ? null : "every document is restored, but " + LostOrder.describe(unordered);
+        List<Swap> plan = new FrozenPlans(control).load(state(), frozen);
+        Switch swaps = new Switch(target, state().request().scope(), plan, route.views());
+        SwitchStep step = new SwitchStep(target, route, crew, leadership, blockedAt());
+        SwitchStep.Proved proved = durably(() -> step.run(swaps, frozen));
+        String inexact = step.shortfall(proved);
+        ClusterTime cleanAt = proved.cleanAt();
         leadership.advance(
                 state -> state.switched(cleanAt, Remarks.onSuccess(state, cleanAt, route.remarks()), inexact));
-    }
-
-    private ClusterTime switchAndProve(Switch swaps, State.Frozen frozen) {
-        swaps.perform();
-        // A command that was sent twice may still be on its way, and the next step takes some of them back.
-        target.revokeCommands();
-        route.finish(crew, blockedAt());
-        target.revokeCommands();
-        ClusterTime cleanAt = target.now();
-        route.prove(crew, blockedAt());
-        if (route.blocksWrites()) {
-            swaps.requireNames();
-            swaps.requireNoWrites(frozen);
-        } else {
-            swaps.requireNoWritesToStaging(frozen);
-        }
-        return cleanAt;
     }
 
     /**

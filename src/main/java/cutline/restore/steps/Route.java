@@ -4,6 +4,7 @@ import cutline.base.ClusterTime;
 import cutline.restore.plan.Name;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * One way to bring the target to the time asked for. The leader calls the steps in the order given here. A successor
@@ -39,11 +40,24 @@ public interface Route {
         return Optional.empty();
     }
 
+    /** The names that {@link #finish} gives to views. */
+    default Set<Name> views() {
+        return Set.of();
+    }
+
     /** Live changes that come after the swaps. */
     void finish(Crew crew, ClusterTime blockedAt);
 
     /** The route's own proof. It runs after the moment for which success is claimed, so that it covers that moment. */
     default void prove(Crew crew, ClusterTime blockedAt) {}
+
+    /** Part of the proof: describes a client's write on top of what {@link #change} restored. It denies success. */
+    default Optional<String> laterWrite(Crew crew) {
+        return Optional.empty();
+    }
+
+    /** After a copy has failed and its collections are dropped, removes what else {@link #finish} has made. */
+    default void removeCopy(Crew crew) {}
 
     /** The collections that were loaded whole, but in an order that the store could not give. They deny it success. */
     default List<Name> unordered(Crew crew) {

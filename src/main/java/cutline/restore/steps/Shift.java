@@ -38,6 +38,12 @@ public final class Shift {
         Report.update(hold, report -> report.saving(task, Records.toDocument(progress)));
     }
 
+    /** Saves {@code progress} that no successor has to repeat, so that earlier failed attempts no longer count. */
+    public void checkpoint(Record progress) {
+        save(progress);
+        hold.advanced();
+    }
+
     /** Does the task, unless the group has done it or has failed. A failure is left for the leader to act on. */
     void serve(Route route) {
         if (report().done().contains(task) || report().failure() != null) {
@@ -46,6 +52,7 @@ public final class Shift {
         try {
             route.work(this);
             Report.update(hold, report -> report.finishing(task));
+            hold.advanced();
         } catch (Failure failure) {
             Worker.fail(hold, failure);
         }

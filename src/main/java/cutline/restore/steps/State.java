@@ -54,13 +54,19 @@ public record State(
     /**
      * @param cleanAt from when the cluster was as asked; null if the restore did not get that far
      * @param inexact how the cluster falls short of the time asked for, though the restore did all that it could
+     * @param cancelled true if {@code cancel} decided it
      */
     public record Verdict(
             @Nullable ClusterTime cleanAt,
             boolean refused,
             String reason,
-            @Nullable String inexact) {
-        boolean isSuccess() {
+            @Nullable String inexact,
+            @Nullable Boolean cancelled) {
+        boolean isCancelled() {
+            return Boolean.TRUE.equals(cancelled);
+        }
+
+        public boolean isSuccess() {
             return cleanAt != null && inexact == null;
         }
 
@@ -102,11 +108,35 @@ public record State(
         return new State(operation, request, token, phase, placement, tasks, newBlock, frozen, dirty, verdict);
     }
 
-    /** The step after which there is no way back. Single documents change in one transaction, and leave nothing mixed. */
+    /** Single documents change in one transaction, and a copy replaces nothing and can be taken away again. */
+    boolean canLeaveMixture() {
+        return request.method() != Request.Method.DOCUMENTS && !isCopy();
+    }
+
+    /** Whether it restores under a new name. */
+    boolean isCopy() {
+        return request.scope().as() != null;
+    }
+
+    /** Whether its holders may still send commands that change the cluster. */
+    public boolean isAtWork() {
+        return !phase.isDecided() || (phase == Phase.DECIDED && hasFailedCopy());
+    }
+
+    /** Whether it is a copy that failed when some of it may have had its name. */
+    boolean hasFailedCopy() {
+        return isCopy() && frozen != null && dirty == null && verdict != null && verdict.cleanAt() == null;
+    }
+
+    /** The step after which there is no way back. */
     State changing(Frozen plan) {
-        Dirty mark = request.method() == Request.Method.DOCUMENTS
-                ? null
-                : new Dirty(operation, request.scope(), block.asked(), dirty == null ? List.of() : dirty.switchedTo());
+        Dirty mark = canLeaveMixture()
+                ? new Dirty(
+                        operation,
+                        request.scope(),
+                        block.asked() && !block.byOperator(),
+                        dirty == null ? List.of() : dirty.switchedTo())
+                : null;
         return new State(operation, request, token, Phase.CHANGING, placement, tasks, block, plan, mark, verdict);
     }
 
@@ -117,16 +147,33 @@ public record State(
     }
 
     State switched(ClusterTime cleanAt, String remarks, @Nullable String inexact) {
-        Verdict done = new Verdict(cleanAt, false, remarks, inexact);
+        Verdict done = new Verdict(cleanAt, false, remarks, inexact, null);
         return new State(operation, request, token, Phase.DECIDED, placement, tasks, block, frozen, null, done);
     }
 
-    /** The reason that is recorded also says what state the cluster is in. */
+    /** The mixture that this restore left counts as the cluster's proper state from {@code cleanAt} on. */
+    State accepted(ClusterTime cleanAt) {
+        Block lifting =
+                new Block(block.byOperator(), Objects.requireNonNull(dirty).blocked(), block.since(), block.at());
+        return with(lifting).switched(cleanAt, "", "it failed, and the state that it left was accepted");
+    }
+
     State failed(String cause, boolean refused) {
+        return failed(cause, refused, null);
+    }
+
+    State cancelled(String cause) {
+        return failed(cause, false, true);
+    }
+
+    /** The reason that is recorded also says what state the cluster is in. */
+    private State failed(String cause, boolean refused, @Nullable Boolean cancelled) {
         String cluster = dirty == null
                 ? "No live data was changed"
-                : "The cluster is in a mixed state: " + dirty.describe() + ". Run the restore again";
-        Verdict failure = new Verdict(null, refused && !phase.changesLiveData(), cause + ". " + cluster, null);
+                : "The cluster is in a mixed state: " + dirty.describe()
+                        + ". Run the restore again, or keep this state with 'cutline accept-dirty'";
+        Verdict failure =
+                new Verdict(null, refused && !phase.changesLiveData(), cause + ". " + cluster, null, cancelled);
         Dirty left = dirty != null && phase == Phase.SWITCHING ? dirty.switchingTo(request.time()) : dirty;
         return new State(operation, request, token, Phase.DECIDED, placement, tasks, block, frozen, left, failure);
     }

@@ -1,11 +1,14 @@
 package cutline.restore.steps;
 
+import cutline.base.Refused;
 import cutline.restore.plan.Name;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,5 +40,21 @@ public record Swap(
         }
         left.forEach((name, uuid) -> swaps.add(new Swap(name, uuid, null, null)));
         return swaps;
+    }
+
+    /** For a copy: what clients have made since the restore began stays, and if it is in the way the copy is refused. */
+    static List<Swap> onlyAdding(List<Swap> swaps) {
+        List<Swap> added = swaps.stream().filter(swap -> swap.incoming != null).toList();
+        Set<Name> needed = added.stream().map(swap -> swap.name.visible()).collect(Collectors.toSet());
+        for (Swap swap : swaps) {
+            if (swap.outgoing != null && needed.contains(swap.name.visible())) {
+                throw neverOverwritten(swap.name);
+            }
+        }
+        return added;
+    }
+
+    public static Refused neverOverwritten(Name taken) {
+        return new Refused(taken.visible() + " exists, and --as never overwrites; drop it or choose another name");
     }
 }

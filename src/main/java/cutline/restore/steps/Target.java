@@ -2,6 +2,7 @@ package cutline.restore.steps;
 
 import cutline.base.ClusterTime;
 import cutline.restore.plan.Name;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -58,6 +59,24 @@ public interface Target {
 
     /** Describes a write to a document or an index of one of {@code collections} after {@code time}, if there was one. */
     Optional<String> writeSince(ClusterTime time, Set<UUID> collections);
+
+    /** Like {@link #writeSince}, for indexes alone. */
+    Optional<String> indexChangeSince(ClusterTime time, Set<UUID> collections);
+
+    /** Describes a write after {@code time} to any document of an application, if the primaries' oplogs show one. */
+    Optional<String> clientWriteSince(ClusterTime time);
+
+    /** Whether the oplogs show a write after {@code time} by a user whom the write block does not stop. */
+    boolean privilegedClientWroteSince(ClusterTime time);
+
+    /** The likeliest clients to have passed the write block, each with its user and address. */
+    List<String> privilegedClients();
+
+    /** A shard that has had one transaction prepared, and not decided, for longer than {@code span}. */
+    Optional<String> shardWithTransactionPreparedFor(Duration span);
+
+    /** Makes every shard refuse the rewinds' workers whose round began before {@code time}. */
+    void shutOutWorkers(ClusterTime time);
 
     /** Describes a change after {@code time} that one of {@code collections} had under its staging name, if there was one. */
     Optional<String> stagingChangeSince(ClusterTime time, Set<UUID> collections);

@@ -84,6 +84,18 @@ public final class WriteBlock {
         repair();
     }
 
+    /** For a block that the leading group has forgotten. */
+    void liftOnEveryShard() {
+        if (states.get(Rows.ONLY).isEmpty()) {
+            target.blockWrites(false, UUID.randomUUID());
+            return;
+        }
+        Seen seen = look();
+        if (!seen.needed()) {
+            send(seen, false);
+        }
+    }
+
     /** Whether writes are blocked, and that is not the work of a late request. */
     boolean isOperators() {
         while (true) {

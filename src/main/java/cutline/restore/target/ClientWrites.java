@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import org.bson.BsonDocument;
+import org.bson.BsonRegularExpression;
 
 /** The oplog filters for what clients wrote. A migration logs the same operations, but changes nothing that they see. */
 final class ClientWrites {
@@ -15,7 +16,15 @@ final class ClientWrites {
 
     private static final BsonDocument NOT_TRUE = Fields.of("$ne", true);
 
+    private static final BsonRegularExpression OF_AN_APPLICATION = new BsonRegularExpression(
+            "^(?!(admin|config|local)\\.)[^.]+\\.(system\\.buckets\\.)?+(?!system\\.|cutline\\.)");
+
     private ClientWrites() {}
+
+    /** Matches a client's write to a document of any collection that is neither the server's nor Cutline's own. */
+    static BsonDocument toApplications() {
+        return Fields.of("op", Fields.of("$in", OF_DOCUMENTS), "ns", OF_AN_APPLICATION, "fromMigrate", NOT_TRUE);
+    }
 
     /** Matches a client's operation that is one of {@code ops}. */
     static BsonDocument to(Set<UUID> collections, List<String> ops) {

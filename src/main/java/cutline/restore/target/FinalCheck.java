@@ -4,7 +4,7 @@ import cutline.base.ClusterTime;
 import cutline.base.Parallel;
 import cutline.restore.plan.Blueprint;
 import cutline.restore.plan.Planned;
-import cutline.restore.steps.Switch;
+import cutline.restore.steps.PastTheBlock;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +37,7 @@ public final class FinalCheck {
                 .or(() -> changedScripts(live))
                 .or(this::changedShardKey)
                 .ifPresent(change -> {
-                    throw Switch.pastTheBlock(change);
+                    throw new PastTheBlock(change);
                 });
     }
 

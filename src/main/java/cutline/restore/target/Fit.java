@@ -12,6 +12,7 @@ import cutline.restore.plan.Planned;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
 import cutline.restore.steps.Dirty;
+import cutline.restore.steps.Swap;
 import java.lang.module.ModuleDescriptor.Version;
 import java.util.List;
 import java.util.stream.Stream;
@@ -40,7 +41,7 @@ public record Fit(Hosts hosts, Request request, ClusterAt past) {
             blueprint.collections().forEach(Fit::requireNoCappedTtlIndex);
         }
         requireDatabaseNames(blueprint);
-        if (request.scope().as() != null && dirty == null) {
+        if (request.scope().as() != null) {
             requireFree(request.scope());
         }
         return blueprint;
@@ -101,8 +102,7 @@ public record Fit(Hosts hosts, Request request, ClusterAt past) {
                 .filter(scope::covers)
                 .findFirst()
                 .ifPresent(taken -> {
-                    throw new Refused(
-                            taken.visible() + " exists, and --as never overwrites; drop it or choose another name");
+                    throw Swap.neverOverwritten(taken);
                 });
     }
 }

@@ -99,8 +99,13 @@ public final class Hosts {
     /** The other members that hold data, in the group of {@code primary}. */
     List<Endpoint> peersOf(Endpoint primary) {
         return MemberStatus.parse(primary.run(Server.ADMIN, Server.command("replSetGetStatus"))).peers().stream()
-                .map(peer -> new Endpoint(cluster.connector().direct(peer), pulse))
+                .map(this::direct)
                 .toList();
+    }
+
+    /** One process, whatever it is. */
+    Endpoint direct(String host) {
+        return new Endpoint(cluster.connector().direct(host), pulse);
     }
 
     public List<Endpoint> allGroups() {

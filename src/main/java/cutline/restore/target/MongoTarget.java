@@ -9,6 +9,7 @@ import cutline.mongo.ErrorCodes;
 import cutline.mongo.NoOp;
 import cutline.mongo.Server;
 import cutline.restore.plan.Name;
+import cutline.restore.rewind.Fence;
 import cutline.restore.steps.Target;
 import dev.failsafe.Failsafe;
 import dev.failsafe.RetryPolicy;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The real {@link Target}. */
 public record MongoTarget(Hosts hosts) implements Target {
+    /** The server waits for every shard with no limit of its own. The request goes on there after this. */
+    private static final int BLOCK_LIMIT_MILLIS = 30_000;
+
     private static final RetryPolicy<Object> AFTER_AN_EARLIER_REQUEST = RetryPolicy.builder()
             .handleIf(thrown ->
                     thrown instanceof MongoException e && e.getCode() == ErrorCodes.CONFLICTING_OPERATION_IN_PROGRESS)
@@ -53,7 +57,15 @@ public record MongoTarget(Hosts hosts) implements Target {
             Failsafe.with(AFTER_AN_EARLIER_REQUEST)
                     .get(() -> hosts.router()
                             .sendInSession(
-                                    request, Server.ADMIN, Fields.of("setUserWriteBlockMode", 1, "global", blocked)));
+                                    request,
+                                    Server.ADMIN,
+                                    Fields.of(
+                                            "setUserWriteBlockMode",
+                                            1,
+                                            "global",
+                                            blocked,
+                                            "maxTimeMS",
+                                            BLOCK_LIMIT_MILLIS)));
         }
     }
 
@@ -147,6 +159,40 @@ public record MongoTarget(Hosts hosts) implements Target {
     @Override
     public Optional<String> writeSince(ClusterTime time, Set<UUID> collections) {
         return searchOplogs(time, oplog -> OplogWrites.first(oplog, collections));
+    }
+
+    @Override
+    public Optional<String> indexChangeSince(ClusterTime time, Set<UUID> collections) {
+        return searchOplogs(time, oplog -> OplogWrites.firstOfIndexes(oplog, collections));
+    }
+
+    @Override
+    public Optional<String> clientWriteSince(ClusterTime time) {
+        return searchOplogs(time, oplog -> OplogWrites.firstOfApplications(oplog.primary(), time));
+    }
+
+    @Override
+    public boolean privilegedClientWroteSince(ClusterTime time) {
+        return new PrivilegedClients(hosts).haveWrittenSince(time);
+    }
+
+    @Override
+    public List<String> privilegedClients() {
+        return new PrivilegedClients(hosts).describe(now());
+    }
+
+    @Override
+    public Optional<String> shardWithTransactionPreparedFor(Duration span) {
+        return hosts.isSharded()
+                ? Sessions.preparedFor(hosts.router(), span).stream()
+                        .map(transaction -> Fields.text(transaction, "shard"))
+                        .findFirst()
+                : Optional.empty();
+    }
+
+    @Override
+    public void shutOutWorkers(ClusterTime time) {
+        Parallel.forEach(Hosts.SIDE_BY_SIDE, hosts.dataGroups(), group -> Fence.shutOutBefore(group, time));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package cutline.restore.target;
 
+import cutline.base.ClusterTime;
 import cutline.bson.Fields;
 import cutline.oplog.Namespaces;
 import java.util.ArrayList;
@@ -17,6 +18,8 @@ final class OplogWrites {
     private static final List<String> INDEX_COMMANDS =
             List.of("createIndexes", "startIndexBuild", "commitIndexBuild", "dropIndexes");
 
+    private static final BsonDocument NAMES = Fields.of("ts", 1, "ns", 1, "o.applyOps.ns", 1);
+
     /** A stale holder sets a cap once more, and the server logs that although nothing changes. */
     private static final BsonDocument SAME_CAP = BsonDocument.parse("""
             {'o.cappedSize': {$exists: true}, $expr: {$and: [
@@ -29,11 +32,32 @@ final class OplogWrites {
 
     /** Describes the first write to the documents or indexes of {@code collections}, migrations aside. */
     static Optional<String> first(OplogSince oplog, Set<UUID> collections) {
+        return firstOf(oplog, writeTo(collections), indexChangeOn(collections));
+    }
+
+    static Optional<String> firstOfIndexes(OplogSince oplog, Set<UUID> collections) {
+        return describe(oplog.find(indexChangeOn(collections), NAMES, 1));
+    }
+
+    /** It proves nothing if it finds nothing, as the oplog may have lost {@code time}. */
+    static Optional<String> firstOfApplications(Endpoint primary, ClusterTime time) {
+        return describe(primary.all(
+                OplogSince.LOCAL,
+                Fields.of("find", OplogSince.OPLOG, "filter", ofApplications(time), "projection", NAMES, "limit", 1)));
+    }
+
+    /** Matches the writes after {@code time} to any collection that is neither the server's nor Cutline's own. */
+    static BsonDocument ofApplications(ClusterTime time) {
+        BsonDocument filter = Fields.of("ts", Fields.of("$gt", time.bson()));
+        filter.putAll(ClientWrites.entriesWith(ClientWrites.toApplications()));
+        return filter;
+    }
+
+    private static BsonDocument indexChangeOn(Set<UUID> collections) {
         List<BsonDocument> ofIndexes = INDEX_COMMANDS.stream()
                 .map(command -> Fields.of("o." + command, Fields.of("$exists", true)))
                 .toList();
-        BsonDocument indexChange = commandOn(collections, ofIndexes, builtLast());
-        return firstOf(oplog, writeTo(collections), indexChange);
+        return commandOn(collections, ofIndexes, builtLast());
     }
 
     /** Describes the first change of any kind that {@code collections} had before they were renamed into place. */
@@ -69,8 +93,11 @@ final class OplogWrites {
 
     private static Optional<String> firstOf(OplogSince oplog, BsonDocument write, BsonDocument command) {
         BsonDocument filter = Fields.of("$or", List.of(ClientWrites.entriesWith(write), command));
-        BsonDocument names = Fields.of("ts", 1, "ns", 1, "o.applyOps.ns", 1);
-        return oplog.find(filter, names, 1).stream()
+        return describe(oplog.find(filter, NAMES, 1));
+    }
+
+    private static Optional<String> describe(List<BsonDocument> entries) {
+        return entries.stream()
                 .findFirst()
                 .map(entry -> "a write to " + namespace(entry) + " at " + OplogSince.timeOf(entry));
     }

@@ -2,7 +2,9 @@ package cutline.restore.target;
 
 import cutline.bson.Fields;
 import cutline.mongo.Server;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.bson.BsonDocument;
 
 /** Ends transactions that would hold a restore up until the server timed them out, a minute later. */
@@ -17,6 +19,12 @@ public final class Sessions {
                 "transaction.timePreparedMicros",
                 Fields.of("$exists", false));
         end(group, operations(group, Fields.of("$and", List.of(unprepared, match))));
+    }
+
+    /** The transactions that have been prepared for longer than {@code span}. */
+    static List<BsonDocument> preparedFor(Endpoint router, Duration span) {
+        long micros = TimeUnit.MICROSECONDS.convert(span);
+        return operations(router, Fields.of("transaction.timePreparedMicros", Fields.of("$gte", micros)));
     }
 
     /** The entries of {@code $currentOp} that match, those of idle transactions included. */

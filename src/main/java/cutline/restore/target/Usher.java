@@ -1,5 +1,6 @@
 package cutline.restore.target;
 
+import com.google.common.base.Stopwatch;
 import cutline.bson.Fields;
 import dev.failsafe.Failsafe;
 import dev.failsafe.RetryPolicy;
@@ -20,7 +21,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A prepared transaction cannot be aborted, so a {@link Turnstile} lets those finish before the block is asked for. If
  * one is caught all the same, the block's request is ended, and the config group sends it again. Other transactions get a
- * moment, and are then aborted.
+ * moment, and are then aborted. One that stays prepared waits for something else, such as a frozen member, and holding
+ * other writers back does not help it.
  *
  * <p>It looks and ends sessions through a router. On 7.0 the block makes a shard forget its users just before it asks for
  * the lock, so that a direct command would queue too.
@@ -30,6 +32,7 @@ final class Usher implements AutoCloseable {
     private static final Duration LOOK_EVERY = Duration.ofMillis(50);
     private static final Duration UNTIL_THE_NEXT_REQUEST = Duration.ofSeconds(30);
     private static final Duration TIME_TO_FINISH = Duration.ofSeconds(2);
+    private static final Duration TIME_TO_COMMIT = Duration.ofSeconds(5);
     private static final int ENDINGS_AT_ONCE = 32;
     private static final BsonDocument PRESENT = Fields.of("$exists", true);
     private static final BsonDocument WAITING_REQUEST = Fields.of(
@@ -54,6 +57,8 @@ final class Usher implements AutoCloseable {
     private final CountDownLatch closed = new CountDownLatch(1);
     private final Semaphore endings = new Semaphore(ENDINGS_AT_ONCE);
     private final Map<Endpoint, Turnstile> turnstiles = new HashMap<>();
+
+    private final Stopwatch sinceFirstEnding = Stopwatch.createUnstarted();
 
     private Usher(Hosts hosts) {
         this.hosts = hosts;
@@ -104,12 +109,23 @@ final class Usher implements AutoCloseable {
     }
 
     private void look() {
+        Duration tried = sinceFirstEnding.elapsed();
+        boolean futile = tried.compareTo(TIME_TO_COMMIT) > 0
+                && !Sessions.preparedFor(hosts.router(), tried).isEmpty();
+        if (futile) {
+            openTurnstiles();
+        }
         List<BsonDocument> waiting = operations(WAITING_REQUEST);
         if (waiting.isEmpty()) {
             return;
         }
         if (!operations(PREPARED).isEmpty()) {
-            lockTurnstiles(UNTIL_THE_NEXT_REQUEST);
+            if (!sinceFirstEnding.isRunning()) {
+                sinceFirstEnding.start();
+            }
+            if (!futile) {
+                lockTurnstiles(UNTIL_THE_NEXT_REQUEST);
+            }
             inBackground(() -> Sessions.end(hosts.router(), waiting));
             return;
         }

@@ -1,0 +1,57 @@
+package cutline.cli;
+
+import cutline.base.Refused;
+import cutline.base.SystemClock;
+import cutline.cli.output.Json;
+import cutline.cli.output.Output;
+import cutline.mongo.Cluster;
+import cutline.restore.Restores;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "accept-dirty",
+        description = {
+            "Keep the mixed state that a failed restore left, lift its write block, and let backups go on.",
+            "To repair the data instead, run the restore again."
+        },
+        footer = {"%nExample:", "  cutline accept-dirty"})
+final class AcceptDirtyCommand implements Runnable {
+    private static final String CONSEQUENCES = """
+            Accepting it changes no data: some may be restored and some not. Writes and backups go on from that state.
+            The times since the restore began stay unrestorable, and earlier ones can still be restored.
+            Collections that it left half done may lack their views and TTL times, and forbid migrations.""";
+
+    @Option(
+            names = {"--yes", "-y"},
+            description = "Go ahead without asking.")
+    boolean yes;
+
+    @Mixin
+    ClusterOption cluster;
+
+    @Mixin
+    Output output;
+
+    @Override
+    public void run() {
+        try (Cluster connected = cluster.connect();
+                OpenStores stores = new OpenStores()) {
+            Restores restores = new Restores(connected, stores, new SystemClock());
+            String mixture = Failovers.outlast(() -> {
+                        restores.requireIdle();
+                        return restores.mixture();
+                    })
+                    .orElseThrow(() -> new Refused("no restore has left this cluster in a mixed state"));
+            String plan = "Now: " + mixture + ".\n" + CONSEQUENCES;
+            if (yes) {
+                output.note(plan);
+            } else {
+                Consent.require(output, plan);
+            }
+            restores.acceptDirty(User.name());
+            output.result(Json.object("accepted", mixture), "Accepted. Take a backup with 'cutline backup'.");
+        }
+    }
+}

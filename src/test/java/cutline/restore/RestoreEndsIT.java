@@ -1,0 +1,202 @@
+package cutline.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.mongodb.client.ClientSession;
+import cutline.base.ClusterTime;
+import cutline.kit.Lab;
+import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.Child;
+import cutline.lab.sandbox.Cli;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Node;
+import cutline.lab.sandbox.Sandbox;
+import cutline.lab.server.Fault;
+import cutline.lab.server.FaultyStoreProxy;
+import cutline.lab.server.StoreCall;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.bson.Document;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A restore ends, and blocks nothing meanwhile, when a transaction, the store or the agents stand still. */
+class RestoreEndsIT {
+    @RegisterExtension
+    static final Lab LAB = new Lab();
+
+    private static final Duration A_WHILE = Duration.ofSeconds(8);
+
+    private static Sandbox sandbox;
+    private static Restoring cluster;
+    private static FaultyStoreProxy ownStore;
+    private static Snapshot good;
+
+    @BeforeAll
+    static void start() throws IOException {
+        sandbox = LAB.sandbox(ClusterSpec.sharded(2).members(1).testCommands());
+        cluster = new Restoring(sandbox);
+        ownStore = LAB.closing(new FaultyStoreProxy(sandbox.store().endpoint()));
+        Menagerie.run(cluster.client(), "admin", "{enableSharding: 'left', primaryShard: 'shard0'}");
+        Menagerie.run(cluster.client(), "admin", "{enableSharding: 'right', primaryShard: 'shard1'}");
+        List.of("left", "right").forEach(RestoreEndsIT::write);
+        sandbox.cli()
+                .run("init", "--store", sandbox.store().url(), "--endpoint", ownStore.endpoint(), "--schedule", "off")
+                .succeeded();
+        sandbox.cli().json("backup");
+        good = cluster.remember();
+    }
+
+    @AfterEach
+    void stagingGoesAndTheLogCatchesUp() {
+        Await.until("staging to go", () -> !(names("left") + names("right")).contains("cutline.staging"));
+        cluster.remember();
+    }
+
+    @Test
+    void aTransactionThatStaysPreparedHoldsUpNoOtherWriteAndNoCancel() throws Exception {
+        Node coordinator = sandbox.cluster().shard(0).primary();
+        String hang = "{configureFailPoint: 'hangBeforeWritingDecision', mode: '%s'}";
+        coordinator.admin(Document.parse(hang.formatted("alwaysOn")));
+        CompletableFuture<Void> transaction = CompletableFuture.runAsync(RestoreEndsIT::writeToBothShards);
+        try {
+            coordinator.admin(Document.parse(
+                    "{waitForFailPoint: 'hangBeforeWritingDecision', timesEntered: 1, maxTimeMS: 90000}"));
+            Cli.Running restore = cluster.start(good, "--no-undo");
+            Await.until("staging", () -> names("right").contains("cutline.staging"));
+            assertWritableFor(A_WHILE);
+
+            sandbox.cli().json("cancel");
+
+            assertThat(restore.await().json().getString("reason")).contains("cancelled", "No live data was changed");
+            assertThat(sandbox.cli().run("events").out()).doesNotContain("not authorized");
+        } finally {
+            coordinator.admin(Document.parse(hang.formatted("off")));
+        }
+        transaction.join();
+    }
+
+    @Test
+    void withAStoreThatTakesNoWritesItBlocksNothingAndCanBeCancelled() throws Exception {
+        Trap fill = Trap.on(sandbox.cluster().shard(0).primary().client(), "insert");
+        Cli.Running restore = cluster.start(good, "--no-undo");
+        fill.awaitHits(1);
+        try (FaultyStoreProxy.Rule _ = ownStore.inject(StoreCall::isPut, Fault.FULL)) {
+            fill.close();
+            assertWritableFor(A_WHILE);
+            sandbox.cli().json("cancel");
+        }
+
+        assertThat(restore.await().json().getString("reason")).contains("cancelled", "No live data was changed");
+    }
+
+    /** The other store is the same one at its own address, as a copy of it would be. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anotherStoreIsRestoredFromWhileItsOwnIsFullOrGoneAndNoMixedTimeIsOfferedLater(boolean full) {
+        write("left");
+        Snapshot before = cluster.remember();
+        ClusterTime mixed;
+        try (FaultyStoreProxy.Rule _ = full
+                ? ownStore.inject(StoreCall::isPut, Fault.FULL)
+                : ownStore.inject(_ -> true, new Fault.Answer(404, "NoSuchBucket"))) {
+            Cli.Running restore;
+            try (Trap rename = Trap.on(sandbox.cluster().shard(0).primary().client(), "renameCollection")) {
+                restore = cluster.start(good, cluster.asSource());
+                rename.awaitHits(1);
+                mixed = ClusterTime.of(cluster.judge().time());
+            }
+            restore.await().succeeded();
+            cluster.assertHolds(good);
+        }
+
+        Snapshot after = cluster.remember();
+        Cli.Result toMixed = sandbox.cli().run("restore", "--yes", "--time", mixed.toString());
+        assertThat(toMixed.status()).as(toMixed.toString()).isEqualTo(3);
+        assertThat(toMixed.err()).contains("a restore was changing the cluster");
+        for (Snapshot time : List.of(before, after)) {
+            cluster.restore(time);
+            cluster.assertHolds(time);
+        }
+    }
+
+    @Test
+    @Tag("soak")
+    void withNoAgentItExpiresOrIsRefusedAndNeverFiresLater() {
+        sandbox.agents().forEach(Child::kill);
+        Cli.Result expired;
+        Cli.Result refused;
+        try {
+            expired = cluster.attempt(good);
+            refused = cluster.attempt(good);
+            write("later");
+        } finally {
+            sandbox.agents().forEach(Child::start);
+        }
+
+        assertThat(expired.status()).as(expired.toString()).isEqualTo(3);
+        assertThat(expired.err()).contains("no agent began it");
+        assertThat(refused.status()).as(refused.toString()).isEqualTo(3);
+        assertThat(refused.err()).contains("no agent is running for config, shard0");
+        sandbox.cli().json("backup");
+        assertThat(names("later")).contains("notes");
+    }
+
+    @Test
+    @Tag("soak")
+    void aShardWhoseAgentsStayAwayFailsItCleanly() {
+        Child agent = sandbox.agent(sandbox.cluster().shard(1).primary());
+        agent.pause();
+        Cli.Result failed;
+        try {
+            failed = cluster.attempt(good);
+        } finally {
+            agent.resume();
+        }
+
+        assertThat(failed.status()).as(failed.toString()).isOne();
+        assertThat(failed.err()).contains("no agent of shard1", "No live data was changed");
+    }
+
+    private static void assertWritableFor(Duration span) throws Exception {
+        for (long second = 0; second < span.toSeconds(); second++) {
+            CompletableFuture.runAsync(() -> List.of("left", "right").forEach(RestoreEndsIT::write))
+                    .get(A_WHILE.toSeconds(), TimeUnit.SECONDS);
+            Thread.sleep(Duration.ofSeconds(1));
+        }
+    }
+
+    private static void writeToBothShards() {
+        try (ClientSession session = cluster.client().startSession()) {
+            session.startTransaction();
+            List.of("left", "right")
+                    .forEach(db -> cluster.client()
+                            .getDatabase(db)
+                            .getCollection("notes")
+                            .insertOne(session, new Document()));
+            session.commitTransaction();
+        }
+    }
+
+    private static String names(String db) {
+        return cluster.client()
+                .getDatabase(db)
+                .listCollectionNames()
+                .into(new ArrayList<>())
+                .toString();
+    }
+
+    private static void write(String db) {
+        Menagerie.insert(cluster.client(), db, "notes", 1, _ -> "{}");
+    }
+}
