@@ -65,6 +65,7 @@ final class Chores implements AutoCloseable {
             every(SOMETIMES, "record which store is approved", () -> approval.beginWith(this::savedStore));
             every(SOMETIMES, "shorten the retention", this::shortenRetentionIfDue);
             every(SOMETIMES, "tidy up after a restore", restores::repair);
+            every(SOMETIMES.multipliedBy(4), "forget pauses of TTL expiry", restores::tidyExpiryPauses);
             every(RARELY, "free what restores kept", restores::unpinEnded);
             every(RARELY, "forget old router proofs", site.cluster()::forgetOldProofs);
             every(RARELY, "forget old results", site.control().operations()::forgetOldResults);

@@ -38,6 +38,7 @@ public final class Attention {
         checkCut();
         findings.addAll(new AgentFindings(status.groups()).findings());
         checkPastGaps();
+        checkExpiry();
         findings.addAll(status.checks().findings(status));
         findings.sort(Comparator.comparing(Finding::level));
     }
@@ -84,6 +85,14 @@ public final class Attention {
             findings.add(warning(
                     "The last " + last.kind().label() + " failed: " + last.reason(),
                     "See 'cutline events " + last.id() + "'."));
+        }
+    }
+
+    private void checkExpiry() {
+        if (!status.expiryPaused().isEmpty()) {
+            findings.add(warning(
+                    "TTL expiry is paused on " + some(status.expiryPaused()) + ", since a restore.",
+                    "Run 'cutline resume-ttl' when their documents may expire."));
         }
     }
 

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param at from the database's clock
  * @param settings null before {@code init}
  * @param lastResult of the operation that ended last
+ * @param expiryPaused the restored collections whose documents do not expire
  */
 public record Status(
         Instant at,
@@ -25,7 +26,8 @@ public record Status(
         @Nullable Running running,
         @Nullable DirtyMark dirty,
         @Nullable Result lastResult,
-        Checks checks) {
+        Checks checks,
+        List<String> expiryPaused) {
 
     /** Both lists are oldest first. They are empty, {@code encrypted} means nothing, and {@code error} says why, if the store could not be read or is {@code foreign}: another cluster's. */
     public record Stored(

@@ -1,5 +1,6 @@
 package cutline.monitor;
 
+import cutline.restore.target.TtlPauses;
 import com.google.common.base.Throwables;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
@@ -89,7 +90,8 @@ public record StatusReader(Cluster cluster, Function<StoreAddress, Archive> arch
                                         .toList(),
                                 leases.stream().map(Row::value).toList(),
                                 settings.orElseThrow().value()))
-                        .orElse(Checks.NONE));
+                        .orElse(Checks.NONE),
+ new TtlPauses(control).names());
     }
 
     private Reading readStore(StoreAddress address) {

@@ -98,7 +98,7 @@ public final class BigCluster {
                 running,
                 dirty,
                 lastResult,
-                Checks.NONE);
+                Checks.NONE, List.of());
     }
 
     private BigCluster backingUp(ClusterTime cut) {

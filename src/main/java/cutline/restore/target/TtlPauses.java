@@ -1,5 +1,8 @@
 package cutline.restore.target;
 
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
+import cutline.control.Operation;
 import cutline.base.ClusterTime;
 import cutline.control.Control;
 import cutline.control.Row;
@@ -18,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * ended is remembered too, for a restore to such a time.
  */
 public final class TtlPauses {
+    private final Control control;
     private final Rows<Pause> running;
     private final Rows<Ended> ended;
 
@@ -51,6 +55,7 @@ public final class TtlPauses {
     public record Ended(Pause pause, ClusterTime at) {}
 
     public TtlPauses(Control control) {
+        this.control = control;
         this.running = new Rows<>(control.table(), "restore/paused-ttl/", Pause.class);
         this.ended = new Rows<>(control.table(), "restore/ended-ttl-pause/", Ended.class);
     }
@@ -64,6 +69,18 @@ public final class TtlPauses {
         Set<String> over = ended.list().stream().map(row -> key(row, ended)).collect(Collectors.toSet());
         rows.stream().filter(row -> over.contains(key(row, running))).forEach(running.table()::delete);
         return rows.stream().filter(row -> !over.contains(key(row, running))).toList();
+    }
+
+    /** The collections, as they were called when their pause began. A running restore is about to end its own. */
+    public List<String> names() {
+        String restoring = control.operations().running().map(Operation::id).orElse("");
+        return running().stream()
+                .map(Row::value)
+                .filter(pause -> !restoring.equals(pause.operation()))
+                .map(pause -> String.valueOf(pause.name() == null ? pause.collection() : pause.name().visible()))
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     /** Those that were running at {@code time}. */
@@ -95,9 +112,10 @@ public final class TtlPauses {
         running.deleteIf(key(row, running), _ -> true);
     }
 
-    /** {@code floor} is the earliest time that can still be restored. */
-    public void forgetBefore(ClusterTime floor) {
-        ended.deleteAll(row -> row.value().at().isBefore(floor));
+    /** {@code floor} gives the earliest time that can still be restored. It is not asked until a pause is a day old. */
+    public void forgetBefore(Supplier<ClusterTime> floor) {
+        Supplier<ClusterTime> once = Suppliers.memoize(floor::get);
+        ended.deleteAll(row -> row.age().toDays() > 0 && row.value().at().isBefore(once.get()));
     }
 
     private static String key(Row<?> row, Rows<?> among) {
