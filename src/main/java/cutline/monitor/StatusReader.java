@@ -1,6 +1,5 @@
 package cutline.monitor;
 
-import cutline.restore.target.TtlPauses;
 import com.google.common.base.Throwables;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
@@ -20,6 +19,7 @@ import cutline.control.Settings;
 import cutline.mongo.Cluster;
 import cutline.mongo.Seeds;
 import cutline.owner.Standing;
+import cutline.restore.target.TtlPauses;
 import cutline.store.StoreAddress;
 import cutline.store.Stores;
 import java.time.Duration;
@@ -91,7 +91,7 @@ public record StatusReader(Cluster cluster, Function<StoreAddress, Archive> arch
                                 leases.stream().map(Row::value).toList(),
                                 settings.orElseThrow().value()))
                         .orElse(Checks.NONE),
- new TtlPauses(control).names());
+                new TtlPauses(control).names());
     }
 
     private Reading readStore(StoreAddress address) {

@@ -98,7 +98,8 @@ public final class BigCluster {
                 running,
                 dirty,
                 lastResult,
-                Checks.NONE, List.of());
+                Checks.NONE,
+                List.of());
     }
 
     private BigCluster backingUp(ClusterTime cut) {

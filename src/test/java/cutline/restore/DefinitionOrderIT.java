@@ -46,7 +46,9 @@ class DefinitionOrderIT {
     @Test
     void aTimeSeriesIndexesAreHiddenAndShownInPlace() {
         run("plant", "{create: 'readings', timeseries: {timeField: 'at'}}");
-        run("plant", "{createIndexes: 'readings', indexes: [{key: {a: 1}, name: 'a'}, {key: {b: 1}, name: 'b', hidden: true}]}");
+        run(
+                "plant",
+                "{createIndexes: 'readings', indexes: [{key: {a: 1}, name: 'a'}, {key: {b: 1}, name: 'b', hidden: true}]}");
         Snapshot good = cluster.remember();
         run("plant", "{collMod: 'readings', index: {name: 'a', hidden: true}}");
         run("plant", "{collMod: 'readings', index: {name: 'b', hidden: false}}");
@@ -96,8 +98,10 @@ class DefinitionOrderIT {
 
     private static List<BsonDocument> scripts() {
         return List.of("js_empty", "js_capped").stream()
-                .flatMap(db -> List.of("{listCollections: 1}", "{listIndexes: 'system.js'}", "{find: 'system.js'}").stream()
-                        .flatMap(command -> run(db, command).getDocument("cursor").getArray("firstBatch").stream()))
+                .flatMap(db ->
+                        List.of("{listCollections: 1}", "{listIndexes: 'system.js'}", "{find: 'system.js'}").stream()
+                                .flatMap(command ->
+                                        run(db, command).getDocument("cursor").getArray("firstBatch").stream()))
                 .map(row -> row.asDocument().append("info", new BsonDocument()))
                 .toList();
     }

@@ -128,7 +128,9 @@ class ExpiryIT {
         failPoint("alwaysOn");
         Thread build = Thread.startVirtualThread(
                 () -> run("busy", "{createIndexes: 'sessions', indexes: [{key: {own: 1}, name: 'own'}]}"));
-        Await.until("the build", () -> run("busy", "{listIndexes: 'sessions'}").toJson().contains("own"));
+        Await.until(
+                "the build",
+                () -> run("busy", "{listIndexes: 'sessions'}").toJson().contains("own"));
 
         Cli.Running resume = cli.start("resume-ttl", "--only", "busy");
         for (int pass = 0; pass < 4; pass++) {
@@ -156,12 +158,18 @@ class ExpiryIT {
         long old = now - Duration.ofDays(1).toMillis();
         server.admin(new Document("setParameter", 1).append("ttlMonitorEnabled", false));
         for (String name : new String[] {"sessions", "guests"}) {
-            Menagerie.insert(cluster.client(), db, name, 10, i -> "{_id: %d, guest: %b, at: {$date: %d}}"
-                    .formatted(i, i % 2 == 0, i < 6 ? old : now));
+            Menagerie.insert(
+                    cluster.client(),
+                    db,
+                    name,
+                    10,
+                    i -> "{_id: %d, guest: %b, at: {$date: %d}}".formatted(i, i % 2 == 0, i < 6 ? old : now));
         }
         run(db, "{createIndexes: 'sessions', indexes: [{key: {at: 1}, name: 'at', expireAfterSeconds: 3600}]}");
-        run(db, "{createIndexes: 'guests', indexes: [{key: {at: 1}, name: 'at', expireAfterSeconds: 3600,"
-                + " partialFilterExpression: {guest: true}}]}");
+        run(
+                db,
+                "{createIndexes: 'guests', indexes: [{key: {at: 1}, name: 'at', expireAfterSeconds: 3600,"
+                        + " partialFilterExpression: {guest: true}}]}");
         Snapshot good = cluster.remember();
         server.admin(new Document("setParameter", 1).append("ttlMonitorEnabled", true));
         Await.until("the due documents to expire", () -> count(db, "sessions") == 4);

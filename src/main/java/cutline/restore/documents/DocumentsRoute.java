@@ -29,7 +29,6 @@ import cutline.restore.target.Indexes;
 import cutline.restore.target.InsertOptions;
 import cutline.restore.target.MongoTarget;
 import cutline.restore.target.Rejected;
-import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import org.bson.BsonDocument;
@@ -73,10 +72,7 @@ public final class DocumentsRoute implements Route {
         DueDocuments due = new DueDocuments(
                 router,
                 Catalog.options(router, collection.name(), uuid).orElseGet(BsonDocument::new),
-                new Indexes(router, collection.name(), uuid).list(),
-                Instant.ofEpochMilli(router.run(Server.ADMIN, Server.command("hello"))
-                        .getDateTime("localTime")
-                        .getValue()));
+                new Indexes(router, collection.name(), uuid).list());
         if (!due.canBeAny()) {
             return;
         }

@@ -14,13 +14,12 @@ import cutline.restore.target.Expiry;
 import cutline.restore.target.Hosts;
 import cutline.run.Cursor;
 import cutline.run.KeyRange;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
 /** Says for a plan how many of the restored documents are already past their TTL. Large collections are sampled. */
-public final class ExpiryForecast {
+final class ExpiryForecast {
     private static final long BYTES_IN_ALL = 64 << 20;
     private static final long MOST_BYTES_OF_ONE = 8 << 20;
 
@@ -32,11 +31,11 @@ public final class ExpiryForecast {
     private ExpiryForecast() {}
 
     /** Under one heading, each collection that has a TTL rule. */
-    public static Map<String, List<String>> of(Hosts hosts, Request request, Blueprint blueprint, Instant now) {
+    static Map<String, List<String>> of(Hosts hosts, Request request, Blueprint blueprint) {
         List<Planned> expiring = blueprint.collections().stream()
                 .filter(collection -> !Expiry.rulesOf(collection.source()).isEmpty())
                 .toList();
-        if (expiring.isEmpty() || request.method() == Request.Method.DOCUMENTS) {
+        if (expiring.isEmpty()) {
             return Map.of();
         }
         long budget = Math.min(MOST_BYTES_OF_ONE, BYTES_IN_ALL / expiring.size());
@@ -46,7 +45,7 @@ public final class ExpiryForecast {
                         : "TTL expiry resumes after the restore",
                 Parallel.map(AT_ONCE, expiring, collection -> {
                     CollectionAt source = collection.source();
-                    DueDocuments due = new DueDocuments(hosts.router(), source.options(), source.indexes(), now);
+                    DueDocuments due = new DueDocuments(hosts.router(), source.options(), source.indexes());
                     return collection.name().visible() + " (" + describe(blueprint.past(), source, due, budget) + ")";
                 }));
     }

@@ -61,6 +61,7 @@ public final class SideEffects {
         if (request.method() != Request.Method.DOCUMENTS) {
             found.placement();
             found.scripts();
+            ExpiryForecast.of(hosts, request, blueprint).forEach(found::add);
         }
         if (request.users()) {
             found.accounts();

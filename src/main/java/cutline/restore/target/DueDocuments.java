@@ -24,9 +24,12 @@ public final class DueDocuments {
     /** Documents that match {@code filter} go if they have a date at {@code path} that is before {@code millis}. */
     private record Deadline(List<String> path, long millis, BsonDocument filter) {}
 
-    /** {@code server} only evaluates the filters of partial indexes. A time series is given as its buckets. */
-    public DueDocuments(Endpoint server, BsonDocument options, List<BsonDocument> indexes, Instant now) {
+    /** {@code server} only gives the time, and evaluates the filters of partial indexes. A time series is given as its buckets. */
+    public DueDocuments(Endpoint server, BsonDocument options, List<BsonDocument> indexes) {
         this.server = server;
+        Instant now = Instant.ofEpochMilli(server.run(Server.ADMIN, Server.command("hello"))
+                .getDateTime("localTime")
+                .getValue());
         String latest = options.isDocument("timeseries")
                 ? "control.max." + Fields.text(options.getDocument("timeseries"), "timeField")
                 : null;

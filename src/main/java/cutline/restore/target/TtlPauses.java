@@ -1,10 +1,9 @@
 package cutline.restore.target;
 
 import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
-import cutline.control.Operation;
 import cutline.base.ClusterTime;
 import cutline.control.Control;
+import cutline.control.Operation;
 import cutline.control.Row;
 import cutline.control.Rows;
 import cutline.restore.plan.Name;
@@ -12,6 +11,7 @@ import cutline.restore.target.Expiry.Rule;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -77,7 +77,8 @@ public final class TtlPauses {
         return running().stream()
                 .map(Row::value)
                 .filter(pause -> !restoring.equals(pause.operation()))
-                .map(pause -> String.valueOf(pause.name() == null ? pause.collection() : pause.name().visible()))
+                .map(pause -> String.valueOf(
+                        pause.name() == null ? pause.collection() : pause.name().visible()))
                 .distinct()
                 .sorted()
                 .toList();
