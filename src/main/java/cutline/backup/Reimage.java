@@ -5,7 +5,6 @@ import cutline.archive.Epoch;
 import cutline.archive.Group;
 import cutline.archive.GroupView;
 import cutline.archive.LedgerState;
-import cutline.archive.Outcome;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.control.Control;
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * was deleted or its {@linkplain cutline.archive.BadHistory history is bad}.
  */
 public final class Reimage {
-    /** One that failed or was cancelled is not started again at once. */
+    /** One that failed, was cancelled or copied nothing is not started again at once. */
     private static final Duration RETRY_AFTER = Duration.ofMinutes(5);
 
     private final Group group;
@@ -69,7 +68,9 @@ public final class Reimage {
 
     private boolean mayStart(LedgerState ledger) {
         return last == null
-                || ledger.backup(last.backup()).filter(Outcome::isDone).isPresent()
+                || ledger.backup(last.backup()).stream()
+                        .flatMap(backup -> backup.bases().stream())
+                        .anyMatch(base -> base.group().equals(group.id()))
                 || clock.since(last.at()).compareTo(RETRY_AFTER) > 0;
     }
 }

@@ -8,7 +8,6 @@ import cutline.base.Units;
 import cutline.cli.input.Times;
 import cutline.cli.output.Json;
 import cutline.cli.output.Output;
-import cutline.mongo.Cluster;
 import cutline.retention.Deletion;
 import cutline.retention.Removal;
 import cutline.store.ObjectStore;
@@ -61,7 +60,7 @@ final class DeleteCommand implements Runnable {
                 Consent.require(output, text("Would delete", planned));
             }
             LedgerState after = deletion.apply();
-            post("deleted backup " + deletion.id());
+            store.post("delete", "deleted backup " + deletion.id());
             Effect done = effect(archive, before, after, Removal.ofBackup(archive, deletion.id()));
             output.result(json(done), text("Deleted", done));
         }
@@ -89,14 +88,5 @@ final class DeleteCommand implements Runnable {
         return verb + " backup " + id.strip() + ", freeing " + Units.bytes(effect.bytesFreed())
                 + ".\nGiven up with it: " + Times.wholeSeconds(effect.lost()) + "\nStill restorable: "
                 + Times.wholeSeconds(effect.kept());
-    }
-
-    /** With {@code --from} there is no cluster to tell. */
-    private void post(String event) {
-        if (store.from().isEmpty()) {
-            try (Cluster cluster = store.cluster().connect()) {
-                cluster.control().bulletin().post("delete", User.name(), event);
-            }
-        }
     }
 }

@@ -38,7 +38,7 @@ final class ListCommand implements Runnable {
             List<Span> spans = view.window().spans();
             output.result(
                     json(view.ledger(), spans).append("withdrawn", new BsonArray(json(view.withdrawn()))),
-                    backups(view.ledger()) + "\n" + restorable(spans) + withdrawn(view.withdrawn()));
+                    backups(view.ledger(), view.withdrawn()) + "\n" + restorable(spans) + withdrawn(view.withdrawn()));
         }
     }
 
@@ -56,7 +56,7 @@ final class ListCommand implements Runnable {
         return Json.object("backups", Stream.concat(ended, running).toList(), "restorable", StatusJson.spans(spans));
     }
 
-    private static String backups(LedgerState ledger) {
+    private static String backups(LedgerState ledger, List<Withdrawal> withdrawn) {
         if (ledger.backups().isEmpty() && ledger.undecided().isEmpty()) {
             return "This store has no backups. If you expected some, check the prefix in its address.\n";
         }
@@ -68,7 +68,7 @@ final class ListCommand implements Runnable {
             } else {
                 table.row(
                         backup.id(),
-                        "done",
+                        withdrawn.stream().anyMatch(each -> each.contains(time)) ? "withdrawn" : "done",
                         time.instant(),
                         Units.bytes(backup.bytesStored()),
                         backup.full() ? "full" : "");

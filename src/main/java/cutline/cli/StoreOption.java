@@ -75,6 +75,15 @@ public final class StoreOption {
         return store;
     }
 
+    /** Adds to the cluster's events. With {@code --from} there is no cluster to tell. */
+    void post(String job, String event) {
+        if (from().isEmpty()) {
+            try (Cluster connected = cluster.connect()) {
+                connected.control().bulletin().post(job, User.name(), event);
+            }
+        }
+    }
+
     public ObjectStore open() {
         return Stores.open(address());
     }

@@ -92,6 +92,7 @@ final class WithdrawCommand implements Runnable {
     }
 
     private void report(ArchiveView view, String done) {
+        store.post("withdraw", done);
         List<Span> spans = view.window().spans();
         output.result(
                 Json.object("withdrawn", ListCommand.json(view.withdrawn()), "restorable", StatusJson.spans(spans)),

@@ -37,7 +37,9 @@ public record Deletion(Archive archive, String id) {
         requireNothingRunning(ledger);
         // A base that this backup made unneeded may be about to go, so nothing may fall back on it.
         Set<Base> unneeded = Expiry.unneededBases(view, ledger.floor());
-        requireNoDependents(view.window(), windowWithout(view.window(), backup.bases(), unneeded), rest);
+        // Its image may be what ends a withdrawal.
+        Window after = new ArchiveView(archive, rest).window();
+        requireNoDependents(view.window(), windowWithout(after, backup.bases(), unneeded), rest);
         return Expiry.withoutBases(rest, unneeded);
     }
 

@@ -8,6 +8,7 @@ import cutline.archive.Layers;
 import cutline.archive.LedgerState;
 import cutline.archive.Outcome;
 import cutline.archive.Pin;
+import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
 import cutline.base.Fenced;
 import cutline.chain.Chain;
@@ -91,9 +92,11 @@ public record Expiry(Archive archive, Duration retain) {
     }
 
     private ClusterTime highestFloor(ArchiveView view) {
+        List<Withdrawal> withdrawn = view.withdrawn();
         Optional<ClusterTime> lastGood = view.ledger().backups().stream()
                 .map(Outcome::time)
                 .filter(Objects::nonNull)
+                .filter(time -> withdrawn.stream().noneMatch(each -> each.contains(time)))
                 .max(Comparator.naturalOrder());
         Optional<GroupView> leader =
                 view.groups().stream().filter(group -> group.group().leads()).findAny();

@@ -137,9 +137,10 @@ public final class SelfCheck {
                         save(now, UnaryOperator.identity()).comparedAt())
                 .orElse(ClusterTime.MIN)
                 .max(ClusterTime.of(now.seconds() - OLDEST_RECENT_WRITE.toSeconds(), 0));
-        List<Withdrawal> known = archive.withdrawals()
-                .awaitingImage(moment.view(), archive.contents().floor());
+        ClusterTime floor = archive.ledger().read().floor();
+        List<Withdrawal> known = archive.withdrawals().awaitingImage(moment.view(), floor);
         new ClusterCheck(site, moment, known).run(after, this::announce);
+        Renames.follow(moment, floor);
         save(now, saved -> saved.compared(now));
     }
 

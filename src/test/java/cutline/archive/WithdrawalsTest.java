@@ -7,7 +7,10 @@ import cutline.base.ClusterTime;
 import cutline.base.Refused;
 import cutline.compaction.Compactor;
 import cutline.compaction.ModelGroup;
+import cutline.retention.Deletion;
+import cutline.retention.Expiry;
 import cutline.store.MemoryStore;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -98,6 +101,26 @@ class WithdrawalsTest {
             compactor.settle();
         }
         assertThat(archive.view().groups().getFirst().layers().bases()).isEmpty();
+    }
+
+    @Test
+    void theImageThatEndsAWithdrawalIsNeededByLaterBackups() {
+        reportWrong(20, 100);
+        group.advance(10, 1);
+        group.done("second", group.copy("second", 1));
+        group.advance(10, 1);
+        group.done("hourly");
+
+        assertThatThrownBy(() -> new Deletion(archive, "second").apply()).hasMessageContaining("hourly depends on");
+    }
+
+    @Test
+    void theFloorStopsAtTheLastBackupThatIsNotWithdrawn() {
+        group.done("hourly");
+        reportWrong(20, 100);
+        group.advance(86_400, 1);
+
+        assertThat(new Expiry(archive, Duration.ofHours(1)).apply().floor()).isEqualTo(at(1));
     }
 
     private void withdraw(int after, int through, String only) {

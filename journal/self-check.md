@@ -1,0 +1,54 @@
+# Checking the store against the cluster
+
+Backups were done and `status` was green with every object of an image deleted, and with a fold that lost `_id`s. Nothing folded the
+log until a restore needed it, and `verify` ran only by hand and told nobody. A check of the store alone passes a wrong fold, so the
+agents have to ask the cluster. The hard part is the false alarm, which costs history and a copy of a shard.
+
+## Where to compare
+
+| Option | Verdict |
+|---|---|
+| Through a router, as `verify` does | A router routes an old snapshot by today's metadata, and shows DDL half done. `verify` needs three tries and a look at the routing tables, and still skips collections. One router is also no second opinion |
+| `dbHash` on a member | Reads whole collections, and needs our fold of all of them too |
+| **One group's fold against its own members, by UUID, at the end of its log** | Chosen. Orphans are on both sides, and a UUID survives renames, so migrations, DDL, expiry and restores need no rule at all |
+
+It does not check who owned a document, except that the config group's tables are compared as documents.
+
+## What to compare
+
+Recent writes come from the member's oplog, not from our slices. A slice has only sort keys, which do not give back the `_id` of a delete or
+a diff, and a write that the decoder dropped would never be picked. The first design took the first few thousand entries of each round.
+A burst of inserts then hides the one odd update, so updates get a search of their own, and each collection's forms take turns.
+
+A range only names suspects. Its bounds rely on the store and the server ordering ids alike, which a collation or MaxKey breaks, so a lookup
+by id has the last word. Documents come only from a cursor's first batch: a `getMore` reads past a prepared transaction. `verify` cannot
+do that through a router, so after a difference it first scans the range with a filter that matches nothing, which does wait.
+
+The cost of one id runs from nothing in a small store to a request for each of 170 layers, so no fixed count suits both. A round works
+until a deadline, starting with 16 ids, and rests 50 times as long.
+
+## When to believe it
+
+| Rule | The false alarm that it prevents |
+|---|---|
+| No answering member agrees with the store, and two answer | Members really differ: during a rolling index build, and on a document that repeats a field. "A second member confirms" alone would copy the group every hour |
+| It is still there at a later time | A snapshot taken inside one command |
+| That later time was logged after the first reading | Older disks: every member then differs from a log that is right about another timeline |
+| Only `Unfoldable` counts as "cannot fold" | A full temporary disk or a wrong key is a `Failure` too |
+| Damage fails in two searches, and is still named after the second | Compaction replaces objects under any reader |
+
+A catalog that differs only gets a new image. Its documents are not in doubt, and a restore that lacks one index is better than none.
+
+## Since when
+
+Withdrawing everything since the last full copy is safe, and costs up to a week for one bad write. Withdrawing from the moment of discovery
+leaves wrong times on offer. A document is in doubt from its last whole version on, and a bisection over the member's snapshots narrows that to
+the write. Ten more ranges of the collection are compared first, so that older victims move the start back.
+
+## Where it runs
+
+In the compactor's turn, with its progress in that lease. A lease of its own would be deleted by an agent of 0.1.0, which takes any
+unknown job for an ended operation. The lease is on every agent's board, so the metrics need no further request.
+
+A backup lists what it depends on a thousand slots to a request. One listing of the group's folder, as the sweep makes, holds every key in memory.
+
