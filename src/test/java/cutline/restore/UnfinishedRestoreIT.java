@@ -187,8 +187,9 @@ class UnfinishedRestoreIT {
     }
 
     private static boolean isRunning(MongoClient member, String operation) {
-        String list = "{aggregate: 1, pipeline: [{$currentOp: {idleSessions: true}}, {$match: %s}], cursor: {}}"
-                .formatted(operation);
+        String list =
+                "{aggregate: 1, pipeline: [{$currentOp: {allUsers: true, idleSessions: true}}, {$match: %s}], cursor: {}}"
+                        .formatted(operation);
         return !Menagerie.run(member, "admin", list)
                 .getDocument("cursor")
                 .getArray("firstBatch")
