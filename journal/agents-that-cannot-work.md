@@ -26,7 +26,9 @@ is 6 minutes, not 9 s, because they queue for the heap and list whole folders.
 
 The agent uses each thing, and does not inspect it. The store's trial is one small write and delete a minute; for 147 agents
 that is 6 million writes a month beside the log's 185 million. Running jobs are not stopped by a failed trial, as they
-meet the fault by themselves. A side effect is that a store outage costs each agent one attempt, so it does not use up a backup's five.
+meet the fault by themselves. We guessed that a store outage would
+then cost each agent one attempt, and not use up a backup's five. `StoreOutageIT` showed otherwise, so a backup that has met an
+outage is given 30 minutes. The watch for lost groups tries the store before it blames a group's agents, for the same reason.
 
 Unpacking zstd into the state folder would only have moved the `noexec` problem, and commands have no such folder. The build
 now unpacks the library beside the jar.

@@ -80,8 +80,16 @@ final class Lookout {
     }
 
     private Optional<String> trouble(Server primary, Predicate<Group> group) {
-        return missingPrimary(primary)
-                .or(() -> LiveAgents.of(site.control()).in(group).whyNoneWorks());
+        return missingPrimary(primary).or(() -> idleAgents(group));
+    }
+
+    /** No agent can work while the store is down, which is no fault of the group. The trial write then throws. */
+    private Optional<String> idleAgents(Predicate<Group> group) {
+        Optional<String> why = LiveAgents.of(site.control()).in(group).whyNoneWorks();
+        if (why.isPresent()) {
+            reader.board().store().map(site::archive).ifPresent(Readiness::write);
+        }
+        return why;
     }
 
     /** An arbiter's vote keeps a primary that can commit nothing. */

@@ -130,7 +130,7 @@ final class Readiness {
         }
     }
 
-    private static void write(Archive archive) {
+    static void write(Archive archive) {
         archive.ledger().read().requireWritable();
         archive.store().putIfAbsent(TRIAL_KEY, new byte[1]);
         archive.store().delete(TRIAL_KEY);

@@ -14,12 +14,14 @@ import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Records;
 import cutline.control.Control;
+import cutline.control.FailedAttempts;
 import cutline.control.Operation;
 import cutline.image.ImageRequest;
 import cutline.job.Hold;
 import cutline.job.Job;
 import cutline.job.Patience;
 import cutline.selfcheck.DamageSearch;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -44,6 +46,12 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
         hold.renew();
         String reason = source.group().name() + ": " + failure.getMessage();
         new Ending(control, archive).end(Outcome.failed(operation.id(), reason, clock.now()));
+    }
+
+    /** A backup blocks no client, and may have hours of copying to lose. */
+    @Override
+    public Duration patienceWith(FailedAttempts attempts) {
+        return attempts.metStoreOutage() ? Duration.ofMinutes(30) : Job.super.patienceWith(attempts);
     }
 
     private void lead(Hold hold) {

@@ -11,18 +11,17 @@ import java.time.Instant;
  * @param since when the first of them ended, on the database's clock
  * @param cause of the last
  * @param bytesDone the furthest that any of them got, so that work which is only redone is no progress
+ * @param metStoreOutage whether any of them found the store unavailable
  */
-public record FailedAttempts(int count, Instant since, String cause, long bytesDone) {
-    public static final FailedAttempts NONE = new FailedAttempts(0, Instant.EPOCH, "", 0);
-    /** An operation is given up after this many attempts, if they have also taken {@link #PATIENCE}. */
+public record FailedAttempts(int count, Instant since, String cause, long bytesDone, boolean metStoreOutage) {
+    public static final FailedAttempts NONE = new FailedAttempts(0, Instant.EPOCH, "", 0, false);
+    /** An operation is given up after this many attempts, if they have also taken as long as its job allows. */
     public static final int MOST = 5;
-
-    public static final Duration PATIENCE = Duration.ofMinutes(2);
 
     private static final int LONGEST_CAUSE = 1_000;
 
-    public boolean areTooMany(Instant now) {
-        return count >= MOST && !now.isBefore(since.plus(PATIENCE));
+    public boolean areTooMany(Instant now, Duration patience) {
+        return count >= MOST && !now.isBefore(since.plus(patience));
     }
 
     public String describe() {
@@ -34,12 +33,17 @@ public record FailedAttempts(int count, Instant since, String cause, long bytesD
                 count + 1,
                 count == 0 ? now : since,
                 Ascii.truncate(newCause, LONGEST_CAUSE, "..."),
-                Math.max(bytesDone, done));
+                Math.max(bytesDone, done),
+                metStoreOutage);
+    }
+
+    FailedAttempts inStoreOutage() {
+        return new FailedAttempts(count, since, cause, bytesDone, true);
     }
 
     FailedAttempts after(Progress progress) {
         return count > 0 && progress.bytesDone() > bytesDone
-                ? new FailedAttempts(0, Instant.EPOCH, "", progress.bytesDone())
+                ? new FailedAttempts(0, Instant.EPOCH, "", progress.bytesDone(), false)
                 : this;
     }
 }

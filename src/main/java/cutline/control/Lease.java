@@ -93,6 +93,11 @@ public record Lease(
         return withFailed(failedAttempts().plus(cause, now, progress.bytesDone()));
     }
 
+    /** Notes why the last attempt failed. */
+    public Lease inStoreOutage() {
+        return withFailed(failedAttempts().inStoreOutage());
+    }
+
     /** Forgets the failed attempts. */
     public Lease advanced() {
         return withFailed(null);

@@ -6,6 +6,7 @@ import cutline.chain.Chain;
 import cutline.control.FailedAttempts;
 import cutline.control.Holder;
 import cutline.control.Lease;
+import cutline.store.StoreUnavailable;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,7 +25,11 @@ public record Turn(Job job, Hold hold) {
             giveUp(String.valueOf(fenced.getMessage()), lease -> atLeast(lease, fenced.token()));
         } catch (RuntimeException | Error e) {
             String cause = Faults.describe(e);
-            if (giveUp(cause, lease -> lease.failedWith(cause, hold.databaseTime())) && !Faults.isExpected(e)) {
+            UnaryOperator<Lease> count = lease -> {
+                Lease counted = lease.failedWith(cause, hold.databaseTime());
+                return e instanceof StoreUnavailable ? counted.inStoreOutage() : counted;
+            };
+            if (giveUp(cause, count) && !Faults.isExpected(e)) {
                 LOG.error("{} met an unexpected error", hold.lease().job(), e);
             }
         }
@@ -48,7 +53,7 @@ public record Turn(Job job, Hold hold) {
     private void runOrFail() {
         try {
             FailedAttempts earlier = hold.lease().failedAttempts();
-            if (!hold.lease().isStanding() && earlier.areTooMany(hold.databaseTime())) {
+            if (!hold.lease().isStanding() && earlier.areTooMany(hold.databaseTime(), job.patienceWith(earlier))) {
                 throw new NoProgress(earlier.describe());
             }
             job.run(hold);

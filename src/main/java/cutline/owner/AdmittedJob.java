@@ -6,11 +6,13 @@ import cutline.archive.LogPosition;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Refused;
+import cutline.control.FailedAttempts;
 import cutline.control.Operation;
 import cutline.job.Hold;
 import cutline.job.Job;
 import cutline.owner.OwnerCheck.Verdict;
 import cutline.store.StoreUnavailable;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
@@ -48,6 +50,11 @@ public record AdmittedJob(
         }
         hold.progressed();
         job.run(hold);
+    }
+
+    @Override
+    public Duration patienceWith(FailedAttempts attempts) {
+        return job.patienceWith(attempts);
     }
 
     @Override
