@@ -8,7 +8,6 @@ import cutline.base.Failure;
 import cutline.past.GroupAt;
 import cutline.run.Key;
 import cutline.run.KeyRange;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -58,8 +57,7 @@ record ExactlyOneTime(World world) {
             new GroupAt(world.store, view.group(source.group.id()).orElseThrow().sourcesAt(time))
                     .documents(KeyRange.of(FakeGroup.COLLECTION))
                     .toList()
-                    .forEach(document ->
-                            folded.put(document.key(), new String(document.bytes(), StandardCharsets.UTF_8)));
+                    .forEach(document -> folded.put(document.key(), FakeGroup.jsonOf(document.bytes())));
         } catch (Failure unreadable) {
             Violation.unless(false, this, "%s at %s: %s", source.group.name(), time, unreadable.getMessage());
         }

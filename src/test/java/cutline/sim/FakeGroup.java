@@ -4,10 +4,12 @@ import com.mongodb.MongoException;
 import cutline.archive.Group;
 import cutline.archive.LogPosition;
 import cutline.base.ClusterTime;
+import cutline.bson.Fields;
+import cutline.bson.RawDocument;
+import cutline.bson.SortKey;
 import cutline.owner.Lineage;
 import cutline.run.Key;
 import cutline.run.Version;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +17,9 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
+import org.bson.BsonDocument;
+import org.bson.BsonInt32;
+import org.bson.RawBsonDocument;
 
 /** A replica set: a list of writes on its own clock, and a majority point that can lag or stop. */
 final class FakeGroup {
@@ -56,19 +61,32 @@ final class FakeGroup {
     }
 
     static Key key(int document) {
-        return Key.of(COLLECTION, new byte[] {(byte) document});
+        return Key.of(COLLECTION, SortKey.of(new BsonInt32(document)));
+    }
+
+    /** {@code json} is a value of {@link #stateAt}. */
+    static byte[] bytesOf(String json) {
+        return RawDocument.of(BsonDocument.parse(json)).copy();
+    }
+
+    static String jsonOf(byte[] document) {
+        return new RawBsonDocument(document).toJson();
     }
 
     void writeSomething() {
         if (!isDown()) {
             ClusterTime time = tick(ClusterTime.MIN);
             boolean delete = world.random.nextInt(5) == 0;
+            int document = world.random.nextInt(DOCUMENTS);
             writes.add(new Version(
-                    key(world.random.nextInt(DOCUMENTS)),
+                    key(document),
                     time,
                     0,
                     delete ? Version.Kind.DELETE : Version.Kind.REPLACE,
-                    delete ? new byte[0] : (time + " on " + timeline).getBytes(StandardCharsets.UTF_8)));
+                    delete
+                            ? new byte[0]
+                            : RawDocument.of(Fields.of("_id", document, "at", time + " on " + timeline))
+                                    .copy()));
         }
     }
 
@@ -106,7 +124,7 @@ final class FakeGroup {
             if (write.kind() == Version.Kind.DELETE) {
                 state.remove(write.key());
             } else {
-                state.put(write.key(), new String(write.body(), StandardCharsets.UTF_8));
+                state.put(write.key(), jsonOf(write.body()));
             }
         }
         return state;

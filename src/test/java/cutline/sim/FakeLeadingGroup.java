@@ -10,7 +10,8 @@ import java.util.List;
 record FakeLeadingGroup(World world) implements LeadingGroup {
     @Override
     public Identity identity() {
-        return new Identity(world.config().group.id(), List.of(world.site));
+        // As the holders of its log are named.
+        return new Identity(world.config().group.id(), List.of(world.site + "-config0#0", world.site + "-config1#0"));
     }
 
     @Override

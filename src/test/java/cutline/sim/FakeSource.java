@@ -17,7 +17,6 @@ import cutline.run.Key;
 import cutline.run.RunRef;
 import cutline.run.RunWriter;
 import cutline.run.Version;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -107,11 +106,7 @@ record FakeSource(World world, FakeGroup source, SimProcess process) implements 
                 .entrySet()
                 .stream()
                 .map(document -> new Version(
-                        document.getKey(),
-                        time,
-                        0,
-                        Version.Kind.IMAGE,
-                        document.getValue().getBytes(StandardCharsets.UTF_8)))
+                        document.getKey(), time, 0, Version.Kind.IMAGE, FakeGroup.bytesOf(document.getValue())))
                 .toList();
         List<RunRef> runs = images.isEmpty() ? List.of() : List.of(writer.put(RunWriter.write(images)));
         Chunk chunk = new Chunk(runs, time, List.of());

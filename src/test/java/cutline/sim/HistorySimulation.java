@@ -180,7 +180,14 @@ public final class HistorySimulation {
         Optional<String> running = Optional.empty();
         List<ClusterTime> acknowledged = List.of();
         while (true) {
-            Violation.unless(world.since(began).compareTo(LONGEST_RECOVERY) < 0, this, "no backup is done");
+            Violation.unless(
+                    world.since(began).compareTo(LONGEST_RECOVERY) < 0,
+                    this,
+                    "no backup is done: %s",
+                    world.control.operations().results().list().stream()
+                            .map(row -> row.value().reason())
+                            .distinct()
+                            .toList());
             Optional<Result> result = running.flatMap(world.control.operations()::result);
             if (result.filter(Result::done).isPresent()) {
                 new ExactlyOneTime(world)

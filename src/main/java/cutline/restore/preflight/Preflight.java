@@ -10,6 +10,7 @@ import cutline.restore.steps.Crew;
 import cutline.restore.target.Assignment;
 import cutline.restore.target.Catalog;
 import cutline.restore.target.Hosts;
+import cutline.restore.target.LostCollections;
 import java.time.Duration;
 import java.util.List;
 import org.bson.BsonDocument;
@@ -53,6 +54,7 @@ public final class Preflight {
     public void atStart(Crew crew) {
         check(crew, A_MOMENT);
         rehearsal.expiryTimes();
+        new LostCollections(hosts, blueprint.scope()).recreate();
     }
 
     /** For indexes that will be built on a live collection. */
