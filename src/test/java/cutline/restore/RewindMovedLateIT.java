@@ -31,7 +31,7 @@ final class RewindMovedLateIT {
     private static final String LOADED_ONE = "loaded 1 collection anew";
 
     private static Sandbox sandbox;
-    private static Node router;
+    private static Node config;
     private static Node donor;
     private static Rewinding shop;
 
@@ -41,7 +41,7 @@ final class RewindMovedLateIT {
     static void start() {
         sandbox =
                 Rewinding.backedUp(LAB.sandbox(ClusterSpec.sharded(2).members(1).testCommands()));
-        router = sandbox.cluster().routers().getFirst();
+        config = sandbox.cluster().config().primary();
         donor = sandbox.cluster().shard(0).primary();
         shop = Rewinding.in(sandbox, "shop");
     }
@@ -65,7 +65,7 @@ final class RewindMovedLateIT {
         Cli.Running rewind = whole ? startUntilItStopsMigrations() : startUntilItStopsMigrations("--only", "shop");
 
         moveHalf("french");
-        release(router, "failCommand");
+        release(config, "failCommand");
 
         assertThat(finish(rewind)).contains("Rewound 10 documents in place", LOADED_ONE);
         assertThat(shop.uuid("plain")).isEqualTo(plain);
@@ -83,7 +83,7 @@ final class RewindMovedLateIT {
         move.join();
 
         Trap filling = holdUp(donor, "insert");
-        release(router, "failCommand");
+        release(config, "failCommand");
         filling.awaitHit();
         Child leader = sandbox.agent(sandbox.cluster().config().primary());
         leader.kill();
@@ -130,7 +130,7 @@ final class RewindMovedLateIT {
         Cli.Running rewind = startUntilItStopsMigrations();
 
         shop.move("plain", 0, 50, 2, true);
-        release(router, "failCommand");
+        release(config, "failCommand");
 
         assertThat(finish(rewind)).contains(LOADED_ONE);
     }
@@ -144,7 +144,7 @@ final class RewindMovedLateIT {
     }
 
     private Cli.Running startUntilItStopsMigrations(String... options) {
-        Trap stopping = holdUp(router, "setAllowMigrations");
+        Trap stopping = holdUp(config, "applyOps");
         Cli.Running rewind = shop.start(good, options);
         stopping.awaitHit();
         return rewind;
