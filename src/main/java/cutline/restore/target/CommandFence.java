@@ -82,8 +82,12 @@ public final class CommandFence {
 
     /** Applies {@link Edit#command}s. One whose collection or index is gone does nothing. See {@link GlobalLock} for the cost. */
     void command(Endpoint group, List<BsonDocument> commands) {
+        command(group, commands, GlobalLock.USUAL_PATIENCE);
+    }
+
+    void command(Endpoint group, List<BsonDocument> commands, Duration patience) {
         for (List<BsonDocument> some : Lists.partition(commands, GlobalLock.COMMANDS_AT_ONCE)) {
-            withToken(group, some, command -> GlobalLock.apply(group, command));
+            withToken(group, some, command -> GlobalLock.apply(group, command, patience));
         }
     }
 

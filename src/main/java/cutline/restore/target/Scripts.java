@@ -1,5 +1,8 @@
 package cutline.restore.target;
 
+import cutline.past.InsertionOrder;
+import cutline.fold.Folded;
+import cutline.run.Cursor;
 import cutline.bson.RawDocument;
 import cutline.fold.Definitions;
 import cutline.mongo.Creatable;
@@ -78,7 +81,8 @@ record Scripts(Hosts hosts, Blueprint blueprint, Name name) {
         if (source == null) {
             return List.of();
         }
-        return blueprint.past().documents(source, source.parts().getFirst()).toList().stream()
+        Cursor<Folded> scripts = blueprint.past().documents(source, source.parts().getFirst());
+        return (source.keepsInsertionOrder() ? InsertionOrder.of(scripts) : scripts).toList().stream()
                 .map(script -> RawDocument.of(script.bytes()).decode())
                 .toList();
     }

@@ -1,5 +1,6 @@
 package cutline.restore.target;
 
+import java.time.Duration;
 import com.mongodb.MongoException;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Sets the expiry times of live collections, behind a fence, on every group that holds them. */
 public record TtlChanges(Hosts hosts, CommandFence fence) {
+    private static final Duration UNTIL_AN_AGENT_TRIES_AGAIN = Duration.ofSeconds(15);
+
     /** @param request names what asked for it; see {@link IndexBuilds#build} */
     record Change(Name name, UUID uuid, List<Rule> rules, String request) {}
 
@@ -87,7 +90,7 @@ public record TtlChanges(Hosts hosts, CommandFence fence) {
                 building.put(change, indexes);
             }
         }
-        fence.command(group, commands);
+        fence.command(group, commands, action == Action.RESUME ? UNTIL_AN_AGENT_TRIES_AGAIN : GlobalLock.USUAL_PATIENCE);
         building.forEach((change, indexes) -> {
             List<BsonDocument> specs = change.rules().stream()
                     .map(Rule::spec)

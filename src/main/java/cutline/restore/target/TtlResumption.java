@@ -1,5 +1,6 @@
 package cutline.restore.target;
 
+import cutline.mongo.ErrorCodes;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
@@ -49,7 +50,7 @@ public final class TtlResumption {
         names.values().removeIf(chosen.negate());
         rows.stream().filter(row -> names.containsKey(row.value().collection())).forEach(pauses::askToResume);
         if (Login.on(hosts.leading().server()).may("applyOps")) {
-            resumeDue();
+            Rejected.unless(this::resumeDue, ErrorCodes.TIME_LIMIT);
         }
         Duration start = clock.uptime();
         while (true) {
@@ -63,7 +64,7 @@ public final class TtlResumption {
             }
             if (clock.since(start).compareTo(AGENT_PATIENCE) > 0) {
                 throw new Failure("expiry has not resumed yet on " + Units.some(left) + ". The agents keep trying, and"
-                        + " wait for any index build there; see 'cutline status'");
+                        + " wait for index builds and long transactions; see 'cutline status'");
             }
             clock.sleep(POLL);
         }

@@ -1,5 +1,6 @@
 package cutline.restore.target;
 
+import com.mongodb.MongoOperationTimeoutException;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.MongoException;
 import com.mongodb.client.ClientSession;
@@ -27,12 +28,14 @@ final class Turnstile implements AutoCloseable {
     private static final int MOST_DATABASES = 64;
 
     private final Endpoint group;
+    private final Duration limit;
     private final ClientSession session;
     private final BsonDocument sessionId;
     private final CompletableFuture<Boolean> opened = new CompletableFuture<>();
     private volatile boolean locked;
 
-    private Turnstile(Endpoint group) {
+    private Turnstile(Endpoint group, Duration limit) {
+        this.limit = limit;
         this.group = group;
         this.session = group.server().client().startSession();
         this.sessionId = session.getServerSession().getIdentifier();
@@ -40,9 +43,9 @@ final class Turnstile implements AutoCloseable {
 
     /** Returns at once, as its own commands may be queued behind the write block. It opens by itself after {@code limit}. */
     static Turnstile lock(Endpoint group, Endpoint router, Duration limit) {
-        Turnstile turnstile = new Turnstile(group);
+        Turnstile turnstile = new Turnstile(group, limit);
         Thread holder = Thread.startVirtualThread(turnstile::hold);
-        Thread.startVirtualThread(() -> turnstile.release(holder, router, limit));
+        Thread.startVirtualThread(() -> turnstile.release(holder, router));
         return turnstile;
     }
 
@@ -74,7 +77,7 @@ final class Turnstile implements AutoCloseable {
     }
 
     /** By ending the session through a router: an {@code abortTransaction} would queue behind the write block. */
-    private void release(Thread holder, Endpoint router, Duration limit) {
+    private void release(Thread holder, Endpoint router) {
         opened.completeOnTimeout(true, limit.toMillis(), TimeUnit.MILLISECONDS).join();
         try (session) {
             router.server().run(Server.ADMIN, Fields.of("killSessions", List.of(sessionId)));
@@ -84,9 +87,12 @@ final class Turnstile implements AutoCloseable {
         }
     }
 
+    /** Without a limit it would go on waiting, and holding writers back, for as long as a client's transaction is open. */
     private void queue(String db) {
         try {
-            group.server().run(db, Fields.of("dbHash", 1, "collections", List.of(NO_COLLECTION)), Duration.ZERO);
+            group.server().run(db, Fields.of("dbHash", 1, "collections", List.of(NO_COLLECTION)), limit);
+        } catch (MongoOperationTimeoutException e) {
+            LOG.debug("the turnstile of {} has run out", db, e);
         } catch (MongoException e) {
             LOG.warn("could not hold back the transactions of {}: {}", db, e.getMessage());
         }
