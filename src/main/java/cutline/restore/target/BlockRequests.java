@@ -17,7 +17,12 @@ import org.bson.BsonTimestamp;
  * session of its own, the leading group notes when it first meets a session, and its oplog has every change of the block.
  */
 record BlockRequests(Hosts hosts) {
-    private static final String BLOCK = "config.user_writes_critical_sections";
+    private static final String BLOCK = "user_writes_critical_sections";
+
+    static boolean isBlocked(Endpoint group) {
+        return !group.find(Server.CONFIG, BLOCK, Fields.of("blockUserWrites", true))
+                .isEmpty();
+    }
 
     /** The primary forgets a session at an election, and within five minutes. The request then seems never to have come. */
     Optional<Delivery> delivery(UUID session) {
@@ -47,7 +52,8 @@ record BlockRequests(Hosts hosts) {
     private Optional<ClusterTime> lastChangeSince(BsonDateTime arrival) {
         // A cluster time is never behind its primary's clock, and only that field bounds the search.
         BsonTimestamp from = new BsonTimestamp((int) TimeUnit.MILLISECONDS.toSeconds(arrival.getValue()) - 1, 0);
-        BsonDocument filter = Fields.of("ts", Fields.of("$gte", from), "ns", BLOCK, "wall", Fields.of("$gte", arrival));
+        BsonDocument filter = Fields.of(
+                "ts", Fields.of("$gte", from), "ns", Server.CONFIG + "." + BLOCK, "wall", Fields.of("$gte", arrival));
         return hosts.leadingPrimary().find(OplogSince.LOCAL, OplogSince.OPLOG, filter).stream()
                 .map(OplogSince::timeOf)
                 .max(ClusterTime::compareTo);

@@ -1,8 +1,8 @@
 package cutline.restore.target;
 
-import com.mongodb.MongoOperationTimeoutException;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.MongoException;
+import com.mongodb.MongoOperationTimeoutException;
 import cutline.bson.Fields;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Server;
@@ -51,9 +51,10 @@ final class GlobalLock {
         if (Sessions.operations(group, OPEN).isEmpty()) {
             return true;
         }
-        BsonDocument old = Fields.of("transaction.timeOpenMicros", Fields.of("$gt", TimeUnit.MICROSECONDS.convert(limit)));
+        BsonDocument old =
+                Fields.of("transaction.timeOpenMicros", Fields.of("$gt", TimeUnit.MICROSECONDS.convert(limit)));
         if (!Sessions.operations(group, old).isEmpty()) {
-            if (!group.find(Server.CONFIG, "user_writes_critical_sections", Fields.of("blockUserWrites", true)).isEmpty()) {
+            if (BlockRequests.isBlocked(group)) {
                 Sessions.abortTransactions(group, old); // As setting the block does.
             }
             return false;

@@ -45,9 +45,7 @@ public record MongoTarget(Hosts hosts) implements Target {
 
     @Override
     public boolean writesBlocked() {
-        return !hosts.leading()
-                .find(Server.CONFIG, "user_writes_critical_sections", Fields.of("blockUserWrites", true))
-                .isEmpty();
+        return BlockRequests.isBlocked(hosts.leading());
     }
 
     @Override

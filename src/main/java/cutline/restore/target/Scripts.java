@@ -1,15 +1,15 @@
 package cutline.restore.target;
 
-import cutline.past.InsertionOrder;
-import cutline.fold.Folded;
-import cutline.run.Cursor;
 import cutline.bson.RawDocument;
 import cutline.fold.Definitions;
+import cutline.fold.Folded;
 import cutline.mongo.Creatable;
 import cutline.mongo.Release;
 import cutline.past.CollectionAt;
+import cutline.past.InsertionOrder;
 import cutline.restore.plan.Blueprint;
 import cutline.restore.plan.Name;
+import cutline.run.Cursor;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -81,10 +81,12 @@ record Scripts(Hosts hosts, Blueprint blueprint, Name name) {
         if (source == null) {
             return List.of();
         }
-        Cursor<Folded> scripts = blueprint.past().documents(source, source.parts().getFirst());
-        return (source.keepsInsertionOrder() ? InsertionOrder.of(scripts) : scripts).toList().stream()
-                .map(script -> RawDocument.of(script.bytes()).decode())
-                .toList();
+        Cursor<Folded> scripts =
+                blueprint.past().documents(source, source.parts().getFirst());
+        return (source.keepsInsertionOrder() ? InsertionOrder.of(scripts) : scripts)
+                .toList().stream()
+                        .map(script -> RawDocument.of(script.bytes()).decode())
+                        .toList();
     }
 
     private SmallTable table() {

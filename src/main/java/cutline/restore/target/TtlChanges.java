@@ -1,6 +1,5 @@
 package cutline.restore.target;
 
-import java.time.Duration;
 import com.mongodb.MongoException;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
@@ -8,6 +7,7 @@ import cutline.fold.CatalogEntry;
 import cutline.past.CollectionAt;
 import cutline.restore.plan.Name;
 import cutline.restore.target.Expiry.Rule;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -90,7 +90,8 @@ public record TtlChanges(Hosts hosts, CommandFence fence) {
                 building.put(change, indexes);
             }
         }
-        fence.command(group, commands, action == Action.RESUME ? UNTIL_AN_AGENT_TRIES_AGAIN : GlobalLock.USUAL_PATIENCE);
+        fence.command(
+                group, commands, action == Action.RESUME ? UNTIL_AN_AGENT_TRIES_AGAIN : GlobalLock.USUAL_PATIENCE);
         building.forEach((change, indexes) -> {
             List<BsonDocument> specs = change.rules().stream()
                     .map(Rule::spec)

@@ -1,6 +1,5 @@
 package cutline.restore.target;
 
-import cutline.mongo.ErrorCodes;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
@@ -11,6 +10,7 @@ import cutline.control.Control;
 import cutline.control.Result;
 import cutline.control.Row;
 import cutline.control.Rows;
+import cutline.mongo.ErrorCodes;
 import cutline.mongo.Login;
 import cutline.restore.plan.Name;
 import cutline.restore.steps.State;

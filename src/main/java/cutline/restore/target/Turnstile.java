@@ -1,8 +1,8 @@
 package cutline.restore.target;
 
-import com.mongodb.MongoOperationTimeoutException;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.MongoException;
+import com.mongodb.MongoOperationTimeoutException;
 import com.mongodb.client.ClientSession;
 import cutline.bson.Fields;
 import cutline.mongo.Server;

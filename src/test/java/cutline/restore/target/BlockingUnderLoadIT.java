@@ -14,6 +14,7 @@ import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Folders;
 import cutline.lab.sandbox.LocalCluster;
 import cutline.mongo.Cluster;
+import cutline.restore.plan.Name;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -21,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.bson.Document;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -71,6 +73,39 @@ class BlockingUnderLoadIT {
                 System.out.println("blocking on " + version + " took " + Duration.ofNanos(System.nanoTime() - start));
                 assertThat(target.writesBlocked()).isTrue();
                 target.blockWrites(false, UUID.randomUUID());
+            }
+        } finally {
+            running = false;
+        }
+    }
+
+    /** A fenced command needs the same lock as the block. */
+    @Test
+    void fencedCommandsComeThroughAsWell() {
+        LocalCluster servers = LAB.cluster(ClusterSpec.sharded(2).members(1));
+        servers.admin(Document.parse("{shardCollection: 'bank.c', key: {_id: 'hashed'}}"));
+        servers.client().getDatabase("bank").getCollection("c").createIndex(new Document("a", 1));
+        Cluster cluster = LAB.closing(Cluster.connect(new ConnectionString(servers.uri())));
+        Hosts hosts = new Hosts(cluster, cluster.connector().hosts(), () -> {});
+        Endpoint shard = hosts.dataGroups().getFirst();
+        Name name = new Name("bank", "c");
+        Indexes indexes = new Indexes(shard, name, Catalog.uuid(shard, name).orElseThrow());
+        for (int i = 0; i < CLIENTS; i++) {
+            Thread.startVirtualThread(() -> commitForEver(servers.client(), "bank"));
+        }
+        try {
+            for (int round = 0; round < ROUNDS * 2; round++) {
+                commits.set(0);
+                Await.until("transactions to commit", () -> commits.get() > COMMITS_BEFORE_A_BLOCK);
+                long start = System.nanoTime();
+                boolean hidden = round % 2 == 0;
+
+                indexes.hide(hosts.fence(), List.of("a_1"), hidden);
+
+                System.out.println("a fenced command took " + Duration.ofNanos(System.nanoTime() - start));
+                assertThat(indexes.list())
+                        .filteredOn(index -> index.containsKey("hidden"))
+                        .hasSize(hidden ? 1 : 0);
             }
         } finally {
             running = false;
