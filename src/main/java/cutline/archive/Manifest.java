@@ -1,5 +1,6 @@
 package cutline.archive;
 
+import cutline.run.LongKeys;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
@@ -35,7 +36,12 @@ public final class Manifest {
     private final Head head;
 
     /** {@code offset} counts from the end of the table. */
-    public record Page(Key firstKey, Key lastKey, long offset, int length) {}
+    public record Page(Key firstKey, Key lastKey, long offset, int length) {
+        public Page {
+            firstKey = firstKey.floor();
+            lastKey = lastKey.ceiling();
+        }
+    }
 
     /** @param idsAsStored absent from what release 0.1.0 wrote */
     public record Table(List<Page> pages, @Nullable Boolean idsAsStored) {}
@@ -87,11 +93,11 @@ public final class Manifest {
     public List<RunRef> listedOn(Page page) {
         long offset = head.firstPageOffset() + page.offset();
         try {
-            return RUNS.decode(key, bytesAt(head.bytes(), offset, page.length()))
+            return decode(RUNS, head.bytes(), offset, page.length())
                     .runs();
         } catch (Damaged | MissingObject | Refused doubtful) {
             // The page may have come with the head, whose own checksum does not cover it.
-            return store.reread(() -> RUNS.decode(key, bytesAt(new byte[0], offset, page.length())))
+            return store.reread(() -> decode(RUNS, new byte[0], offset, page.length()))
                     .runs();
         }
     }
@@ -109,7 +115,11 @@ public final class Manifest {
         byte[] start = store.getRange(key, 0, HEAD_BYTES);
         int tableBytes = Ints.fromByteArray(bytesAt(start, 0, Integer.BYTES));
         return new Head(
-                start, Integer.BYTES + tableBytes, TABLE.decode(key, bytesAt(start, Integer.BYTES, tableBytes)));
+                start, Integer.BYTES + tableBytes, decode(TABLE, start, Integer.BYTES, tableBytes));
+    }
+
+    private <T> T decode(StoredForm<T> form, byte[] start, long offset, int length) {
+        return LongKeys.oneAtATime(length, () -> form.decode(key, bytesAt(start, offset, length)));
     }
 
     private byte[] bytesAt(byte[] start, long offset, int length) {

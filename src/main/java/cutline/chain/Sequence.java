@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Records numbered 0, 1, 2… in one folder, each created once. Their keys count down, so one listing finds the last. Only the
- * last one counts, so each has a spare copy, except in a chain, where the next link is never long in coming.
+ * last one counts, so it has a spare copy, except in a chain, where the next link is never long in coming.
  */
 public final class Sequence<T> {
     public static final String SPARES = "spares/";
@@ -72,9 +72,12 @@ public final class Sequence<T> {
     public boolean create(long index, T value) {
         byte[] bytes = form.encode(value);
         boolean created = store.create(key(index), bytes);
-        // Another spare is there if the record was once removed by hand.
-        while (created && keepsSpares && !store.create(SPARES + key(index), bytes)) {
-            store.delete(SPARES + key(index));
+        if (created && keepsSpares) {
+            // Another spare is there if the record was once removed by hand.
+            while (!store.create(SPARES + key(index), bytes)) {
+                store.delete(SPARES + key(index));
+            }
+            store.delete(SPARES + key(index - 1));
         }
         return created;
     }

@@ -48,6 +48,11 @@ final class Chunker {
             }
 
             @Override
+            public void acceptPart(List<RawDocument> documents, ClusterTime time) {
+                copying.pace.spend(add(source, documents, time, ordinals), copying.hold);
+            }
+
+            @Override
             public void admit(int replyBytes, Runnable take) {
                 if (replyBytes > BULKY_REPLY_BYTES) {
                     copying.alone(take);

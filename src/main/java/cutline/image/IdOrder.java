@@ -111,6 +111,7 @@ final class IdOrder {
                         .mapToObj(i -> new RecordRange(all.first() + (all.width() - 1) * i / count, all.last())))
                 .flatMap(rest -> scanner.peek(source, RecordRange.idsOnly(new RecordWalk(rest).query()), 1).stream())
                 .map(Ids::only)
+                .filter(IdRange::canSave)
                 .sorted(Comparator.comparing((byte[] id) -> SortKey.ofId(id), Arrays::compareUnsigned))
                 .toList();
     }
@@ -126,7 +127,11 @@ final class IdOrder {
         return scanner.retries().hold().waiting(() -> {
             List<byte[]> ids = new ArrayList<>();
             try (RawCursor cursor = scanner.snapshots().server().open(source.db(), aggregate)) {
-                cursor.forEach(ids::add);
+                cursor.forEach(id -> {
+                    if (IdRange.canSave(id)) {
+                        ids.add(id);
+                    }
+                });
             } catch (MongoCommandException e) {
                 if (!RENAMED_OR_DROPPED.contains(e.getCode())) {
                     throw e;

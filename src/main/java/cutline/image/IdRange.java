@@ -1,5 +1,6 @@
 package cutline.image;
 
+import cutline.run.Key;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param to not included
  */
 public record IdRange(UUID collection, int number, byte @Nullable [] from, byte @Nullable [] to, boolean copied) {
+    /** A longer bound would be repeated in link after link. */
+    static boolean canSave(byte @Nullable [] bound) {
+        return bound == null || bound.length <= Key.MOST_KEPT_BYTES;
+    }
+
     static IdRange whole(UUID collection) {
         return new IdRange(collection, 0, null, null, false);
     }

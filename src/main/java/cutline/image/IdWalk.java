@@ -14,13 +14,18 @@ import org.bson.RawBsonDocument;
 final class IdWalk implements Walk {
     private static final BsonInt32 ONE = new BsonInt32(1);
 
+    /** Two larger bounds would not fit in one command. */
+    private static final int MOST_BOUNDS_BYTES = 12 << 20;
+
     private IdRange left;
+    private IdRange toSave;
     private boolean opened;
     private boolean seekingLast;
     private boolean startsAtCopied;
 
     IdWalk(IdRange range) {
         this.left = range;
+        this.toSave = range;
     }
 
     /** The fields of a {@code find} in index order. */
@@ -28,8 +33,9 @@ final class IdWalk implements Walk {
         return new BsonDocument("hint", new BsonDocument("_id", ONE));
     }
 
+    /** At least what is left: a bound that is too long to save stays where it was. */
     IdRange left() {
-        return left;
+        return toSave;
     }
 
     @Override
@@ -46,7 +52,8 @@ final class IdWalk implements Walk {
         if (left.from() != null) {
             query.append("min", new RawBsonDocument(left.from()));
         }
-        if (left.to() != null) {
+        // Only the collection's last id can be a long end, so little lies past it.
+        if (left.to() != null && (left.from() == null || left.from().length + left.to().length <= MOST_BOUNDS_BYTES)) {
             query.append("max", new RawBsonDocument(left.to()));
         }
         return query;
@@ -55,14 +62,14 @@ final class IdWalk implements Walk {
     @Override
     public List<RawDocument> advance(List<RawDocument> batch, BsonDocument reply, boolean cursorHasMore) {
         if (seekingLast) {
-            left = batch.isEmpty() ? left.asCopied() : left.within(left.from(), Ids.only(batch.getFirst()));
+            narrow(batch.isEmpty() ? left.asCopied() : left.within(left.from(), Ids.only(batch.getFirst())));
             return batch;
         }
         boolean repeats = startsAtCopied && !batch.isEmpty() && Arrays.equals(Ids.only(batch.getFirst()), left.from());
         if (!cursorHasMore) {
-            left = left.asCopied();
+            narrow(left.asCopied());
         } else if (!batch.isEmpty()) {
-            left = left.within(Ids.only(batch.getLast()), left.to());
+            narrow(left.within(Ids.only(batch.getLast()), left.to()));
             startsAtCopied = true;
         }
         return repeats ? batch.subList(1, batch.size()) : batch;
@@ -71,5 +78,14 @@ final class IdWalk implements Walk {
     @Override
     public boolean isDone() {
         return left.copied();
+    }
+
+    private void narrow(IdRange rest) {
+        left = rest;
+        toSave = rest.copied()
+                ? rest
+                : rest.within(
+                        IdRange.canSave(rest.from()) ? rest.from() : toSave.from(),
+                        IdRange.canSave(rest.to()) ? rest.to() : toSave.to());
     }
 }

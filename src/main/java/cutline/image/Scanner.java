@@ -29,6 +29,11 @@ record Scanner(Snapshots snapshots, Retries retries, Release release, Clock cloc
         /** The documents' bytes are overwritten by the next batch. */
         void accept(List<RawDocument> documents, ClusterTime time);
 
+        /** Takes documents of a batch that is not yet all handed over, so the walk's progress must not be saved with them. */
+        default void acceptPart(List<RawDocument> documents, ClusterTime time) {
+            accept(documents, time);
+        }
+
         default ReplyBuffer replies() {
             return new ReplyBuffer();
         }

@@ -1,5 +1,6 @@
 package cutline.image;
 
+import java.util.Iterator;
 import com.google.common.collect.Lists;
 import cutline.base.ClusterTime;
 import cutline.bson.Ids;
@@ -40,7 +41,15 @@ record UntimedScan(Scanner scanner, Source source) {
             if (piece.isEmpty()) {
                 return;
             }
-            piece.get().forEach(dated -> sink.accept(List.of(RawDocument.of(dated.document())), dated.time()));
+            for (Iterator<Dated> rest = piece.get().iterator(); rest.hasNext(); ) {
+                Dated dated = rest.next();
+                List<RawDocument> one = List.of(RawDocument.of(dated.document()));
+                if (rest.hasNext()) {
+                    sink.acceptPart(one, dated.time());
+                } else {
+                    sink.accept(one, dated.time());
+                }
+            }
         }
     }
 

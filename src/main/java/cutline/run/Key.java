@@ -10,6 +10,9 @@ public record Key(byte[] bytes) implements Comparable<Key> {
     /** The made-up collection whose documents describe the real ones. Their ids are collection UUIDs. */
     public static final UUID CATALOG = new UUID(0, 0);
 
+    /** An {@code _id} can be as large as a document. Indexes, manifests and saved progress keep no more of a key than this. */
+    public static final int MOST_KEPT_BYTES = 1024;
+
     static final int UUID_BYTES = 16;
 
     public static Key of(UUID collection, byte[] idSortKey) {
@@ -32,6 +35,29 @@ public record Key(byte[] bytes) implements Comparable<Key> {
     /** The smallest key after this one. */
     public Key next() {
         return new Key(Arrays.copyOf(bytes, bytes.length + 1));
+    }
+
+    public boolean isLong() {
+        return bytes.length > MOST_KEPT_BYTES;
+    }
+
+    /** This key, or if it is long, the nearest short one before it. */
+    public Key floor() {
+        return isLong() ? new Key(Arrays.copyOf(bytes, MOST_KEPT_BYTES)) : this;
+    }
+
+    /** This key, or if it is long, the nearest short one after it. No id starts with 0xFF, so the collection stays. */
+    public Key ceiling() {
+        if (!isLong()) {
+            return this;
+        }
+        int length = MOST_KEPT_BYTES;
+        while (bytes[length - 1] == (byte) 0xFF) {
+            length--;
+        }
+        byte[] above = Arrays.copyOf(bytes, length);
+        above[length - 1]++;
+        return new Key(above);
     }
 
     public boolean sameCollection(Key other) {

@@ -9,9 +9,14 @@ import java.util.List;
 /**
  * The end of a run: its summary, its blocks with the last key of each, its key filter, and a footer that makes the
  * object readable on its own.
+ *
+ * @param shortened whether one of {@code lastKeys} is only the {@linkplain Key#ceiling ceiling} of a long key
  */
-record RunIndex(RunRef run, List<Block> blocks, List<Key> lastKeys, KeyFilter filter) {
+record RunIndex(RunRef run, List<Block> blocks, List<Key> lastKeys, KeyFilter filter, boolean shortened) {
     private static final int FORMAT_VERSION = 1;
+    /** Release 0.1.0 would pass over blocks of such a run, so it is made to refuse it. */
+    private static final int SHORTENED_VERSION = 2;
+
     private static final int MAGIC = 0x4352_554E; // CRUN
     private static final int FOOTER_BYTES = 4 * Integer.BYTES;
 
@@ -35,7 +40,7 @@ record RunIndex(RunRef run, List<Block> blocks, List<Key> lastKeys, KeyFilter fi
                 .put(out.array(), 0, out.size())
                 .putInt(out.size())
                 .putInt(Block.checksum(out.array(), 0, out.size()))
-                .putInt(FORMAT_VERSION)
+                .putInt(shortened ? SHORTENED_VERSION : FORMAT_VERSION)
                 .putInt(MAGIC)
                 .array();
     }
@@ -61,11 +66,14 @@ record RunIndex(RunRef run, List<Block> blocks, List<Key> lastKeys, KeyFilter fi
         List<Key> lastKeys = new ArrayList<>();
         long offset = 0;
         int largest = 0;
+        boolean shortened = versionOf(tail) == SHORTENED_VERSION || firstKey.isLong();
         for (int left = in.atMost(in.remaining()); left > 0; left--) {
             Block block =
                     new Block(offset, in.atMost(2 * Block.MAX_BYTES), in.atMost(Block.MAX_BYTES), (int) in.varint());
             blocks.add(block);
-            lastKeys.add(in.key());
+            Key last = in.key();
+            shortened |= last.isLong();
+            lastKeys.add(last.ceiling());
             offset = block.end();
             largest = Math.max(largest, block.rawBytes());
         }
@@ -82,12 +90,21 @@ record RunIndex(RunRef run, List<Block> blocks, List<Key> lastKeys, KeyFilter fi
                 lastKeys.getLast(),
                 oldest,
                 newest);
-        return new RunIndex(run, blocks, lastKeys, filter);
+        return new RunIndex(run, blocks, lastKeys, filter, shortened);
     }
 
     /** The first block that may hold {@code key} or a later one; the number of blocks if there is none. */
     int firstBlockReaching(Key key) {
         return Selection.firstNotBefore(lastKeys, key);
+    }
+
+    /** The number of blocks that may hold a key before {@code end}. Long keys that start alike can fill many. */
+    int blocksBefore(Key end) {
+        return Math.min(blocks.size(), firstBlockReaching(shortened ? end.ceiling().next() : end) + 1);
+    }
+
+    private static int versionOf(byte[] tail) {
+        return ByteBuffer.wrap(tail).getInt(tail.length - 2 * Integer.BYTES);
     }
 
     private static Input checkFooter(String object, byte[] tail) {
@@ -98,10 +115,10 @@ record RunIndex(RunRef run, List<Block> blocks, List<Key> lastKeys, KeyFilter fi
         ByteBuffer footer = ByteBuffer.wrap(tail, end, FOOTER_BYTES);
         int length = footer.getInt();
         int checksum = footer.getInt();
-        int version = footer.getInt();
-        if (version != FORMAT_VERSION) {
+        int version = versionOf(tail);
+        if (version != FORMAT_VERSION && version != SHORTENED_VERSION) {
             throw new Damaged(
-                    object, "it has format version " + version + "; this release reads only " + FORMAT_VERSION);
+                    object, "it has format version " + version + ", which is unknown to this release");
         }
         if (length < 0 || length > end || Block.checksum(tail, end - length, length) != checksum) {
             throw new Damaged(object, "its index fails its checksum");

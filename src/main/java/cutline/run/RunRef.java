@@ -11,6 +11,7 @@ import java.util.UUID;
  * @param object the run's key in the store
  * @param indexOffset where the index and key filter start; they extend to {@code storedBytes}
  * @param rawBytes the sum of the bodies' lengths
+ * @param firstKey with {@code lastKey}, bounds its keys; a long one is shortened
  * @param largestBlock the uncompressed length of its largest block
  */
 public record RunRef(
@@ -24,6 +25,12 @@ public record RunRef(
         Key lastKey,
         ClusterTime oldest,
         ClusterTime newest) {
+    /** Release 0.1.0 stored keys whole, so they are shortened on reading too. */
+    public RunRef {
+        firstKey = firstKey.floor();
+        lastKey = lastKey.ceiling();
+    }
+
     /**
      * Stands for runs that are unknown, because {@code record}, which named them, cannot be read. They may hold any key,
      * and every read of it fails with that name.

@@ -30,6 +30,7 @@ public final class RunWriter {
     private @Nullable Version last;
     private ClusterTime oldest = ClusterTime.MAX;
     private ClusterTime newest = ClusterTime.MIN;
+    private boolean shortened;
     private long versions;
     private long rawBytes;
     private long size;
@@ -73,7 +74,8 @@ public final class RunWriter {
         Key key = version.key();
         checkArgument(last == null || last.compareTo(version) <= 0, "versions are out of order at key %s", key);
         if (last == null) {
-            firstKey = key;
+            firstKey = key.floor();
+            shortened = key.isLong();
         }
         if (last == null || !last.key().sameCollection(key)) {
             keyHashes.add(KeyFilter.hash(Key.first(key.collection())));
@@ -120,7 +122,7 @@ public final class RunWriter {
                 lastKeys.getLast(),
                 oldest,
                 newest);
-        parts.add(new RunIndex(run, blocks, lastKeys, KeyFilter.of(keyHashes.build())).encode());
+        parts.add(new RunIndex(run, blocks, lastKeys, KeyFilter.of(keyHashes.build()), shortened).encode());
         byte[] bytes = Bytes.concat(parts.toArray(byte[][]::new));
         parts.clear();
         int length = bytes.length;
@@ -140,7 +142,8 @@ public final class RunWriter {
         byte[] stored = block.take();
         parts.add(stored);
         blocks.add(new Block(storedBytes, stored.length, raw, Block.checksum(stored, 0, stored.length)));
-        lastKeys.add(lastKey);
+        lastKeys.add(lastKey.ceiling());
+        shortened |= lastKey.isLong();
         storedBytes += stored.length;
     }
 }

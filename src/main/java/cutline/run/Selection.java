@@ -41,7 +41,7 @@ sealed interface Selection {
                 return List.of();
             }
             int count = index.blocks().size();
-            int end = range.to() == null ? count : Math.min(count, index.firstBlockReaching(range.to()) + 1);
+            int end = range.to() == null ? count : index.blocksBefore(range.to());
             return index.blocks().subList(Math.min(end, index.firstBlockReaching(range.from())), end);
         }
 
@@ -64,7 +64,7 @@ sealed interface Selection {
             for (Key key : within(index.run())) {
                 if (index.filter().mayContain(key)) {
                     // A block that ends with the key may be followed by more of its versions.
-                    int end = Math.min(index.blocks().size(), index.firstBlockReaching(key.next()) + 1);
+                    int end = index.blocksBefore(key.next());
                     for (taken = Math.max(taken, index.firstBlockReaching(key)); taken < end; taken++) {
                         blocks.add(index.blocks().get(taken));
                     }

@@ -41,14 +41,14 @@ public final class StoredRun {
             for (Iterator<Version> block = read(index.blocks().get(i)); block.hasNext(); ) {
                 Version version = block.next();
                 require(
-                        last == null ? version.key().equals(ref().firstKey()) : last.compareTo(version) <= 0,
+                        last == null ? version.key().floor().equals(ref().firstKey()) : last.compareTo(version) <= 0,
                         "its versions are out of order");
                 require(isIndexed(version.key(), version.time()), "its index leaves out a version");
                 last = version;
                 versions++;
                 rawBytes += version.body().length;
             }
-            require(last != null && last.key().equals(index.lastKeys().get(i)), "its index gives a wrong key");
+            require(last != null && last.key().ceiling().equals(index.lastKeys().get(i)), "its index gives a wrong key");
         }
         require(versions == ref().versions() && rawBytes == ref().rawBytes(), "its index gives wrong totals");
     }

@@ -1,5 +1,8 @@
 package cutline.image;
 
+import cutline.store.StoreUnavailable;
+import java.util.Random;
+import org.bson.BsonDocument;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -108,6 +111,41 @@ class CollectionKindsIT {
                 },
                 () -> copy(10_000_000));
         Truth.assertExact(node, store, base);
+    }
+
+    /** MongoDB 7.0 reads such a collection without a snapshot, and each document of a batch then has its own time. */
+    @Test
+    void aTakeoverLosesNothingOfAClusteredCappedCollection() {
+        Data.load(create("ring", CLUSTERED), 1500, Data::orderedId, 1);
+        db.runCommand(BsonDocument.parse("{convertToCapped: 'ring', size: 10000000}"));
+        String backup = UUID.randomUUID().toString();
+        for (int turn = 0; turn < 3; turn++) {
+            store.failFromUpload(turn == 0 ? 3 : 2);
+            assertThatThrownBy(() -> rig.copy(node, store, backup, 300_000)).isInstanceOf(StoreUnavailable.class);
+        }
+        store.heal();
+        Truth.assertExact(node, store, rig.copy(node, store, backup, 0));
+    }
+
+    @Test
+    void aTakeoverAmongHugeIdsLosesNothingAndSavesNone() {
+        MongoCollection<Document> huge = create("huge", "");
+        for (int i = 0; i < 6; i++) {
+            byte[] id = new byte[i < 4 ? 2_000_000 : 6_500_000];
+            new Random(i).nextBytes(id);
+            huge.insertOne(new Document("_id", id));
+        }
+        String backup = UUID.randomUUID().toString();
+        store.failFromUpload(4);
+        assertThatThrownBy(() -> rig.copy(node, store, backup, 0)).isInstanceOf(StoreUnavailable.class);
+        store.heal();
+        Base base = rig.copy(node, store, backup, 0);
+
+        Truth.assertExact(node, store, base);
+        assertThat(store.list(""))
+                .filteredOn(object ->
+                        object.key().contains("/links/") || object.key().equals(base.manifest()))
+                .allMatch(object -> object.size() < 50_000);
     }
 
     @Test

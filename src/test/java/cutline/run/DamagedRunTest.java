@@ -82,10 +82,10 @@ class DamagedRunTest {
     @Test
     void anUnknownFormatVersionIsRefused() {
         byte[] bytes = RUN.bytes().clone();
-        ByteBuffer.wrap(bytes).putInt(bytes.length - 2 * Integer.BYTES, 2);
+        ByteBuffer.wrap(bytes).putInt(bytes.length - 2 * Integer.BYTES, 3);
         assertThatThrownBy(() -> StoredRun.of("run", bytes))
                 .isInstanceOf(Damaged.class)
-                .hasMessageContaining("format version 2");
+                .hasMessageContaining("format version 3");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package cutline.run;
 
+import java.util.stream.Stream;
 import static cutline.run.Runs.collection;
 import static cutline.run.Runs.describe;
 import static cutline.run.Runs.key;
@@ -67,6 +68,46 @@ class RunReaderTest {
         assertThat(describe(subject.lookup(runs, keys).toList()))
                 .isEqualTo(describe(
                         model.stream().filter(each -> keys.contains(each.key())).toList()));
+    }
+
+    /** Many keys start alike for longer than an index keeps, some with the bytes that make a ceiling shorter. */
+    @Property(tries = 100, seed = "3")
+    void longKeysAreFoundThoughOnlyTheirStartIsKept(@ForAll long seed) {
+        Random random = new Random(seed);
+        MemoryStore store = new MemoryStore();
+        TreeSet<Version> model = new TreeSet<>();
+        List<RunRef> runs = new ArrayList<>();
+        for (int run = 0; run < 3; run++) {
+            List<Version> versions = Stream.generate(() -> image(longKey(random), 12_000))
+                    .limit(1 + random.nextInt(40))
+                    .toList();
+            model.addAll(versions);
+            runs.add(put(store, "run" + run, versions));
+        }
+        RunReader subject = new RunReader(store);
+        runs.forEach(subject::check);
+        List<Key> keys = model.stream().map(Version::key).toList();
+        List<Key> points = subject.splitPoints(runs, KeyRange.ALL, 50_000);
+
+        assertThat(runs).noneMatch(run -> run.firstKey().isLong() || run.lastKey().isLong());
+        assertThat(points).noneMatch(Key::isLong);
+        for (List<Key> cuts : List.of(points, List.of(longKey(random)))) {
+            assertThat(KeyRange.ALL.cutAt(cuts).stream()
+                            .flatMap(piece -> subject.scan(runs, piece).map(Version::key).toList().stream())
+                            .toList()
+                            .equals(keys))
+                    .isTrue();
+        }
+        assertThat(keys).allMatch(key -> subject.lookup(runs, List.of(key)).toList().size() == 1);
+    }
+
+    private static Key longKey(Random random) {
+        int kept = Key.MOST_KEPT_BYTES - Key.UUID_BYTES;
+        byte[] id = new byte[kept + List.of(-2, -1, 0, 1, 2, 3000).get(random.nextInt(6))];
+        for (int at = kept - 3; at < id.length; at++) {
+            id[at] = (byte) random.nextInt(-1, at < kept ? 1 : 2);
+        }
+        return Key.of(collection(0), id);
     }
 
     @Property(tries = 30, seed = "2")

@@ -1,5 +1,6 @@
 package cutline.restore.documents;
 
+import cutline.bson.Ids;
 import com.google.common.collect.Lists;
 import com.mongodb.client.ClientSession;
 import cutline.base.ClusterTime;
@@ -133,7 +134,12 @@ public final class DocumentsRoute implements Route {
 
     @Override
     public List<String> remarks() {
-        return List.of();
+        boolean reordered = job.request().ids().stream()
+                .flatMap(id -> Exchange.stored(job.blueprint().past(), collection.source(), new DocumentKey(id)).stream())
+                .anyMatch(document -> !Ids.isFirst(RawDocument.of(document).copy()));
+        return reordered
+                ? List.of("A document that did not start with its _id now does, as after any update.")
+                : List.of();
     }
 
     @Override

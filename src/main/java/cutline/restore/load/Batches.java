@@ -25,12 +25,14 @@ final class Batches implements Cursor<List<byte[]>> {
     private final PeekingIterator<Folded> documents;
     private final boolean inOrder;
     private Open position;
+    private Open toSave;
 
     private Batches(Cursor<Folded> cursor, boolean inOrder, Open from) {
         this.cursor = cursor;
         this.documents = Iterators.peekingIterator(cursor);
         this.inOrder = inOrder;
         this.position = from;
+        this.toSave = from;
     }
 
     static Batches of(ClusterAt past, CollectionAt collection, Part part, Open from) {
@@ -62,6 +64,7 @@ final class Batches implements Cursor<List<byte[]>> {
                 && documents.hasNext()
                 && fingerprint.bytes() + documents.peek().bytes().length <= limit);
         position = new Open(position.collection(), position.part(), last.key().bytes(), fingerprint, false);
+        toSave = last.key().isLong() ? toSave : position;
         return batch;
     }
 
@@ -69,9 +72,9 @@ final class Batches implements Cursor<List<byte[]>> {
         return InsertionOrder.isLostIn(cursor);
     }
 
-    /** Just after the last batch. */
+    /** Just after the last batch whose last key is short enough to save. */
     Open position() {
-        return position;
+        return toSave;
     }
 
     /** The start of the next part, once this one has been read. */

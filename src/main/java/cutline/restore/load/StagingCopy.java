@@ -1,5 +1,6 @@
 package cutline.restore.load;
 
+import cutline.restore.target.VerbatimInserts;
 import com.google.common.collect.Lists;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
@@ -76,6 +77,21 @@ record StagingCopy(Assignment job, String shard, Endpoint group, Planned planned
 
     /** Only the primary is waited for; see {@link Barrier}. {@code merging} says that several shards' documents meet here. */
     void insert(List<byte[]> batch, boolean merging) {
+        // In stretches, for the sake of a capped collection's order.
+        for (int start = 0, end = 1; start < batch.size(); end++) {
+            boolean verbatim = VerbatimInserts.isNeededFor(batch.get(start));
+            if (end == batch.size() || VerbatimInserts.isNeededFor(batch.get(end)) != verbatim) {
+                if (verbatim) {
+                    new VerbatimInserts(job.hosts().fence(), group).insert(name(), batch.subList(start, end));
+                } else {
+                    insertAsUsual(batch.subList(start, end), merging);
+                }
+                start = end;
+            }
+        }
+    }
+
+    private void insertAsUsual(List<byte[]> batch, boolean merging) {
         List<RawBsonDocument> documents = Lists.transform(batch, RawBsonDocument::new);
         BsonDocument insert = command("insert");
         insert.putAll(Fields.of("documents", documents, "ordered", false, "writeConcern", Fields.of("w", 1)));

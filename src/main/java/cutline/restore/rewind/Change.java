@@ -1,5 +1,6 @@
 package cutline.restore.rewind;
 
+import cutline.restore.target.VerbatimInserts;
 import cutline.bson.Ids;
 import cutline.restore.rewind.Finding.Remedy;
 import cutline.run.Key;
@@ -38,7 +39,7 @@ record Change(Key key, Left left, byte[] body) {
             return Remedy.NONE;
         }
         boolean held = left == Left.DOCUMENT || left == Left.EDITED;
-        return held && (body.length == 0 || Arrays.equals(Ids.only(body), Ids.only(document)))
+        return held && !VerbatimInserts.isNeededFor(document) && (body.length == 0 || Arrays.equals(Ids.only(body), Ids.only(document)))
                 ? Remedy.REPLACE
                 : Remedy.RENEW;
     }

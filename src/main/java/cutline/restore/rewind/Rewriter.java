@@ -69,7 +69,7 @@ final class Rewriter {
         this.survey = survey;
         this.group = fence.group();
         this.clock = job.site().clock();
-        this.transactions = new Transactions(fence, job.hold());
+        this.transactions = new Transactions(fence, job.hosts().fence(), job.hold());
         this.replacements = new Replacements(transactions);
         this.throttle = new Throttle(job, group, "rewriting documents");
         this.reloads = new Reloads(shift);
@@ -161,7 +161,7 @@ final class Rewriter {
 
     private void reached(Pass pass, Key key) {
         if (clock.since(lastSaved).compareTo(SAVE_EVERY) >= 0) {
-            shift.checkpoint(new Position(pass, key.bytes()));
+            shift.checkpoint(new Position(pass, key.floor().bytes()));
             lastSaved = clock.uptime();
         }
     }

@@ -1,5 +1,7 @@
 package cutline.restore.rewind;
 
+import cutline.restore.target.VerbatimInserts;
+import cutline.restore.target.CommandFence;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -40,11 +42,13 @@ final class Transactions {
 
     private final Fence fence;
     private final Endpoint group;
+    private final VerbatimInserts verbatim;
     private final Hold hold;
     private final Queue<Integer> freeLanes =
             new ConcurrentLinkedQueue<>(IntStream.range(0, Fence.LANES).boxed().toList());
 
-    Transactions(Fence fence, Hold hold) {
+    Transactions(Fence fence, CommandFence commands, Hold hold) {
+        this.verbatim = new VerbatimInserts(commands, fence.group());
         this.fence = fence;
         this.group = fence.group();
         this.hold = hold;
@@ -57,6 +61,7 @@ final class Transactions {
                 renew(session, collection, batch);
                 return true;
             });
+            insertVerbatim(collection, batch);
         } catch (Rejected rejected) {
             if (rejected.code() == ErrorCodes.TOO_LARGE_FOR_CACHE && batch.size() > 1) {
                 Lists.partition(batch, Math.ceilDiv(batch.size(), 2)).forEach(half -> renew(collection, half));
@@ -78,16 +83,32 @@ final class Transactions {
         Map<Boolean, List<Finding>> replaceable =
                 batch.stream().collect(Collectors.partitioningBy(finding -> finding.remedy() == Remedy.REPLACE));
         try {
-            return commit(session -> {
+            boolean replaced = commit(session -> {
                 renew(session, collection, requireNonNull(replaceable.get(false)));
                 return replace(session, collection, requireNonNull(replaceable.get(true)));
             });
+            if (replaced) {
+                insertVerbatim(collection, batch);
+            }
+            return replaced;
         } catch (Rejected rejected) {
             if (rejected.code() == ErrorCodes.TOO_LARGE_FOR_CACHE || rejected.code() == ErrorCodes.DUPLICATE_KEY) {
                 return false;
             }
             throw rejected;
         }
+    }
+
+    /** No transaction can write these, so they follow the one that deleted their ids. */
+    private void insertVerbatim(Kept collection, List<Finding> batch) {
+        List<byte[]> documents = batch.stream()
+                .filter(finding -> finding.wanted() && VerbatimInserts.isNeededFor(finding.body()))
+                .map(Finding::body)
+                .toList();
+        hold.waiting(() -> {
+            verbatim.insert(collection.name(), documents);
+            return documents;
+        });
     }
 
     /** Commits if {@code writes} returns true. At most {@link Fence#LANES} threads may be in here. */
@@ -120,7 +141,7 @@ final class Transactions {
             group.writeIn(session, db, command("delete", collection, "deletes", deletes(collection, batch)));
         }
         List<RawBsonDocument> documents = batch.stream()
-                .filter(Finding::wanted)
+                .filter(finding -> finding.wanted() && !VerbatimInserts.isNeededFor(finding.body()))
                 .map(finding -> new RawBsonDocument(finding.body()))
                 .toList();
         if (!documents.isEmpty()) {
