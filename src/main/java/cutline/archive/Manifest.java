@@ -1,6 +1,5 @@
 package cutline.archive;
 
-import cutline.run.LongKeys;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
@@ -9,6 +8,7 @@ import cutline.base.Damaged;
 import cutline.base.Refused;
 import cutline.chain.StoredForm;
 import cutline.run.Key;
+import cutline.run.LongKeys;
 import cutline.run.RunRef;
 import cutline.store.MissingObject;
 import cutline.store.ObjectStore;
@@ -93,8 +93,7 @@ public final class Manifest {
     public List<RunRef> listedOn(Page page) {
         long offset = head.firstPageOffset() + page.offset();
         try {
-            return decode(RUNS, head.bytes(), offset, page.length())
-                    .runs();
+            return decode(RUNS, head.bytes(), offset, page.length()).runs();
         } catch (Damaged | MissingObject | Refused doubtful) {
             // The page may have come with the head, whose own checksum does not cover it.
             return store.reread(() -> decode(RUNS, new byte[0], offset, page.length()))
@@ -114,8 +113,7 @@ public final class Manifest {
     private Head readHead() {
         byte[] start = store.getRange(key, 0, HEAD_BYTES);
         int tableBytes = Ints.fromByteArray(bytesAt(start, 0, Integer.BYTES));
-        return new Head(
-                start, Integer.BYTES + tableBytes, decode(TABLE, start, Integer.BYTES, tableBytes));
+        return new Head(start, Integer.BYTES + tableBytes, decode(TABLE, start, Integer.BYTES, tableBytes));
     }
 
     private <T> T decode(StoredForm<T> form, byte[] start, long offset, int length) {

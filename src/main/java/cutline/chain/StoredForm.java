@@ -1,11 +1,11 @@
 package cutline.chain;
 
-import cutline.run.LongKeys;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import cutline.base.Damaged;
 import cutline.base.Failure;
 import cutline.base.Records;
+import cutline.run.LongKeys;
 import cutline.store.ObjectStore;
 import java.lang.reflect.Type;
 import java.nio.ByteBuffer;
@@ -82,7 +82,10 @@ public final class StoredForm<T> {
             throw new Damaged(key, "its checksum or length is wrong");
         }
         try {
-            return LongKeys.oneAtATime(length, () -> Records.fromBytes(Zstd.decompress(Arrays.copyOfRange(object, HEADER_BYTES, end), length), codec));
+            return LongKeys.oneAtATime(
+                    length,
+                    () -> Records.fromBytes(
+                            Zstd.decompress(Arrays.copyOfRange(object, HEADER_BYTES, end), length), codec));
         } catch (ZstdException | BSONException | CodecConfigurationException | IllegalArgumentException e) {
             throw Damaged.notUnderstood(key, "its content cannot be parsed", e);
         }

@@ -1,6 +1,5 @@
 package cutline.image;
 
-import java.util.Iterator;
 import com.google.common.collect.Lists;
 import cutline.base.ClusterTime;
 import cutline.bson.Ids;
@@ -10,6 +9,7 @@ import cutline.mongo.RawCursor;
 import cutline.run.Key;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;

@@ -53,7 +53,9 @@ final class RunFetcher {
         Place place = new Place(identity, run.object(), run.indexOffset(), (int) length);
         RunIndex index = INDEXES.getIfPresent(place);
         if (index == null) {
-            index = LongKeys.oneAtATime(length, () -> reread(run, place, () -> RunIndex.decode(run, isSmall(run) ? whole(run) : get(place))));
+            index = LongKeys.oneAtATime(
+                    length,
+                    () -> reread(run, place, () -> RunIndex.decode(run, isSmall(run) ? whole(run) : get(place))));
             INDEXES.put(place, index);
         }
         return index;

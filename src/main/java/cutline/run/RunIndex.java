@@ -100,7 +100,8 @@ record RunIndex(RunRef run, List<Block> blocks, List<Key> lastKeys, KeyFilter fi
 
     /** The number of blocks that may hold a key before {@code end}. Long keys that start alike can fill many. */
     int blocksBefore(Key end) {
-        return Math.min(blocks.size(), firstBlockReaching(shortened ? end.ceiling().next() : end) + 1);
+        return Math.min(
+                blocks.size(), firstBlockReaching(shortened ? end.ceiling().next() : end) + 1);
     }
 
     private static int versionOf(byte[] tail) {
@@ -117,8 +118,7 @@ record RunIndex(RunRef run, List<Block> blocks, List<Key> lastKeys, KeyFilter fi
         int checksum = footer.getInt();
         int version = versionOf(tail);
         if (version != FORMAT_VERSION && version != SHORTENED_VERSION) {
-            throw new Damaged(
-                    object, "it has format version " + version + ", which is unknown to this release");
+            throw new Damaged(object, "it has format version " + version + ", which is unknown to this release");
         }
         if (length < 0 || length > end || Block.checksum(tail, end - length, length) != checksum) {
             throw new Damaged(object, "its index fails its checksum");

@@ -48,7 +48,9 @@ public final class StoredRun {
                 versions++;
                 rawBytes += version.body().length;
             }
-            require(last != null && last.key().ceiling().equals(index.lastKeys().get(i)), "its index gives a wrong key");
+            require(
+                    last != null && last.key().ceiling().equals(index.lastKeys().get(i)),
+                    "its index gives a wrong key");
         }
         require(versions == ref().versions() && rawBytes == ref().rawBytes(), "its index gives wrong totals");
     }

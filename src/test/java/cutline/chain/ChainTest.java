@@ -114,6 +114,24 @@ public class ChainTest {
     }
 
     @Test
+    void aStaleSealDoesNotHideADeletedLink() {
+        ChainWriter<Count, Kept> holder = chain.takeOver(1, "a");
+        commitChunk(holder);
+        Link<Count, Kept> seen = holder.tail();
+        commitChunk(holder);
+        commitChunk(holder);
+        store.delete(chain.linkKey(2));
+        Link<Count, Kept> stale =
+                new Link<>(2, 2, "b", true, seen.appends(), seen.nextSlot(), seen.reserved(), seen.state(), List.of());
+        store.putIfAbsent(
+                chain.linkKey(2),
+                StoredForm.ofGeneric(Link.class, Count.class, Kept.class).encode(stale));
+
+        assertThatThrownBy(() -> chain.between(0, chain.tail())).isInstanceOf(MissingObject.class);
+        assertThat(chain.readableBetween(0, chain.tail())).map(Link::index).containsExactly(0L, 1L, 3L);
+    }
+
+    @Test
     void aChangedByteOrAnUnknownVersionIsRefused() {
         StoredForm<Count> form = StoredForm.of(Count.class);
         byte[] good = form.encode(new Count(5));

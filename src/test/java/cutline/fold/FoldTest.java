@@ -68,6 +68,17 @@ class FoldTest {
         assertThat(documents(0, 6, versions)).isEmpty();
     }
 
+    /** Applied a second time, this diff would move the field. */
+    @Test
+    void anImageAlreadyHoldsTheChangesOfItsOwnTime() {
+        List<Version> versions = List.of(
+                version(1, 5, Kind.IMAGE, "{a: 1, b: 2}"),
+                new Version(key(0, 1), new ClusterTime(5), 1, Kind.DIFF, bytes(BsonDocument.parse("{i: {a: 1}}"))));
+        assertThat(documents(4, 5, versions))
+                .extracting(Folded::bytes)
+                .containsExactly(bytes(BsonDocument.parse("{a: 1, b: 2}")));
+    }
+
     @Test
     void whatWasLoggedBeforeTheBaseIsIgnored() {
         assertThat(documents(5, 9, List.of(version(1, 5, Kind.INSERT, "{a: 1}"))))

@@ -1,8 +1,5 @@
 package cutline.image;
 
-import cutline.store.StoreUnavailable;
-import java.util.Random;
-import org.bson.BsonDocument;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,14 +16,17 @@ import cutline.base.Failure;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalCluster;
 import cutline.lab.sandbox.Node;
+import cutline.store.StoreUnavailable;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
+import org.bson.BsonDocument;
 import org.bson.Document;
 import org.bson.types.MaxKey;
 import org.bson.types.MinKey;

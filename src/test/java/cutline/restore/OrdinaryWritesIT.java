@@ -36,10 +36,14 @@ class OrdinaryWritesIT {
         shop.update("orders", "{_id: {$lt: 9}}", "[{$replaceWith: {$mergeObjects: [{fee: 0}, '$$ROOT']}}]");
         shop.run("{update: 'orders', updates: [{q: {_id: 20}, u: {state: 'paid', _id: 20}}]}");
         onShard(Fields.of(
-                "op", "u",
-                "ns", "shop.orders",
-                "o2", Fields.of("_id", 21),
-                "o", BsonDocument.parse("{$v: 2, diff: {u: {sum: 2}, slock: {u: {by: 'w1'}}}}")));
+                "op",
+                "u",
+                "ns",
+                "shop.orders",
+                "o2",
+                Fields.of("_id", 21),
+                "o",
+                BsonDocument.parse("{$v: 2, diff: {u: {sum: 2}, slock: {u: {by: 'w1'}}}}")));
 
         assertComesBack(shop, "orders", "{_id: {$in: [2, 20, 21, 60]}}");
     }
@@ -62,12 +66,15 @@ class OrdinaryWritesIT {
         odd.rewindTo(good);
 
         odd.delete("plain", "{_id: 1}");
-        assertThat(sandbox
-                        .cli()
+        assertThat(sandbox.cli()
                         .json(Rewinding.restore(good, "--yes", "--only", "odd.plain", "--id", "1"))
                         .getString("reason"))
                 .contains("did not start with its _id");
-        assertThat(odd.collection("plain").withDocumentClass(RawBsonDocument.class).find(Fields.of("_id", 1)).first().toJson())
+        assertThat(odd.collection("plain")
+                        .withDocumentClass(RawBsonDocument.class)
+                        .find(Fields.of("_id", 1))
+                        .first()
+                        .toJson())
                 .isEqualTo("{\"_id\": 1, \"u\": 1, \"a\": 1, \"a\": 2}");
     }
 

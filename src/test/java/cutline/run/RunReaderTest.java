@@ -1,6 +1,5 @@
 package cutline.run;
 
-import java.util.stream.Stream;
 import static cutline.run.Runs.collection;
 import static cutline.run.Runs.describe;
 import static cutline.run.Runs.key;
@@ -23,6 +22,7 @@ import java.util.Random;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -89,7 +89,8 @@ class RunReaderTest {
         List<Key> keys = model.stream().map(Version::key).toList();
         List<Key> points = subject.splitPoints(runs, KeyRange.ALL, 50_000);
 
-        assertThat(runs).noneMatch(run -> run.firstKey().isLong() || run.lastKey().isLong());
+        assertThat(runs)
+                .noneMatch(run -> run.firstKey().isLong() || run.lastKey().isLong());
         assertThat(points).noneMatch(Key::isLong);
         for (List<Key> cuts : List.of(points, List.of(longKey(random)))) {
             assertThat(KeyRange.ALL.cutAt(cuts).stream()
@@ -98,7 +99,8 @@ class RunReaderTest {
                             .equals(keys))
                     .isTrue();
         }
-        assertThat(keys).allMatch(key -> subject.lookup(runs, List.of(key)).toList().size() == 1);
+        assertThat(keys)
+                .allMatch(key -> subject.lookup(runs, List.of(key)).toList().size() == 1);
     }
 
     private static Key longKey(Random random) {

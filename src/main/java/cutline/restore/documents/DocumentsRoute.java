@@ -1,12 +1,12 @@
 package cutline.restore.documents;
 
-import cutline.bson.Ids;
 import com.google.common.collect.Lists;
 import com.mongodb.client.ClientSession;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Refused;
 import cutline.bson.Fields;
+import cutline.bson.Ids;
 import cutline.bson.RawDocument;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Server;
@@ -135,7 +135,8 @@ public final class DocumentsRoute implements Route {
     @Override
     public List<String> remarks() {
         boolean reordered = job.request().ids().stream()
-                .flatMap(id -> Exchange.stored(job.blueprint().past(), collection.source(), new DocumentKey(id)).stream())
+                .flatMap(id ->
+                        Exchange.stored(job.blueprint().past(), collection.source(), new DocumentKey(id)).stream())
                 .anyMatch(document -> !Ids.isFirst(RawDocument.of(document).copy()));
         return reordered
                 ? List.of("A document that did not start with its _id now does, as after any update.")

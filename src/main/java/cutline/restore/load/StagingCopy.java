@@ -1,6 +1,5 @@
 package cutline.restore.load;
 
-import cutline.restore.target.VerbatimInserts;
 import com.google.common.collect.Lists;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
@@ -26,6 +25,7 @@ import cutline.restore.target.Expiry;
 import cutline.restore.target.Indexes;
 import cutline.restore.target.InsertOptions;
 import cutline.restore.target.Rejected;
+import cutline.restore.target.VerbatimInserts;
 import cutline.run.LargeDocuments;
 import java.nio.ByteBuffer;
 import java.util.HashMap;

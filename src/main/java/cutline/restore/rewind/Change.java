@@ -1,8 +1,8 @@
 package cutline.restore.rewind;
 
-import cutline.restore.target.VerbatimInserts;
 import cutline.bson.Ids;
 import cutline.restore.rewind.Finding.Remedy;
+import cutline.restore.target.VerbatimInserts;
 import cutline.run.Key;
 import java.util.Arrays;
 import java.util.function.Predicate;
@@ -39,7 +39,9 @@ record Change(Key key, Left left, byte[] body) {
             return Remedy.NONE;
         }
         boolean held = left == Left.DOCUMENT || left == Left.EDITED;
-        return held && !VerbatimInserts.isNeededFor(document) && (body.length == 0 || Arrays.equals(Ids.only(body), Ids.only(document)))
+        return held
+                        && !VerbatimInserts.isNeededFor(document)
+                        && (body.length == 0 || Arrays.equals(Ids.only(body), Ids.only(document)))
                 ? Remedy.REPLACE
                 : Remedy.RENEW;
     }

@@ -1,7 +1,5 @@
 package cutline.restore.rewind;
 
-import cutline.restore.target.VerbatimInserts;
-import cutline.restore.target.CommandFence;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -13,9 +11,11 @@ import cutline.job.Hold;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Server;
 import cutline.restore.rewind.Finding.Remedy;
+import cutline.restore.target.CommandFence;
 import cutline.restore.target.Endpoint;
 import cutline.restore.target.InsertOptions;
 import cutline.restore.target.Rejected;
+import cutline.restore.target.VerbatimInserts;
 import dev.failsafe.Failsafe;
 import dev.failsafe.RetryPolicy;
 import java.time.Duration;

@@ -20,7 +20,8 @@ public record VerbatimInserts(CommandFence fence, Endpoint group) {
 
     /** In order. It can be repeated, and returns once a majority holds them. */
     public void insert(Name collection, List<byte[]> documents) {
-        int largest = documents.stream().mapToInt(document -> document.length).max().orElse(1);
+        int largest =
+                documents.stream().mapToInt(document -> document.length).max().orElse(1);
         for (List<byte[]> some : Lists.partition(documents, Math.max(1, BYTES_IN_COMMAND / largest))) {
             fence.write(
                     group,

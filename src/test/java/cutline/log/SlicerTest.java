@@ -1,0 +1,70 @@
+package cutline.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import cutline.archive.Archive;
+import cutline.archive.Epoch;
+import cutline.archive.LogPosition;
+import cutline.base.ClusterTime;
+import cutline.bson.RawDocument;
+import cutline.compaction.ModelGroup;
+import cutline.control.Control;
+import cutline.control.Lease;
+import cutline.control.ManualClock;
+import cutline.control.MemoryTable;
+import cutline.control.Silence;
+import cutline.job.Hold;
+import cutline.store.MemoryStore;
+import java.util.List;
+import org.bson.BsonDocument;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A log goes on only from the very entry at which it stopped. */
+class SlicerTest {
+    private static final byte[] LAST_STORED = entry(5, 1, "same");
+
+    private final Archive archive = new Archive(new MemoryStore());
+
+    @Test
+    void itResumesAtTheSameEntry() {
+        try (Slicer slicer = resumed()) {
+            slicer.accept(LAST_STORED);
+            slicer.accept(entry(6, 1, "next"));
+            slicer.commit();
+        }
+        assertThat(archive.log("g").tail().state().settled()).isEqualTo(ClusterTime.of(100, 6));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"6, 1, same", "5, 2, same", "5, 1, other"})
+    void anotherTimeTermOrContentIsAGap(int increment, int term, String note) {
+        try (Slicer slicer = resumed()) {
+            assertThatThrownBy(() -> slicer.accept(entry(increment, term, note)))
+                    .isInstanceOf(Gap.class);
+        }
+    }
+
+    private Slicer resumed() {
+        ManualClock clock = new ManualClock();
+        Control control = new Control(new MemoryTable(clock), new Silence());
+        Hold hold = new Hold(
+                control,
+                clock,
+                control.leases()
+                        .claim(Lease.LOG, ModelGroup.PLAIN, "host", "run")
+                        .orElseThrow());
+        LogPosition end = LogPosition.of(LAST_STORED);
+        Epoch epoch = new Epoch(1, ClusterTime.of(100, 1), end.time(), List.of(), null);
+        return new Slicer(archive.log("g").takeOver(1, "test"), archive.wrongTimes(), hold, epoch, end, null);
+    }
+
+    private static byte[] entry(int increment, int term, String note) {
+        return RawDocument.of(BsonDocument.parse(
+                        "{op: 'n', ns: '', o: {msg: '%s'}, ts: Timestamp(100, %d), t: %d, wall: {$date: 100000}}"
+                                .formatted(note, increment, term)))
+                .copy();
+    }
+}
