@@ -140,6 +140,10 @@ final class RestoreCommand implements Callable<Integer> {
                         .forEach(omitted -> output.note("Not restored: " + omitted + "."));
             }
             if (unseen && method != Method.AUTO) {
+                if (checked.request().method() == Request.Method.REWIND) {
+                    Failovers.outlast(() -> restores.preview(checked.request(), checked.blueprint()))
+                            .requireRoomToRewind();
+                }
                 return run(restores, checked.request());
             }
             Forecast forecast = Failovers.outlast(() -> forecast(restores, checked));

@@ -87,6 +87,7 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
                 blueprint,
                 request.keepTtlPaused(),
                 hosts(request.routers()),
+                LiveAgents.of(control()),
                 () -> {
                     dirty().ifPresent(left -> left.requireRewindableTo(request.time()));
                     return Rewindable.check(request, source, blueprint);

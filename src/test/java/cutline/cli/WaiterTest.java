@@ -77,6 +77,20 @@ class WaiterTest {
     }
 
     @Test
+    void givesUpOnARestoreWhoseRouterStaysAway() {
+        control.operations().finish(DONE);
+        control.operations()
+                .start(new Operation("r1", Operation.Kind.RESTORE, "ann", Instant.EPOCH, new BsonDocument(), null));
+
+        assertThatThrownBy(() -> await("r1", millis -> {
+                    assertThat(millis).isLessThan(90_000);
+                    configDown = millis > 1000;
+                }))
+                .isInstanceOf(Failure.class)
+                .hasMessageContainingAll("is not known", "cutline wait r1");
+    }
+
+    @Test
     void doesNotWaitForWhatNeverRan() {
         assertThatThrownBy(() -> await("typo", _ -> {}))
                 .isInstanceOf(Failure.class)

@@ -222,7 +222,7 @@ class PastTheBlockIT {
 
     @ParameterizedTest
     @CsvSource({"depot,false,an insert", "store,true,differs from the backup"})
-    void aWriteToStagingWhileARewindRewritesFailsIt(String db, boolean wrapped, String reason) {
+    void aWriteToStagingWhileARewindRewritesIsRepaired(String db, boolean wrapped, String reason) {
         run(db, "{insert: 'kept', documents: [{_id: 1}]}");
         run(db, "{insert: 'dropped', documents: [{_id: 1}]}");
         Snapshot whole = cluster.remember();
@@ -242,13 +242,10 @@ class PastTheBlockIT {
                 wrapOplog();
             }
         }
-        Cli.Result failed = restore.await();
-        Cli.Result repair = sandbox.cli().run(restore("rewind", whole));
+        String id = restore.await().succeeded().json().getString("id");
 
-        assertThat(failed.status()).as(failed.toString()).isOne();
-        assertThat(failed.json().getString("reason"))
-                .contains("the staging copy of " + db + ".dropped", reason, "mixed state");
-        repair.succeeded();
+        assertThat(sandbox.cli().run("events", id).out())
+                .contains("staging again", "the staging copy of " + db + ".dropped", reason);
         cluster.assertHolds(whole);
         run(db, "{dropDatabase: 1}");
     }

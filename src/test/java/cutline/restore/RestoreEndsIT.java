@@ -131,6 +131,28 @@ class RestoreEndsIT {
     }
 
     @Test
+    void aRewindThatWouldNotFitTheTemporaryDiskIsNotBegun() {
+        write("left");
+        cluster.remember();
+        Child agent = sandbox.agent(sandbox.cluster().shard(0).primary());
+        agent.pause();
+        try {
+            Menagerie.run(sandbox.cluster().config().primary().client(), "admin", """
+                    {update: 'cutline.state', updates: [{q: {_id: /^agent/, 'value.group.shard': 'shard0'},
+                        u: {$set: {'value.abilities.temporaryBytes': {$numberLong: '1'}}}}]}""");
+
+            Cli.Result refused = sandbox.cli().run(Rewinding.restore(good, "--method", "rewind", "--yes", "--no-wait"));
+
+            assertThat(refused.status()).as(refused.toString()).isEqualTo(3);
+            assertThat(refused.err()).contains("temporary disk on shard0");
+            assertThat(sandbox.cli().json(Rewinding.restore(good, "--dry-run")).getString("method"))
+                    .isEqualTo("load");
+        } finally {
+            agent.resume();
+        }
+    }
+
+    @Test
     @Tag("soak")
     void withNoAgentItExpiresOrIsRefusedAndNeverFiresLater() {
         sandbox.agents().forEach(Child::kill);

@@ -9,9 +9,11 @@ import cutline.restore.plan.Name;
 import cutline.restore.steps.State;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 
@@ -22,6 +24,10 @@ final class ExactOrFailed {
     private final Map<String, State.Verdict> verdicts = new HashMap<>();
     private final Map<String, ClusterTime> blockedAt = new HashMap<>();
     private final NavigableMap<ClusterTime, String> successes = new TreeMap<>();
+    /** The successes, and the failures whose mixture was accepted. */
+    private final NavigableMap<ClusterTime, String> repairs = new TreeMap<>();
+
+    private final Set<String> fromAnotherStore = new HashSet<>();
     private final NavigableMap<ClusterTime, String> liveChanges = new TreeMap<>();
 
     ExactOrFailed(World world) {
@@ -35,9 +41,16 @@ final class ExactOrFailed {
         }
         Violation.unless(
                 state.verdict() != null || !verdicts.containsKey(restore), this, "%s ran a second time", restore);
+        if (state.request().from() != null) {
+            fromAnotherStore.add(restore);
+        }
+        if (verdicts.containsKey(restore) && state.verdict().cleanAt() != null) {
+            repairs.put(state.verdict().cleanAt(), restore);
+        }
         if (state.verdict() != null && verdicts.putIfAbsent(restore, state.verdict()) == null) {
             if (state.verdict().cleanAt() != null) {
                 successes.put(state.verdict().cleanAt(), restore);
+                repairs.put(state.verdict().cleanAt(), restore);
                 blockedAt.put(restore, state.block().at());
             }
         }
@@ -46,7 +59,8 @@ final class ExactOrFailed {
     void liveDataChanged(String restore, ClusterTime time) {
         liveChanges.put(time, restore);
         Violation.unless(
-                world.archive.ledger().read().dirty().stream().anyMatch(span -> span.contains(time)),
+                fromAnotherStore.contains(restore)
+                        || world.archive.ledger().read().dirty().stream().anyMatch(span -> span.contains(time)),
                 this,
                 "%s changed live data at %s, outside any dirty span",
                 restore,
@@ -64,7 +78,7 @@ final class ExactOrFailed {
         List<Outcome> backups = world.archive.ledger().read().backups();
         liveChanges.forEach((time, restore) -> {
             checkInTime(restore, time);
-            ClusterTime repaired = successes.ceilingKey(time) == null ? ClusterTime.MAX : successes.ceilingKey(time);
+            ClusterTime repaired = repairs.ceilingKey(time) == null ? ClusterTime.MAX : repairs.ceilingKey(time);
             for (Span span : restorable) {
                 checkOutside("the span from " + span.from(), span, time, repaired);
             }
@@ -129,7 +143,7 @@ final class ExactOrFailed {
 
     /** A failed restore may still add to its mixture. Once that is repaired, or after a success, it changes nothing. */
     private void checkInTime(String restore, ClusterTime time) {
-        Map.Entry<ClusterTime, String> lastSuccess = successes.lowerEntry(time);
+        Map.Entry<ClusterTime, String> lastSuccess = repairs.lowerEntry(time);
         Violation.unless(
                 lastSuccess == null || begun.indexOf(lastSuccess.getValue()) < begun.indexOf(restore),
                 this,

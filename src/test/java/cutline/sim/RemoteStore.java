@@ -16,6 +16,10 @@ record RemoteStore(SimProcess process, World world) implements ObjectStore {
     @Override
     public boolean putIfAbsent(String key, byte[] bytes) {
         Hold writer = SimProcess.hold();
+        if (world.storeFull) {
+            call(() -> key);
+            throw new StoreUnavailable(World.INJECTED, null);
+        }
         return call(() -> {
             boolean created = world.store.putIfAbsent(key, bytes);
             // Tokens go back with the disks and with the bucket.

@@ -4,6 +4,7 @@ import cutline.archive.Span;
 import cutline.backup.BackupRequest;
 import cutline.backup.Backups;
 import cutline.base.ClusterTime;
+import cutline.base.Failure;
 import cutline.base.Records;
 import cutline.base.Refused;
 import cutline.control.Operation;
@@ -12,6 +13,7 @@ import cutline.control.Rows;
 import cutline.control.Settings;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
+import cutline.restore.steps.Acceptance;
 import cutline.restore.steps.Verdicts;
 import cutline.store.StoreAddress;
 import java.time.Duration;
@@ -32,6 +34,8 @@ public final class RestoreSimulation {
     private static final Duration SETTLING = Duration.ofSeconds(80);
 
     private static final Duration SECOND = Duration.ofSeconds(1);
+
+    private static final StoreAddress ANOTHER_STORE = new StoreAddress("another", "", null);
 
     private final World world;
     private final ExactOrFailed exactOrFailed;
@@ -70,6 +74,12 @@ public final class RestoreSimulation {
         world.lastingErrors = world.random.nextBoolean() ? 0 : world.random.nextDouble(0.15);
         if (world.strikes(0.3)) {
             repeat(() -> world.upToSeconds(4), () -> world.cluster.serveClient(true));
+        }
+        if (world.strikes(0.3)) {
+            repeat(() -> world.upToSeconds(40), () -> world.storeFull = !world.storeFull);
+        }
+        if (world.strikes(0.3)) {
+            repeat(() -> world.upToSeconds(20), this::acceptDirty);
         }
         repeat(() -> world.upToSeconds(5), () -> world.scheduler.spawn(this::command));
         observeFor(STORM);
@@ -123,6 +133,16 @@ public final class RestoreSimulation {
                 });
     }
 
+    private void acceptDirty() {
+        if (world.control.dirtyMark().value(Rows.ONLY).isPresent()) {
+            try {
+                Acceptance.ask(world.control, "client", world);
+            } catch (Failure lapsed) {
+                // A restore has begun meanwhile, or the agents are away.
+            }
+        }
+    }
+
     private Operation backup() {
         return Backups.operation("backup" + commands++ + "x", "client", world.now(), new BackupRequest(false, 0));
     }
@@ -135,8 +155,9 @@ public final class RestoreSimulation {
         String id = "restore" + commands++ + "x";
         world.cluster.want(id, time);
         restores.add(id);
+        StoreAddress from = method == Request.Method.LOAD && world.strikes(0.5) ? ANOTHER_STORE : null;
         Request request = new Request(
-                time, null, Scope.EVERYTHING, method, List.of(), false, false, world.strikes(0.5), List.of());
+                time, from, Scope.EVERYTHING, method, List.of(), false, false, world.strikes(0.5), List.of());
         return new Operation(id, Operation.Kind.RESTORE, "client", world.now(), Records.toDocument(request), null);
     }
 
@@ -168,6 +189,7 @@ public final class RestoreSimulation {
         world.requestFaults = 0;
         world.processFaults = 0;
         world.lastingErrors = 0;
+        world.storeFull = false;
         observeFor(SETTLING);
         await(
                 "the lock",

@@ -15,6 +15,7 @@ import cutline.job.Turn;
 import cutline.owner.AdmittedJob;
 import cutline.owner.OwnerCheck;
 import cutline.owner.OwnerWatch;
+import cutline.restore.steps.Acceptance;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -164,6 +165,9 @@ final class SimAgent {
             process.sleep(LOOK_EVERY);
             if (world.cluster.hasRestores()) {
                 try {
+                    if (Acceptance.isAsked(process.control)) {
+                        SimRestoreJob.acceptance(world, process).carryOut();
+                    }
                     SimRestoreJob.ending(world, process).repair();
                 } catch (RuntimeException e) {
                     // Like every chore, it is simply tried again.

@@ -8,6 +8,7 @@ import cutline.job.Hold;
 import cutline.job.Job;
 import cutline.restore.plan.Placement;
 import cutline.restore.plan.Request;
+import cutline.restore.steps.Acceptance;
 import cutline.restore.steps.Dirty;
 import cutline.restore.steps.Ending;
 import cutline.restore.steps.History;
@@ -23,6 +24,10 @@ record SimRestoreJob(World world, FakeGroup group, SimProcess process, Operation
     /** It touches only staging and the write block, so its changes are nobody's. */
     static Ending ending(World world, SimProcess process) {
         return new Ending(new FakeTarget(world, process, "tidying"), history(process));
+    }
+
+    static Acceptance acceptance(World world, SimProcess process) {
+        return new Acceptance(new FakeTarget(world, process, "tidying"), history(process));
     }
 
     static History history(SimProcess process) {
@@ -56,7 +61,9 @@ record SimRestoreJob(World world, FakeGroup group, SimProcess process, Operation
     }
 
     private Placement check(Request request, Dirty dirty) {
-        process.archive.ledger().pin(operation.id(), request.time());
+        if (request.from() == null) {
+            process.archive.ledger().pin(operation.id(), request.time());
+        }
         if (dirty != null) {
             dirty.requireRepairedBy(request);
         }

@@ -54,6 +54,9 @@ final class World implements Clock {
 
     double processFaults;
 
+    /** The store serves reads and takes no writes. */
+    boolean storeFull;
+
     /** The start of its members' host names. Null in runs that have one cluster on one timeline, and check no owner. */
     String site;
 

@@ -1,6 +1,7 @@
 package cutline.restore.preview;
 
 import com.google.common.collect.Maps;
+import cutline.control.LiveAgents;
 import cutline.fold.CatalogEntry;
 import cutline.fold.Definitions;
 import cutline.past.CollectionAt;
@@ -85,6 +86,10 @@ final class Draft {
             Name name = collection.wanted().name().visible();
             lines.add(new Line(name, Action.REWIND, total.documents(), total.bytes(), String.join(", ", details)));
         }
+    }
+
+    void requireTemporaryDisk(LiveAgents agents) {
+        workload.requireTemporaryDisk(agents);
     }
 
     void readLog(String shard, long bytes) {

@@ -7,6 +7,7 @@ import cutline.base.Damaged;
 import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.base.Units;
+import cutline.control.LiveAgents;
 import cutline.restore.plan.Blueprint;
 import cutline.restore.plan.Planned;
 import cutline.restore.plan.Request.Method;
@@ -35,22 +36,38 @@ public final class Preview {
     private final boolean keepTtlPaused;
     private final Future<Catalog> live;
     private final Future<Sizes> sizes;
+    private final LiveAgents agents;
     private final Supplier<Present> present;
 
     private record Rewind(Forecast forecast, boolean inUse) {}
 
     /** {@code present} throws {@link Refused} if the cluster cannot be rewound. */
     public Preview(
-            ArchiveView source, Blueprint blueprint, boolean keepTtlPaused, Hosts hosts, Supplier<Present> present) {
+            ArchiveView source,
+            Blueprint blueprint,
+            boolean keepTtlPaused,
+            Hosts hosts,
+            LiveAgents agents,
+            Supplier<Present> present) {
         this.blueprint = blueprint;
         this.keepTtlPaused = keepTtlPaused;
         this.live = source.store().ahead(() -> Catalog.read(hosts, blueprint.scope()::touches));
         this.sizes = source.store().ahead(() -> new Sizes(source, blueprint));
+        this.agents = agents;
         this.present = present;
     }
 
     public Forecast of(Method method) {
         return (method == Method.REWIND ? rewind().forecast() : load()).because("you asked for it");
+    }
+
+    /** Refuses a rewind that would not fit the agents' disks. What cannot be read is left for them to meet and report. */
+    public void requireRoomToRewind() {
+        try {
+            rewind();
+        } catch (Damaged | MissingObject unreadable) {
+            // Their view of the store is fresher.
+        }
     }
 
     /** For {@code --id}, which has one route and leaves the rest of its collection alone. */
@@ -123,6 +140,7 @@ public final class Preview {
                 draft.rewind(collection, changes);
             }
         }
+        draft.requireTemporaryDisk(agents);
         boolean inUse = changes.values().stream()
                 .anyMatch(count -> !count.documents().isEmpty()
                         && now.horizon().seconds() - count.newest().seconds() < IN_USE_SECONDS);

@@ -1,5 +1,9 @@
 package cutline.restore.preview;
 
+import cutline.base.Refused;
+import cutline.base.Units;
+import cutline.control.AgentInfo;
+import cutline.control.LiveAgents;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -33,6 +37,7 @@ final class Workload {
     private final Map<String, Double> secondsBeside = new HashMap<>();
     private final Map<String, Double> secondsLive = new HashMap<>();
     private final Map<String, Long> stagedBytes = new HashMap<>();
+    private final Map<String, Long> rewrittenBytes = new HashMap<>();
     private double secondsStaging;
     private double secondsSwapping;
 
@@ -48,6 +53,7 @@ final class Workload {
     void rewrite(String shard, Amount amount, Amount among) {
         decode(shard, Math.min(amount.documents() * BLOCK_BYTES, among.bytes()));
         if (amount.documents() > 0) {
+            rewrittenBytes.merge(shard, amount.bytes(), Long::sum);
             secondsLive.merge(shard, SECONDS_TO_VISIT + weight(amount) / REWRITTEN_BYTES_PER_SECOND, Double::sum);
         }
     }
@@ -64,6 +70,24 @@ final class Workload {
     /** A rename or drop. */
     void swap(boolean sharded) {
         secondsSwapping += sharded ? SECONDS_TO_SWAP_SHARDED : SECONDS_TO_SWAP;
+    }
+
+    /** A shard's worker keeps the documents that it will put back in temporary files. Any of its agents may be that. */
+    void requireTemporaryDisk(LiveAgents agents) {
+        rewrittenBytes.forEach((shard, needed) -> agents
+                .in(group -> group.shard().equals(shard))
+                .all()
+                .stream()
+                .map(AgentInfo::abilities)
+                .mapToLong(abilities -> abilities == null ? 0 : abilities.temporaryBytes())
+                .map(free -> free == 0 ? Long.MAX_VALUE : free) // It has not measured that yet.
+                .max()
+                .ifPresent(free -> {
+                    if (free < needed) {
+                        throw new Refused("a rewind needs about " + Units.bytes(needed) + " of temporary disk on "
+                                + shard + ", and no agent there has more than " + Units.bytes(free));
+                    }
+                }));
     }
 
     long diskBytes() {

@@ -102,6 +102,7 @@ public final class RewindRoute implements Route {
     @Override
     public void change(Crew crew, ClusterTime blockedAt) {
         guard.keepUpDuring(crew, stagings.through(Task.FIRST_BLOCKED_ROUND), rounds(crew)::run);
+        repairStaging(crew);
         furnishing.vacate(crew);
         new Placeholders(job).put(crew, renamed(crew));
     }
@@ -178,6 +179,19 @@ public final class RewindRoute implements Route {
                     .map(shard -> collection.indexChanges(shard).missing())
                     .filter(missing -> !missing.isEmpty())
                     .forEach(missing -> preflight.rehearse(collection.wanted(), missing));
+        }
+    }
+
+    /** A rewrite can take long, and it is too late to fail cleanly. A client that does it again has to be stopped first. */
+    private void repairStaging(Crew crew) {
+        try {
+            requireStagingIntact(crew);
+        } catch (Failure changed) {
+            if (stagings.haveBeenRedone(rounds(crew).current())) {
+                throw changed;
+            }
+            job.hold().post("staging again, as " + changed.getMessage());
+            rounds(crew).stageAgain();
         }
     }
 

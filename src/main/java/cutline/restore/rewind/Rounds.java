@@ -28,7 +28,7 @@ import java.util.stream.IntStream;
 record Rounds(Assignment job, Crew crew, Orders orders, Outlook outlook, Stagings stagings) {
     private static final int LAST_ROUND = Task.FIRST_BLOCKED_ROUND + 5;
 
-    private static final String REFUSED_IN = "refused in round ";
+    private static final String LOAD_AFTER = "load after round ";
     private static final long LONGEST_WATCH_SECONDS = 30;
     private static final Duration LOOK_EVERY = Duration.ofMillis(250);
 
@@ -36,6 +36,9 @@ record Rounds(Assignment job, Crew crew, Orders orders, Outlook outlook, Staging
         for (int round = current(); ; round++) {
             // The plan has done the first of these rounds' staging. A survey from before a load is out of date.
             if (round > Task.FIRST_BLOCKED_ROUND && surveyAndStage(round, job.target()::now)) {
+                continue;
+            }
+            if (orders.find(LOAD_AFTER + round).isPresent()) {
                 continue;
             }
             Order rewrite = new Order(horizon(round), stagings.keptAfter(round));
@@ -65,13 +68,25 @@ record Rounds(Assignment job, Crew crew, Orders orders, Outlook outlook, Staging
         outlook.kept(survey).forEach(collection -> open.remove(collection.uuid()));
         crew.run(Task.SURVEY.in(round));
         open.addAll(damage(round).unfit());
-        orders.find(REFUSED_IN + (round - 1)).ifPresent(refused -> open.addAll(refused.collections()));
+        orders.find(LOAD_AFTER + (round - 1)).ifPresent(more -> open.addAll(more.collections()));
         if (open.isEmpty()) {
             return false;
         }
         orders.fix(Task.FILL.in(round), () -> new Order(survey.horizon(), List.copyOf(open)));
+        stagings.discardEarlierCopies(round, crew);
         stagings.in(round).orElseThrow().build(crew);
         return true;
+    }
+
+    /** After {@link #run}: throws away all that is staged, stages it anew, and proves the rest again. */
+    void stageAgain() {
+        int round = current();
+        List<UUID> staged = stagings.through(round).stream()
+                .flatMap(staging -> staging.collections().stream())
+                .map(collection -> collection.source().uuid())
+                .toList();
+        orders.fix(LOAD_AFTER + round, () -> new Order(horizon(round), staged));
+        run();
     }
 
     /** After {@link #run}, how many documents were wrong when the rewriting began. */
@@ -144,7 +159,7 @@ record Rounds(Assignment job, Crew crew, Orders orders, Outlook outlook, Staging
         } catch (Rejected rejected) {
             // Once they are loaded, the refusal can only be about an undamaged collection.
             List<UUID> loaded = damage.collections().isEmpty() ? order.collections() : damage.collections();
-            orders.fix(REFUSED_IN + round, () -> new Order(order.horizon(), loaded));
+            orders.fix(LOAD_AFTER + round, () -> new Order(order.horizon(), loaded));
             job.hold()
                     .post("loading " + Units.count(loaded.size(), "collection") + " instead: " + rejected.getMessage());
             return false;

@@ -146,18 +146,20 @@ public final class Ending {
         control.bulletin().post(state.operation(), "agent", message);
     }
 
-    /**
-     * Drops other restores' staging, and returns this one's. Each goes only if this leader still led after it was listed, so
-     * none is a later one's.
-     */
+    /** Drops other restores' staging, and returns this one's. */
     public static Set<Name> discardLeftovers(Target target, String operation, Crew crew) {
         String own = Name.stagingPrefix(operation);
+        return discardWhileLeading(target, name -> !name.visible().collection().startsWith(own), crew);
+    }
+
+    /** Each goes only if this leader still led after it was listed, so none is a later one's. Returns the others. */
+    public static Set<Name> discardWhileLeading(Target target, Predicate<Name> unwanted, Crew crew) {
         return discard(target, name -> {
-            boolean foreign = !name.visible().collection().startsWith(own);
-            if (foreign) {
-                crew.check();
+            if (!unwanted.test(name)) {
+                return false;
             }
-            return foreign;
+            crew.check();
+            return true;
         });
     }
 
