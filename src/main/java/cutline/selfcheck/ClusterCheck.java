@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ClusterCheck {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterCheck.class);
-    private static final Duration FOR_RECENT_WRITES = Duration.ofMillis(1_500);
+    private static final Duration FOR_RECENT_WRITES = Duration.ofSeconds(1);
     private static final Duration FOR_RANGES = Duration.ofMillis(500);
     private static final int RANGES = 3;
 

@@ -4,83 +4,116 @@ import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
 import cutline.bson.Field;
 import cutline.bson.Fields;
-import cutline.bson.Ids;
 import cutline.bson.RawDocument;
 import cutline.bson.SortKey;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.RawCursor;
 import cutline.run.Key;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Deque;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import org.bson.BsonArray;
 import org.bson.BsonDocument;
 
 /**
  * Picks documents that were written lately. It reads the member's oplog for itself, and not the stored log, so that a write
- * which the log left out is picked too.
+ * which the log left out is picked too. A fold goes wrong on a form of write that nobody thought of, so the member groups the
+ * writes by form, and rare forms come first.
  */
 final class RecentWrites {
-    /** Updates have a search of their own, as the fold has most to get wrong there, and inserts would crowd them out. */
-    private static final List<BsonDocument> SEARCHES = List.of(
-            BsonDocument.parse("{$or: [{op: 'u'}, {'o.applyOps.op': 'u'}]}"),
-            BsonDocument.parse("{op: {$in: ['i', 'd', 'c']}}"));
+    /** Together they take the member about a second. Updates have a search of their own, or a bulk load would hide them. */
+    private static final int MOST_UPDATES = 50_000;
 
-    private static final BsonDocument IDS_ONLY = BsonDocument.parse("""
-            {op: 1, ui: 1, 'o._id': 1, 'o2._id': 1,
-             'o.applyOps.op': 1, 'o.applyOps.ui': 1, 'o.applyOps.o._id': 1, 'o.applyOps.o2._id': 1}""");
-    private static final int ENTRIES_IN_A_BATCH = 200;
-    private static final int MOST_WRITES_IN_A_SEARCH = 4_000;
-    private static final int MAX_TIME_MS = 1_500;
+    private static final int MOST_OTHER_WRITES = 10_000;
+    private static final int MOST_FORMS = 500;
+    private static final int MAX_TIME_MS = 5_000;
     private static final int LONGEST_ID_BYTES = 1_024;
+
+    private static final BsonArray EACH_WRITE = BsonArray.parse("""
+            [{$unwind: {path: '$o.applyOps', preserveNullAndEmptyArrays: true}},
+             {$replaceWith: {$cond: [{$eq: ['$op', 'c']}, {$ifNull: ['$o.applyOps', {}]}, '$$ROOT']}}]""");
+
+    private static final BsonDocument WITH_ID =
+            BsonDocument.parse("{$set: {id: {$cond: [{$eq: ['$op', 'u']}, {_id: '$o2._id'}, {_id: '$o._id'}]}}}");
+
+    /** An update's form is the names in its replacement, or its diff's sections and the names that it deletes. */
+    private static final BsonDocument BY_FORM = BsonDocument.parse("""
+            {$group: {
+              _id: {collection: '$ui', op: '$op', names: {$cond: [{$ne: ['$op', 'u']}, [], {$map: {in: '$$this.k', input: {$cond: [
+                {$eq: [{$type: '$o._id'}, 'missing']},
+                {$concatArrays: [{$objectToArray: '$o.diff'}, {$objectToArray: {$ifNull: ['$o.diff.d', {}]}}]},
+                {$objectToArray: '$o'}]}}}]}},
+              count: {$sum: 1},
+              ids: {$firstN: {n: 100, input: '$id'}}}}""");
 
     /** @param id as {@code {_id: value}} */
     record Written(UUID collection, byte[] id) {}
 
-    private record Form(UUID collection, String op, boolean whole) {}
-
-    private final Map<Form, List<Written>> byForm = new LinkedHashMap<>();
+    private final MemberSnapshot member;
+    private final ClusterTime after;
+    private final List<Deque<Written>> forms = new ArrayList<>();
     private final Set<Key> picked = new HashSet<>();
-    private int writes;
 
-    private RecentWrites() {}
+    private RecentWrites(ClusterTime after, MemberSnapshot member) {
+        this.member = member;
+        this.after = after;
+    }
 
-    /** Each collection's inserts, diffs, replacements and deletes take turns, so any first few are of many forms. */
+    /** The forms take turns, so any first few are of many forms. */
     static List<Written> since(ClusterTime after, MemberSnapshot member) {
-        RecentWrites recent = new RecentWrites();
-        SEARCHES.forEach(search -> recent.search(search, after, member));
+        RecentWrites recent = new RecentWrites(after, member);
+        recent.search(List.of("u"), MOST_UPDATES);
+        recent.search(List.of("i", "d"), MOST_OTHER_WRITES);
 
-        List<List<Written>> forms = new ArrayList<>(recent.byForm.values());
-        Collections.shuffle(forms);
-        forms.forEach(Collections::shuffle);
         List<Written> inTurn = new ArrayList<>();
-        while (!forms.isEmpty()) {
-            forms.forEach(form -> inTurn.add(form.removeLast()));
-            forms.removeIf(List::isEmpty);
+        while (recent.forms.removeIf(Deque::isEmpty) || !recent.forms.isEmpty()) {
+            recent.forms.forEach(form -> inTurn.add(form.remove()));
         }
         return inTurn;
     }
 
-    private void search(BsonDocument search, ClusterTime after, MemberSnapshot member) {
-        BsonDocument filter = Fields.of(
-                "ts", Fields.of("$gt", after.bson(), "$lte", member.time().bson()));
-        filter.putAll(search);
-        BsonDocument batch = Fields.of("batchSize", ENTRIES_IN_A_BATCH);
-        BsonDocument find =
-                Fields.of("find", "oplog.rs", "filter", filter, "projection", IDS_ONLY, "maxTimeMS", MAX_TIME_MS);
-        find.putAll(batch);
+    private void search(List<String> ops, int most) {
+        BsonDocument isWanted = Fields.of("$in", ops);
+        BsonArray pipeline = new BsonArray();
+        pipeline.add(Fields.of(
+                "$match",
+                Fields.of(
+                        "ts",
+                                Fields.of(
+                                        "$gt",
+                                        after.bson(),
+                                        "$lte",
+                                        member.time().bson()),
+                        "$or", List.of(Fields.of("op", isWanted), Fields.of("o.applyOps.op", isWanted)))));
+        pipeline.addAll(EACH_WRITE);
+        pipeline.addAll(List.of(
+                Fields.of("$match", Fields.of("op", isWanted)),
+                Fields.of("$limit", most),
+                WITH_ID,
+                Fields.of(
+                        "$match",
+                        Fields.of(
+                                "$expr", Fields.of("$lte", List.of(Fields.of("$bsonSize", "$id"), LONGEST_ID_BYTES)))),
+                BY_FORM,
+                Fields.of("$sort", Fields.of("count", 1)),
+                Fields.of("$limit", MOST_FORMS),
+                Fields.of("$project", Fields.of("_id", 0, "collection", "$_id.collection", "ids", 1))));
+        BsonDocument aggregate = Fields.of(
+                "aggregate",
+                "oplog.rs",
+                "pipeline",
+                pipeline,
+                "cursor",
+                Fields.of("batchSize", MOST_FORMS),
+                "maxTimeMS",
+                MAX_TIME_MS);
 
-        writes = 0;
-        try (RawCursor cursor = member.server().open("local", find)) {
+        try (RawCursor cursor = member.server().open("local", aggregate)) {
             cursor.batchInPlace().forEach(this::add);
-            while (cursor.hasMore() && writes < MOST_WRITES_IN_A_SEARCH) {
-                cursor.advance(batch);
-                cursor.batchInPlace().forEach(this::add);
-            }
         } catch (MongoException e) {
             if (e.getCode() != ErrorCodes.TIME_LIMIT) {
                 throw e;
@@ -88,31 +121,17 @@ final class RecentWrites {
         }
     }
 
-    private void add(RawDocument entry) {
-        Field object = entry.find("o");
-        if (object == null || writes++ >= MOST_WRITES_IN_A_SEARCH) {
-            return;
-        }
-        String op = entry.require("op").string();
-        if (op.equals("c")) {
-            Field batch = object.document().find("applyOps");
-            if (batch != null) {
-                batch.document().forEach(inner -> add(inner.document()));
+    private void add(RawDocument form) {
+        Field collection = form.find("collection");
+        Deque<Written> writes = new ArrayDeque<>();
+        for (Field each : form.require("ids").document()) {
+            RawDocument id = each.document();
+            if (collection != null
+                    && id.find("_id") != null
+                    && picked.add(Key.of(collection.uuid(), SortKey.ofId(id)))) {
+                writes.add(new Written(collection.uuid(), id.copy()));
             }
-            return;
         }
-
-        Field collection = entry.find("ui");
-        Field target = op.equals("u") ? entry.find("o2") : object;
-        Field id = target == null ? null : target.document().find("_id");
-        if (collection != null
-                && target != null
-                && id != null
-                && id.end() - id.start() <= LONGEST_ID_BYTES
-                && picked.add(Key.of(collection.uuid(), SortKey.of(id)))) {
-            Form form = new Form(collection.uuid(), op, object.document().find("_id") != null);
-            byForm.computeIfAbsent(form, _ -> new ArrayList<>())
-                    .add(new Written(collection.uuid(), Ids.only(target.document())));
-        }
+        forms.add(writes);
     }
 }

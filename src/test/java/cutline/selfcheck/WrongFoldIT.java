@@ -137,8 +137,8 @@ class WrongFoldIT {
         }
 
         CLOCK.sleep(WARM_UP);
-        Duration agentBefore = ownTime();
         Duration serverBefore = serverTime(node);
+        Duration agentBefore = ownTime();
         CLOCK.sleep(MEASURED);
         Duration agent = ownTime().minus(agentBefore);
         Duration server = serverTime(node).minus(serverBefore);
