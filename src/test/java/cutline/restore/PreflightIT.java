@@ -59,6 +59,21 @@ final class PreflightIT {
         db.restoring().assertHolds(live);
     }
 
+    @Test
+    void bucketsThatTheServerLeftWithoutTheirViewComeBackSo() {
+        Rewinding db = Rewinding.in(sandbox, "viewless");
+        db.run("{create: 'look', viewOn: 'series', pipeline: []}");
+        assertThatThrownBy(() -> db.run("{create: 'series', timeseries: {timeField: 't'}, collation: {locale: 'fr'}}"))
+                .hasMessageContaining("collation");
+        Snapshot good = db.remember();
+        assertThat(good.namespaces()).containsKey("viewless.system.buckets.series").doesNotContainKey("viewless.series");
+        db.run("{dropDatabase: 1}");
+
+        restore(good, "--only", "viewless").succeeded();
+
+        db.restoring().assertHolds(good);
+    }
+
     /** As a view does that uses a stage which a later MongoDB has removed. */
     @Test
     void aViewThatTheServerNoLongerAcceptsIsRefused() {

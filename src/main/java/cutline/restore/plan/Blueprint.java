@@ -1,5 +1,6 @@
 package cutline.restore.plan;
 
+import cutline.fold.Definitions;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Chunk;
@@ -55,6 +56,27 @@ public record Blueprint(
             });
         }
         return new Blueprint(past, scope, placement, List.copyOf(collections.values()), views, scripts, primaries);
+    }
+
+    /**
+     * The time series that get a view, by its name. The server makes the buckets first, and they stay without one if
+     * that name is taken, or is read by a view with another collation.
+     */
+    public Map<Name, Planned> timeSeriesViews() {
+        Map<Name, Planned> series = new TreeMap<>();
+        collections.stream()
+                .filter(collection -> collection.source().isTimeSeries())
+                .forEach(collection -> series.put(collection.name().visible(), collection));
+        collections.forEach(collection -> series.remove(collection.name()));
+        views.forEach((name, view) -> {
+            series.remove(name);
+            for (String source : ViewSources.of(view.options())) {
+                series.computeIfPresent(
+                        new Name(name.db(), source),
+                        (_, read) -> Definitions.sameValue(Definitions.collation(read.source().options()), Definitions.collation(view.options())) ? read : null);
+            }
+        });
+        return series;
     }
 
     /** The parts of the backup that {@code shard} takes, given that it holds the collection at all. */

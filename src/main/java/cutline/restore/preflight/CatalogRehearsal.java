@@ -1,5 +1,6 @@
 package cutline.restore.preflight;
 
+import cutline.restore.plan.ViewSources;
 import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.base.Refused;
@@ -45,7 +46,7 @@ final class CatalogRehearsal {
     void views(Map<Name, BsonDocument> views) {
         String nothing = Name.stagingPrefix(job.operation()) + "nothing";
         views.forEach((view, options) -> {
-            BsonDocument alone = ViewGraph.withSources(Creatable.view(options), _ -> nothing);
+            BsonDocument alone = ViewSources.renamed(Creatable.view(options), _ -> nothing);
             if (tried.add(alone)) {
                 rehearse(view, alone, _ -> {});
             }

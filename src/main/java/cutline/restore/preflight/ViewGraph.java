@@ -1,5 +1,8 @@
 package cutline.restore.preflight;
 
+import com.google.common.collect.Sets;
+import cutline.restore.plan.Scope;
+import cutline.restore.plan.ViewSources;
 import com.google.common.collect.Maps;
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.MutableGraph;
@@ -27,7 +30,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ViewGraph {
     private static final int MOST_VIEWS_IN_A_CHAIN = 20;
-    private static final String PIPELINE = "pipeline";
 
     private final Map<Name, BsonDocument> views;
     /** From each view to the views that it reads. */
@@ -41,28 +43,24 @@ final class ViewGraph {
         this.views = views;
         views.forEach((view, options) -> {
             reads.addNode(view);
-            withSources(options, source -> {
-                Name read = new Name(view.db(), source);
-                if (views.containsKey(read)) {
-                    reads.putEdge(view, read);
-                }
-                return source;
-            });
+            ViewSources.of(options).stream()
+                    .map(source -> new Name(view.db(), source))
+                    .filter(views::containsKey)
+                    .forEach(source -> reads.putEdge(view, source));
         });
     }
 
     /** Refuses a restore that would define a view against the rules, or break a view that it leaves alone. */
     static void check(Blueprint blueprint, Map<Name, BsonDocument> live) {
         Map<Name, BsonDocument> restored = new TreeMap<>(changedViews(blueprint, live));
-        blueprint.collections().stream()
-                .filter(collection -> collection.source().isTimeSeries())
-                .forEach(series ->
-                        restored.put(series.name().visible(), series.source().options()));
+        blueprint.timeSeriesViews().forEach((view, series) -> restored.put(view, series.source().options()));
         Map<Name, BsonDocument> all = new TreeMap<>(Maps.filterKeys(
                 live,
                 name -> !blueprint.scope().covers(name) || blueprint.views().containsKey(name)));
         all.putAll(restored);
-        new ViewGraph(all).requireValid(restored.keySet());
+        // A whole database comes back as it was, with no live view left beside it.
+        Scope scope = blueprint.scope();
+        new ViewGraph(all).requireValid(Sets.filter(restored.keySet(), view -> scope.replaced().contains(view.toString())));
     }
 
     /** The options of the views that the restore must create or redefine. */
@@ -77,45 +75,11 @@ final class ViewGraph {
         for (Name view : Traverser.<Name>forGraph(reads::predecessors).breadthFirst(changed)) {
             depth(view, new ArrayList<>());
             for (Name source : reads.successors(view)) {
-                if (!sameCollation(view, source)) {
+                if (!Definitions.sameValue(collation(view), collation(source))) {
                     throw refusal(
                             "the view " + view + " would read from " + source + ", which would have another collation");
                 }
             }
-        }
-    }
-
-    /** A copy of a view's options, in which each collection or view that it reads has been through {@code rename}. */
-    static BsonDocument withSources(BsonDocument options, UnaryOperator<String> rename) {
-        BsonDocument copy = options.clone();
-        renameIn(copy, "viewOn", rename);
-        renameInPipeline(copy.get(PIPELINE), rename);
-        return copy;
-    }
-
-    private static void renameInPipeline(@Nullable BsonValue pipeline, UnaryOperator<String> rename) {
-        if (pipeline == null || !pipeline.isArray()) {
-            return;
-        }
-        for (BsonValue element : pipeline.asArray()) {
-            BsonDocument stage = element.asDocument();
-            renameIn(stage, "$unionWith", rename);
-            for (String join : List.of("$lookup", "$graphLookup", "$unionWith")) {
-                if (stage.get(join) instanceof BsonDocument settings) {
-                    renameIn(settings, "from", rename);
-                    renameIn(settings, "coll", rename);
-                    renameInPipeline(settings.get(PIPELINE), rename);
-                }
-            }
-            if (stage.get("$facet") instanceof BsonDocument facets) {
-                facets.values().forEach(facet -> renameInPipeline(facet, rename));
-            }
-        }
-    }
-
-    private static void renameIn(BsonDocument document, String field, UnaryOperator<String> rename) {
-        if (document.isString(field)) {
-            document.put(field, new BsonString(rename.apply(Fields.text(document, field))));
         }
     }
 
@@ -141,14 +105,8 @@ final class ViewGraph {
         return depth;
     }
 
-    private boolean sameCollation(Name one, Name other) {
-        return Definitions.sameView(collationOnly(one), collationOnly(other));
-    }
-
-    private BsonDocument collationOnly(Name view) {
-        BsonDocument options = new BsonDocument();
-        options.putAll(Maps.filterKeys(Objects.requireNonNull(views.get(view)), "collation"::equals));
-        return options;
+    private BsonDocument collation(Name view) {
+        return Definitions.collation(Objects.requireNonNull(views.get(view)));
     }
 
     private static Refused refusal(String problem) {

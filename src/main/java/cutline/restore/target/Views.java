@@ -44,17 +44,20 @@ record Views(Hosts hosts, Blueprint blueprint, String operation) {
     void define() {
         Catalog live = listing();
         Map<Name, BsonDocument> present = present(live);
+        Set<Name> series = blueprint.timeSeriesViews().keySet();
         // Renaming a time series' buckets leaves their view behind.
         for (Planned collection : blueprint.collections()) {
             Name staging = collection.staging(operation).visible();
             BsonDocument definition = present.get(staging);
             if (definition != null) {
                 Name buckets = collection.name();
+                if (series.contains(buckets.visible())) {
                 put(
                         buckets.visible(),
                         definition.append("viewOn", new BsonString(buckets.collection())),
                         present,
                         live);
+                }
                 remove(staging);
             }
         }
@@ -88,10 +91,7 @@ record Views(Hosts hosts, Blueprint blueprint, String operation) {
 
     Set<Name> wantedNames() {
         Set<Name> wanted = new HashSet<>(blueprint.views().keySet());
-        blueprint.collections().stream()
-                .map(Planned::name)
-                .filter(Name::holdsBuckets)
-                .forEach(buckets -> wanted.add(buckets.visible()));
+        wanted.addAll(blueprint.timeSeriesViews().keySet());
         return wanted;
     }
 
