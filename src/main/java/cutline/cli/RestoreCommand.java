@@ -42,7 +42,7 @@ import picocli.CommandLine.Option;
         name = "restore",
         description = {
             "Put the cluster, or part of it, back as it was, and wait.",
-            "Live data changes only in a short last step, and a restore can itself be undone."
+            "It shows its plan first, and a restore can itself be undone."
         },
         footer = {
             "%nExamples:",

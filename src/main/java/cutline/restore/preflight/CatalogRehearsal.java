@@ -45,10 +45,10 @@ final class CatalogRehearsal {
     /** Each view by itself: {@link ViewGraph} checks how they fit together. */
     void views(Map<Name, BsonDocument> views) {
         String nothing = Name.stagingPrefix(job.operation()) + "nothing";
-        views.forEach((view, options) -> {
-            BsonDocument alone = ViewSources.renamed(Creatable.view(options), _ -> nothing);
+        Parallel.forEach(Hosts.SIDE_BY_SIDE, views.entrySet(), view -> {
+            BsonDocument alone = ViewSources.renamed(Creatable.view(view.getValue()), _ -> nothing);
             if (tried.add(alone)) {
-                rehearse(view, alone, _ -> {});
+                rehearse(view.getKey(), alone, _ -> {});
             }
         });
     }
