@@ -120,7 +120,9 @@ record RestorePlan(Request request, String cluster, Forecast forecast, Map<Strin
         return forecast.method() == Request.Method.REWIND
                 ? "; if a client writes to " + request.scope() + " meanwhile, writes are blocked on the whole cluster"
                 : "; the rest of the cluster stays live"
- + (request.ids().isEmpty() && request.scope().as() == null ? ", unless clients keep creating a collection under a name that is being restored" : "");
+                        + (request.ids().isEmpty() && request.scope().as() == null
+                                ? ", unless clients keep creating a collection under a name that is being restored"
+                                : "");
     }
 
     BsonDocument json() {

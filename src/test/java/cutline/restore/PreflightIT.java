@@ -66,10 +66,27 @@ final class PreflightIT {
         assertThatThrownBy(() -> db.run("{create: 'series', timeseries: {timeField: 't'}, collation: {locale: 'fr'}}"))
                 .hasMessageContaining("collation");
         Snapshot good = db.remember();
-        assertThat(good.namespaces()).containsKey("viewless.system.buckets.series").doesNotContainKey("viewless.series");
+        assertThat(good.namespaces())
+                .containsKey("viewless.system.buckets.series")
+                .doesNotContainKey("viewless.series");
         db.run("{dropDatabase: 1}");
 
         restore(good, "--only", "viewless").succeeded();
+
+        db.restoring().assertHolds(good);
+    }
+
+    @Test
+    void aHashedRangeThatWasMovedAtAPlainNumberLoads() {
+        Rewinding db = Rewinding.in(sandbox, "hashed");
+        db.admin("{shardCollection: 'hashed.orders', key: {k: 'hashed'}}");
+        db.insert("orders", 20, i -> "{k: %d}".formatted(i));
+        db.move("orders", 5, 1000, 0, true);
+        db.move("orders", 1000, 2000, 1, true);
+        Snapshot good = db.remember();
+        db.run("{drop: 'orders'}");
+
+        restore(good, "--only", "hashed").succeeded();
 
         db.restoring().assertHolds(good);
     }

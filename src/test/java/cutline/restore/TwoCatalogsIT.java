@@ -179,6 +179,9 @@ final class TwoCatalogsIT {
             cluster.assertHolds(before);
             return;
         }
+        if (part.as() != null) {
+            sandbox.cli().run("resume-ttl").succeeded(); // A copy keeps its documents until then.
+        }
         Snapshot expected = part.restored(before, to);
         cluster.assertHolds(expected);
         assertEveryViewReads();
@@ -209,7 +212,8 @@ final class TwoCatalogsIT {
         // A collection that is renamed back loses its name too.
         Set<String> gone = new TreeSet<>(
                 Sets.difference(before.namespaces().keySet(), after.namespaces().keySet()));
-        gone.removeIf(name -> name.contains(BUCKETS));
+        gone.removeIf(name ->
+                name.contains(BUCKETS) || after.namespaces().containsKey(name.replaceFirst("\\.", "." + BUCKETS)));
         assertThat(lines)
                 .as(plan.toJson())
                 .filteredOn(line -> List.of("drop", "rename").contains(line.getString("action")))

@@ -9,8 +9,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
+import org.bson.BsonDocument;
+import org.bson.BsonInt64;
+import org.bson.BsonValue;
 
 /**
  * What the target must hold within a restore's scope, under the target's names. Every holder works out the same one.
@@ -73,7 +75,11 @@ public record Blueprint(
             for (String source : ViewSources.of(view.options())) {
                 series.computeIfPresent(
                         new Name(name.db(), source),
-                        (_, read) -> Definitions.sameValue(Definitions.collation(read.source().options()), Definitions.collation(view.options())) ? read : null);
+                        (_, read) -> Definitions.sameValue(
+                                        Definitions.collation(read.source().options()),
+                                        Definitions.collation(view.options()))
+                                ? read
+                                : null);
             }
         });
         return series;
@@ -89,13 +95,28 @@ public record Blueprint(
 
     private static List<Chunk> ranges(CollectionAt collection, Placement placement) {
         List<Chunk> ranges = new ArrayList<>();
-        for (Chunk chunk : Optional.ofNullable(collection.sharding())
-                .map(CollectionAt.Sharding::chunks)
-                .orElse(List.of())) {
+        CollectionAt.Sharding sharding = collection.sharding();
+        if (sharding == null) {
+            return ranges;
+        }
+        for (Chunk chunk : sharding.chunks()) {
             String shard = placement.targetOf(chunk.shard());
             boolean continues = !ranges.isEmpty() && ranges.getLast().shard().equals(shard);
-            ranges.add(new Chunk(continues ? ranges.removeLast().min() : chunk.min(), chunk.max(), shard));
+            BsonDocument min = continues ? ranges.removeLast().min() : withLongHashes(chunk.min(), sharding.key());
+            ranges.add(new Chunk(min, withLongHashes(chunk.max(), sharding.key()), shard));
         }
         return ranges;
+    }
+
+    /** {@code moveRange} takes any number as a hashed field's bound, but the commands that lay out staging take only a long. */
+    private static BsonDocument withLongHashes(BsonDocument bound, BsonDocument key) {
+        BsonDocument same = bound.clone();
+        same.replaceAll((field, value) -> {
+            BsonValue whole = key.isString(field) && value.isNumber()
+                    ? new BsonInt64(value.asNumber().longValue())
+                    : value;
+            return Definitions.sameValue(whole, value) ? whole : value;
+        });
+        return same;
     }
 }

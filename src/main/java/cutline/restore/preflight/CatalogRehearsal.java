@@ -1,6 +1,5 @@
 package cutline.restore.preflight;
 
-import cutline.restore.plan.ViewSources;
 import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.base.Refused;
@@ -11,6 +10,7 @@ import cutline.mongo.Release;
 import cutline.past.CollectionAt;
 import cutline.restore.plan.Name;
 import cutline.restore.plan.Planned;
+import cutline.restore.plan.ViewSources;
 import cutline.restore.target.Assignment;
 import cutline.restore.target.Catalog;
 import cutline.restore.target.Creation;

@@ -1,28 +1,23 @@
 package cutline.restore.preflight;
 
-import com.google.common.collect.Sets;
-import cutline.restore.plan.Scope;
-import cutline.restore.plan.ViewSources;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.MutableGraph;
 import com.google.common.graph.Traverser;
 import cutline.base.Refused;
-import cutline.bson.Fields;
 import cutline.fold.Definitions;
 import cutline.restore.plan.Blueprint;
 import cutline.restore.plan.Name;
+import cutline.restore.plan.Scope;
+import cutline.restore.plan.ViewSources;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.UnaryOperator;
 import org.bson.BsonDocument;
-import org.bson.BsonString;
-import org.bson.BsonValue;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The views as a restore would leave them: those of the backup within its scope, and the live ones outside it. Each set
@@ -53,14 +48,18 @@ final class ViewGraph {
     /** Refuses a restore that would define a view against the rules, or break a view that it leaves alone. */
     static void check(Blueprint blueprint, Map<Name, BsonDocument> live) {
         Map<Name, BsonDocument> restored = new TreeMap<>(changedViews(blueprint, live));
-        blueprint.timeSeriesViews().forEach((view, series) -> restored.put(view, series.source().options()));
+        blueprint
+                .timeSeriesViews()
+                .forEach((view, series) -> restored.put(view, series.source().options()));
         Map<Name, BsonDocument> all = new TreeMap<>(Maps.filterKeys(
                 live,
                 name -> !blueprint.scope().covers(name) || blueprint.views().containsKey(name)));
         all.putAll(restored);
         // A whole database comes back as it was, with no live view left beside it.
         Scope scope = blueprint.scope();
-        new ViewGraph(all).requireValid(Sets.filter(restored.keySet(), view -> scope.replaced().contains(view.toString())));
+        new ViewGraph(all)
+                .requireValid(
+                        Sets.filter(restored.keySet(), view -> scope.replaced().contains(view.toString())));
     }
 
     /** The options of the views that the restore must create or redefine. */

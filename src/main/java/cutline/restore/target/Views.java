@@ -52,11 +52,11 @@ record Views(Hosts hosts, Blueprint blueprint, String operation) {
             if (definition != null) {
                 Name buckets = collection.name();
                 if (series.contains(buckets.visible())) {
-                put(
-                        buckets.visible(),
-                        definition.append("viewOn", new BsonString(buckets.collection())),
-                        present,
-                        live);
+                    put(
+                            buckets.visible(),
+                            definition.append("viewOn", new BsonString(buckets.collection())),
+                            present,
+                            live);
                 }
                 remove(staging);
             }
