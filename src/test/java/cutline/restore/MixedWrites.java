@@ -1,5 +1,7 @@
 package cutline.restore;
 
+import com.mongodb.client.model.UpdateOptions;
+import cutline.bson.Fields;
 import com.google.common.collect.Multiset;
 import com.mongodb.MongoException;
 import com.mongodb.ReadConcern;
@@ -41,7 +43,11 @@ final class MixedWrites {
         BATCH,
         UPDATE,
         UPDATE_MANY,
+        UPDATE_ELEMENTS,
+        UPSERT,
+        MERGE,
         FIND_AND_MODIFY,
+        FIND_AND_REPLACE,
         DELETE,
         DELETE_MANY,
         REINSERT,
@@ -98,6 +104,18 @@ final class MixedWrites {
                 target.insertMany(session, documents(random.nextInt(2, 12)), new InsertManyOptions().ordered(false));
             case UPDATE -> update(session, target);
             case UPDATE_MANY -> target.updateMany(session, someKeys(), Updates.inc("seen", 1));
+            case UPDATE_ELEMENTS ->
+                target.updateOne(
+                        session,
+                        sample(target),
+                        Updates.set("g.$[small]", random.nextInt(9)),
+                        new UpdateOptions().arrayFilters(List.of(Filters.lt("small", 3))));
+            case UPSERT -> upsert(session, target);
+            case MERGE -> merge(session, pick(EnumSet.of(Kind.PLAIN)));
+            case FIND_AND_REPLACE -> {
+                BsonDocument found = sample(target);
+                target.findOneAndReplace(session, found, replacement(found, updates.document(found.get("_id"))));
+            }
             case FIND_AND_MODIFY ->
                 target.findOneAndUpdate(session, sample(target), Updates.push("trail", values.value()));
             case DELETE -> target.deleteOne(session, sample(target));
@@ -132,12 +150,41 @@ final class MixedWrites {
             target.updateOne(
                     session, found, stages.stream().map(BsonValue::asDocument).toList());
         } else if (change.asDocument().containsKey("_id")) {
-            change.asDocument().putAll(found);
-            change.asDocument().remove(""); // An 8.0 router aborts on a replacement with an empty field name.
-            target.replaceOne(session, found, change.asDocument());
+            target.replaceOne(session, found, replacement(found, change.asDocument()));
         } else {
             target.updateOne(session, found, change.asDocument());
         }
+    }
+
+    private BsonDocument replacement(BsonDocument found, BsonDocument document) {
+        document.putAll(found);
+        document.remove(""); // An 8.0 router aborts on a replacement with an empty field name.
+        if (random.nextInt(4) == 0) {
+            document.remove("_id");
+        }
+        return document;
+    }
+
+    private void upsert(ClientSession session, MongoCollection<BsonDocument> target) {
+        int serial = SERIAL.incrementAndGet();
+        target.updateOne(
+                session,
+                Fields.of("u", serial, "k", random.nextInt(KEYS), "_id", serial),
+                Updates.combine(Updates.setOnInsert("a", values.value()), Updates.inc("seen", 1)),
+                new UpdateOptions().upsert(true));
+    }
+
+    private void merge(ClientSession session, MongoCollection<BsonDocument> target) {
+        String whenMatched = values.oneOf(
+                List.of("'replace'", "'merge'", "[{$replaceWith: {k: '$k', u: '$u', ballast: '$ballast', n: 1}}]"));
+        target.aggregate(
+                        session,
+                        List.of(
+                                Aggregates.match(someKeys()),
+                                BsonDocument.parse("{$replaceWith: {$mergeObjects: [{merged: 1}, '$$ROOT']}}"),
+                                BsonDocument.parse("{$merge: {into: '%s', whenMatched: %s, whenNotMatched: 'discard'}}"
+                                        .formatted(target.getNamespace().getCollectionName(), whenMatched))))
+                .toCollection();
     }
 
     /** A number comes back as another type of number, which is the same id. */

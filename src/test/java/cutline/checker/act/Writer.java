@@ -68,11 +68,12 @@ final class Writer {
                         (session, id) -> collection.replaceOne(
                                 session,
                                 Ids.filter(key),
-                                Database.document(key, id, dice),
+                                shuffled(Database.document(key, id, dice)),
                                 new ReplaceOptions().upsert(true)));
             // Photos stay out of transactions: they fill several batches, and only the first waits for a prepared one.
             case 2, 3 -> key.namespace().equals(Names.PHOTOS) ? touch(key) : transfer(key);
             case 4, 5 -> key.namespace().equals(Names.DEPOTS) ? takeBadge(key) : touch(key);
+            case 6 -> rebuild(key);
             default -> touch(key);
         };
     }
@@ -89,6 +90,29 @@ final class Writer {
 
     private Write touch(Key key) {
         return send(List.of(key), false, (session, id) -> edit(session, key, id, Updates.inc("edits", 1L)));
+    }
+
+    /** The server logs these pipelines as if they had moved or dropped {@code _id}. */
+    private Write rebuild(Key key) {
+        Document last = Document.parse(dice.pick(List.of(
+                "{$unset: '_id'}",
+                "{$project: {_id: 0, paid: 0}}",
+                "{$replaceWith: {$mergeObjects: [{edits: 0}, '$$ROOT']}}")));
+        return send(
+                List.of(key),
+                false,
+                (session, id) -> database.collection(key.namespace())
+                        .updateOne(
+                                session,
+                                Ids.filter(key),
+                                List.of(new Document("$set", new Document(Seen.NUMBER, key.id()).append(Seen.WRITE, id)), last),
+                                new UpdateOptions().upsert(true)));
+    }
+
+    private Document shuffled(Document document) {
+        Document result = new Document();
+        dice.shuffled(List.copyOf(document.keySet())).forEach(name -> result.append(name, document.get(name)));
+        return result;
     }
 
     /** Changes a shard key, which often moves the document to another shard. */
