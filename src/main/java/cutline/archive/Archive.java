@@ -17,7 +17,7 @@ public record Archive(ObjectStore store) {
     private static final StoredForm<Outcome> OUTCOME = StoredForm.of(Outcome.class);
 
     public Ledger ledger() {
-        return new Ledger(store, LEDGER);
+        return new Ledger(store, LEDGER, backup -> OUTCOME.get(store, outcomeKey(backup)));
     }
 
     public Withdrawals withdrawals() {

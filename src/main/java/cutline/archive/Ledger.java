@@ -12,15 +12,19 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** The one record that anyone may change, by creating its next version. Old versions are never deleted. */
 public final class Ledger {
     private final Sequence<LedgerState> versions;
+    private final Function<String, Optional<Outcome>> outcomes;
 
-    Ledger(ObjectStore store, String folder) {
+    Ledger(ObjectStore store, String folder, Function<String, Optional<Outcome>> outcomes) {
+        this.outcomes = outcomes;
         this.versions = new Sequence<>(store, folder, StoredForm.of(LedgerState.class));
     }
 
@@ -42,12 +46,16 @@ public final class Ledger {
     }
 
     private Optional<Sequence.Numbered<LedgerState>> last() {
-        return versions.last(damaged -> versions.get(damaged - 1).map(Ledger::allowingForARestore));
+        return versions.last(damaged -> versions.get(damaged - 1).map(this::allowingForARestore));
     }
 
     /** The version after {@code state} is lost. It may have said that a restore began, though not before the last backup. */
-    private static LedgerState allowingForARestore(LedgerState state) {
-        ClusterTime clean = state.lastDone().map(Outcome::time).orElse(ClusterTime.MIN);
+    private LedgerState allowingForARestore(LedgerState state) {
+        ClusterTime clean = Stream.concat(
+                        state.backups().stream(),
+                        state.undecided().stream().map(outcomes).flatMap(Optional::stream))
+                .flatMap(backup -> Stream.ofNullable(backup.time()))
+                .reduce(ClusterTime.MIN, ClusterTime::max);
         return state.withDirty(plus(state.dirty(), new DirtySpan(DirtySpan.UNKNOWN_OPERATION, clean, ClusterTime.MAX)));
     }
 

@@ -21,7 +21,8 @@ public record RandomUpdates(RandomValues values) {
                 .append("a", values.document(3).append("pad", BALLAST))
                 .append("b", new BsonArray(List.of(values.document(2).append("pad", BALLAST), values.value())))
                 .append("ballast", BALLAST);
-        return shuffled(document.append("c", values.value()).append("", values.value()).append("d.e", values.value()));
+        return shuffled(
+                document.append("c", values.value()).append("", values.value()).append("d.e", values.value()));
     }
 
     /** Applications do not keep {@code _id} first. */

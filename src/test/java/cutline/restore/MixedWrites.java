@@ -1,7 +1,5 @@
 package cutline.restore;
 
-import com.mongodb.client.model.UpdateOptions;
-import cutline.bson.Fields;
 import com.google.common.collect.Multiset;
 import com.mongodb.MongoException;
 import com.mongodb.ReadConcern;
@@ -11,7 +9,9 @@ import com.mongodb.client.model.Aggregates;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.InsertManyOptions;
 import com.mongodb.client.model.Projections;
+import com.mongodb.client.model.UpdateOptions;
 import com.mongodb.client.model.Updates;
+import cutline.bson.Fields;
 import cutline.bson.RandomUpdates;
 import cutline.bson.RandomValues;
 import cutline.restore.MixedCluster.Kind;

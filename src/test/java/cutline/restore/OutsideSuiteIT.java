@@ -42,7 +42,8 @@ class OutsideSuiteIT {
     static final Lab LAB = new Lab();
 
     /** The others test connections, drivers and sharding, and name other hosts. */
-    private static final String FILES = "(aggregate|collection.capped|document|geojson|model|query|timestamps|types|versioning).*\\.js";
+    private static final String FILES =
+            "(aggregate|collection.capped|document|geojson|model|query|timestamps|types|versioning).*\\.js";
 
     private static final int TESTS_AT_ONCE = 200;
     private static final int ROUNDS = 12;
@@ -51,23 +52,26 @@ class OutsideSuiteIT {
     void itsWritesComeBackByEachRoute() throws IOException {
         List<TappedWrites> tests = record(Path.of(System.getenv(FOLDER)));
         assertThat(tests).hasSizeGreaterThan(100);
-        Sandbox sandbox = Rewinding.backedUp(LAB.sandbox(ClusterSpec.replicaSet()
-                .members(1)
-                .mongodArguments("--setParameter", "ttlMonitorSleepSecs=86400")));
+        Sandbox sandbox = Rewinding.backedUp(LAB.sandbox(
+                ClusterSpec.replicaSet().members(1).mongodArguments("--setParameter", "ttlMonitorSleepSecs=86400")));
         for (List<TappedWrites> some : Lists.partition(tests, TESTS_AT_ONCE)) {
             replayAndRestore(sandbox, some);
         }
         System.out.println("figure: tests with updates: " + tests.size() + ", write commands: "
-                + tests.stream().mapToInt(test -> Math.min(ROUNDS, test.commands().size())).sum());
+                + tests.stream()
+                        .mapToInt(test -> Math.min(ROUNDS, test.commands().size()))
+                        .sum());
     }
 
     private static List<TappedWrites> record(Path suite) throws IOException {
         Path tapped = LAB.newFolder();
-        try (LocalCluster server = LAB.cluster(ClusterSpec.replicaSet().members(1).withoutLogins());
+        try (LocalCluster server =
+                        LAB.cluster(ClusterSpec.replicaSet().members(1).withoutLogins());
                 Stream<Path> files = Files.list(suite.resolve("test"))) {
             String address = server.config().primary().address();
             // With its own configuration, the suite downloads a server.
-            List<String> mocha = new ArrayList<>(List.of("--no-config", "--no-package", "--exit", "--timeout", "20000"));
+            List<String> mocha =
+                    new ArrayList<>(List.of("--no-config", "--no-package", "--exit", "--timeout", "20000"));
             mocha.addAll(List.of(
                     "--require",
                     Checkout.root().resolve("src/test/resources/suites/tap.js").toString()));
@@ -113,12 +117,15 @@ class OutsideSuiteIT {
         cluster.restore(rounds.get(3));
         cluster.assertHolds(rounds.get(3));
         Parallel.forEach(
-                4, numbers, number -> cluster.client().getDatabase("suite" + number).drop());
+                4,
+                numbers,
+                number -> cluster.client().getDatabase("suite" + number).drop());
     }
 
     private static void send(MongoClient client, String db, BsonDocument command) {
         try {
-            client.getDatabase(db).runCommand(new RawBsonDocument(RawDocument.of(command).copy()));
+            client.getDatabase(db)
+                    .runCommand(new RawBsonDocument(RawDocument.of(command).copy()));
         } catch (MongoCommandException refused) {
             // Many tests are about what the server refuses.
         }

@@ -22,7 +22,14 @@ record TappedWrites(List<BsonDocument> commands) {
     private static final Set<String> OTHER_WRITES =
             Set.of("insert", "delete", "create", "createIndexes", "dropIndexes", "collMod", "drop");
     private static final Set<String> OF_ITS_SESSION = Set.of(
-            "$db", "$clusterTime", "$readPreference", "lsid", "txnNumber", "startTransaction", "autocommit", "readConcern");
+            "$db",
+            "$clusterTime",
+            "$readPreference",
+            "lsid",
+            "txnNumber",
+            "startTransaction",
+            "autocommit",
+            "readConcern");
 
     static TappedWrites in(Path file) {
         try {

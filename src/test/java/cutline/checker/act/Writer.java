@@ -105,7 +105,10 @@ final class Writer {
                         .updateOne(
                                 session,
                                 Ids.filter(key),
-                                List.of(new Document("$set", new Document(Seen.NUMBER, key.id()).append(Seen.WRITE, id)), last),
+                                List.of(
+                                        new Document(
+                                                "$set", new Document(Seen.NUMBER, key.id()).append(Seen.WRITE, id)),
+                                        last),
                                 new UpdateOptions().upsert(true)));
     }
 
