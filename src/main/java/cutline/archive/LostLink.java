@@ -31,8 +31,21 @@ public final class LostLink {
         this.index = log.indexOf(key);
     }
 
+    /** {@code listed}, with each such stand-in replaced where it can be. */
+    static List<RunRef> resolve(ObjectStore store, List<RunRef> listed) {
+        List<RunRef> unread = listed.stream().filter(RunRef::isUnread).toList();
+        if (unread.isEmpty()) {
+            return listed;
+        }
+        return Stream.concat(
+                        listed.stream().filter(run -> !run.isUnread()),
+                        store.each(unread, standIn -> new LostLink(store, standIn).runs()).stream()
+                                .flatMap(List::stream))
+                .toList();
+    }
+
     /** The runs that it committed, or the stand-in while there is no telling. */
-    public List<RunRef> runs() {
+    private List<RunRef> runs() {
         Optional<Link<LogState, RunRef>> next = log.readableLink(index + 1);
         return log.readableLink(index)
                 .filter(link -> next.map(after -> Chain.leadsTo(link, after)).orElse(!link.seal()))

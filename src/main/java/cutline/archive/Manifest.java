@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,9 +84,7 @@ public final class Manifest {
 
     /** A stand-in gives way to the runs of its link, where those can be found. */
     public List<RunRef> runsOn(Page page) {
-        return listedOn(page).stream()
-                .flatMap(run -> run.isUnread() ? new LostLink(store, run).runs().stream() : Stream.of(run))
-                .toList();
+        return LostLink.resolve(store, listedOn(page));
     }
 
     public List<RunRef> listedOn(Page page) {

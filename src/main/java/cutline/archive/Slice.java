@@ -29,9 +29,8 @@ public record Slice(long link, ClusterTime settled, List<RunRef> runs) {
             // A lost change took effect after what was settled before it, and had been read by this link.
             if (link.index() > expected && isLastBefore(log, expected, settled)) {
                 for (long unread = expected; unread < link.index(); unread++) {
-                    RunRef standIn = RunRef.unreadIn(
-                            log.linkKey(unread), settled.next(), link.state().readThrough());
-                    runs.addAll(new LostLink(log.store(), standIn).runs());
+                    runs.add(RunRef.unreadIn(
+                            log.linkKey(unread), settled.next(), link.state().readThrough()));
                 }
             } else if (link.index() > expected || !follows) {
                 runs.add(RunRef.lostWith(
@@ -41,7 +40,7 @@ public record Slice(long link, ClusterTime settled, List<RunRef> runs) {
             }
             expected = link.index() + 1;
             settled = link.state().settled();
-            slices.add(new Slice(link.index(), settled, runs));
+            slices.add(new Slice(link.index(), settled, LostLink.resolve(log.store(), runs)));
         }
         if (last.index() + 1 < merged.nextLogLink() && last.state().settled().isAfter(settled)) {
             // The layers count links that this log has not reached.

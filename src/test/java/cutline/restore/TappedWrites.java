@@ -33,11 +33,12 @@ record TappedWrites(List<BsonDocument> commands) {
 
     static TappedWrites in(Path file) {
         try {
-            ByteBuffer wire = ByteBuffer.wrap(Files.readAllBytes(file)).order(ByteOrder.LITTLE_ENDIAN);
+            byte[] bytes = Files.readAllBytes(file);
+            ByteBuffer wire = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
             List<BsonDocument> commands = new ArrayList<>();
             for (int at = 0; at < wire.limit(); at += wire.getInt(at)) {
                 if (wire.getInt(at + OP_CODE_AT) == OP_MSG) {
-                    commands.add(command(wire, at + SECTIONS_AT, at + wire.getInt(at)));
+                    commands.add(command(bytes, wire, at + SECTIONS_AT, at + wire.getInt(at)));
                 }
             }
             commands.removeIf(command ->
@@ -55,8 +56,8 @@ record TappedWrites(List<BsonDocument> commands) {
     }
 
     /** The body comes first. Any other section is a name and the documents of that field. */
-    private static BsonDocument command(ByteBuffer wire, int start, int end) {
-        BsonDocument command = new RawDocument(wire.array(), start + 1).decode();
+    private static BsonDocument command(byte[] bytes, ByteBuffer wire, int start, int end) {
+        BsonDocument command = new RawDocument(bytes, start + 1).decode();
         for (int section = start + 1 + wire.getInt(start + 1); section < end; section += 1 + wire.getInt(section + 1)) {
             StringBuilder name = new StringBuilder();
             int at = section + 1 + Integer.BYTES;
@@ -65,7 +66,7 @@ record TappedWrites(List<BsonDocument> commands) {
             }
             BsonArray documents = new BsonArray();
             for (at++; at < section + 1 + wire.getInt(section + 1); at += wire.getInt(at)) {
-                documents.add(new RawDocument(wire.array(), at).decode());
+                documents.add(new RawDocument(bytes, at).decode());
             }
             command.put(name.toString(), documents);
         }
