@@ -78,7 +78,8 @@ final class Cut {
         List<LogState> partLogs =
                 parts.stream().map(part -> logOf(part.group())).toList();
         if (!dirty.isEmpty() && !new Orphans(job, hold).endDirty(dirty, partLogs, time)) {
-            throw new Failure("a restore left the cluster in a mixed state; run it again first");
+            throw new Failure(
+                    "a restore left the cluster in a mixed state; run it again, or run 'cutline accept-dirty'");
         }
         reopenUncovered(shardParts, window, time);
         return archive.outcome(id);

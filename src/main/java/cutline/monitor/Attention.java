@@ -76,9 +76,10 @@ public final class Attention {
     private void checkLastOperation() {
         DirtyMark dirty = status.dirty();
         if (dirty != null && status.running() == null) {
-            findings.add(problem(
-                    "Restore " + dirty.operation() + " left the data in a mixed state: " + dirty.description(),
-                    "Run 'cutline restore' again; backups are refused until one finishes."));
+            findings.add(
+                    problem(
+                            "Restore " + dirty.operation() + " left the data in a mixed state: " + dirty.description(),
+                            "Run 'cutline restore' again, or keep this state with 'cutline accept-dirty'; until then backups are refused."));
         }
         Result last = status.lastResult();
         if (last != null && !last.done()) {
