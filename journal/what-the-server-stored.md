@@ -45,3 +45,7 @@ That lasts only until the earlier base expires, so each old base is written agai
 ## Documents stored with `_id` second
 Comparing them "apart from the place of `_id`" would have been less code, and would have put an exception into "byte for byte". A load and a rewind write them with a
 fenced `applyOps` instead. `--id` must be one transaction through a router, where there is no `applyOps`, so it puts `_id` first and says so.
+
+## Other people's writes
+With the rule in place, `OutsideSuiteIT` replayed 3,276 write commands from the 844 tests of Mongoose 9.9.3 that update something, on an 8.0.23 replica set.
+Twenty runs of `verify`, five rewinds and five loads showed no difference. It took 10 minutes on a busy machine, half of it for the suite itself.
