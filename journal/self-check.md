@@ -17,8 +17,14 @@ It does not check who owned a document, except that the config group's tables ar
 ## What to compare
 
 Recent writes come from the member's oplog, not from our slices. A slice has only sort keys, which do not give back the `_id` of a delete or
-a diff, and a write that the decoder dropped would never be picked. The first design took the first few thousand entries of each round.
-A burst of inserts then hides the one odd update, so updates get a search of their own, and each collection's forms take turns.
+a diff, and a write that the decoder dropped would never be picked.
+
+| Choice of writes | One `replaceOne` with `_id` last, amid 1,000 writes a second |
+|---|---|
+| The first 4,000 updates of each round, sorted into forms by the agent | Not found in 3 minutes, when we stopped it. A round covers two minutes, so this saw a few seconds of each |
+| **The member groups all updates by form, and the rarest come first** | Found in 16 s, and a pipeline that drops `_id` in 94 s. It costs the member about 20 µs an entry |
+
+We had expected sampling to be enough, as a real fault repeats. It does, but the first wrong write is where the withdrawal must start.
 
 A range only names suspects. Its bounds rely on the store and the server ordering ids alike, which a collation or MaxKey breaks, so a lookup
 by id has the last word. Documents come only from a cursor's first batch: a `getMore` reads past a prepared transaction. `verify` cannot

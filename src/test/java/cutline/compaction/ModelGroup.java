@@ -130,6 +130,23 @@ public final class ModelGroup {
         archive.decide(Outcome.failed(backup, "injected", now.instant()));
     }
 
+    /** Two images, layers of every tier and unmerged slices, over six hours. Returns a time in each half hour. */
+    public List<ClusterTime> storeSomeHours() {
+        Compactor compactor = new Compactor(archive, group, 1);
+        done("first", copy("first", 2));
+        List<ClusterTime> times = new ArrayList<>(List.of(now));
+        for (int step = 0; step < 12; step++) {
+            advance(1_800, 20);
+            times.add(now);
+            if (step == 5) {
+                done("second", copy("second", 2));
+            } else if (step < 9) {
+                compactor.settle();
+            }
+        }
+        return times;
+    }
+
     public Sources sourcesAt(ClusterTime time) {
         return archive.view().group(group.id()).orElseThrow().sourcesAt(time);
     }

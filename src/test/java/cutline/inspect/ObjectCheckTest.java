@@ -6,7 +6,6 @@ import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.Sources;
 import cutline.base.ClusterTime;
-import cutline.compaction.Compactor;
 import cutline.compaction.ModelGroup;
 import cutline.inspect.ObjectCheck.Damage;
 import cutline.run.RunRef;
@@ -61,20 +60,7 @@ class ObjectCheckTest {
     }
 
     private List<ClusterTime> storeSomeHours() {
-        ModelGroup group = new ModelGroup(archive, ModelGroup.PLAIN, new Random(1), 100);
-        Compactor compactor = new Compactor(archive, ModelGroup.PLAIN, 1);
-        group.done("first", group.copy("first", 2));
-        List<ClusterTime> times = new ArrayList<>(List.of(group.now()));
-        for (int step = 0; step < 12; step++) {
-            group.advance(1_800, 20);
-            times.add(group.now());
-            if (step == 5) {
-                group.done("second", group.copy("second", 2));
-            } else if (step < 9) {
-                compactor.settle();
-            }
-        }
-        return times;
+        return new ModelGroup(archive, ModelGroup.PLAIN, new Random(1), 100).storeSomeHours();
     }
 
     private List<Damage> check() {

@@ -53,7 +53,7 @@ class DamageSearchTest {
 
     @Test
     void aMissingRunWithdrawsExactlyTheTimesThatReadIt() {
-        List<ClusterTime> times = storeSomeHours();
+        List<ClusterTime> times = group.storeSomeHours();
         assertThat(search.missing()).isEmpty();
 
         readers(times).forEach((object, expected) -> {
@@ -76,7 +76,7 @@ class DamageSearchTest {
 
     @Test
     void aPassFindsAFlippedBitInAnyRun() {
-        for (String object : readers(storeSomeHours()).keySet()) {
+        for (String object : readers(group.storeSomeHours()).keySet()) {
             if (!object.contains("/log/")) {
                 byte[] sound = store.require(object);
                 byte[] flipped = sound.clone();
@@ -112,7 +112,7 @@ class DamageSearchTest {
 
     @Test
     void anObjectThatIsMissingOnlyForAMomentCostsNothing() {
-        String object = readers(storeSomeHours()).keySet().iterator().next();
+        String object = readers(group.storeSomeHours()).keySet().iterator().next();
         byte[] sound = store.require(object);
         store.delete(object);
         ManualClock clock = new ManualClock();
@@ -129,7 +129,7 @@ class DamageSearchTest {
 
     @Test
     void aWholeFolderThatIsGoneIsOneWithdrawalForEachImage() {
-        storeSomeHours();
+        group.storeSomeHours();
         store.list("groups/g/").stream()
                 .filter(object -> object.key().contains("/slots/"))
                 .forEach(object -> store.delete(object.key()));
@@ -187,21 +187,5 @@ class DamageSearchTest {
                             .add(time));
         }
         return readers;
-    }
-
-    private List<ClusterTime> storeSomeHours() {
-        Compactor compactor = new Compactor(archive, ModelGroup.PLAIN, 1);
-        group.done("first", group.copy("first", 2));
-        List<ClusterTime> times = new ArrayList<>(List.of(group.now()));
-        for (int step = 0; step < 12; step++) {
-            group.advance(1_800, 20);
-            times.add(group.now());
-            if (step == 5) {
-                group.done("second", group.copy("second", 2));
-            } else if (step < 9) {
-                compactor.settle();
-            }
-        }
-        return times;
     }
 }

@@ -1,17 +1,14 @@
 package cutline.sim;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
+import cutline.kit.ChangedSource;
 import java.io.File;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
-import javax.tools.ToolProvider;
 
 /** The product with one safeguard taken out of its source. */
 enum Mutant {
@@ -62,18 +59,10 @@ enum Mutant {
 
     /** Compiles the changed file into {@code folder}, and loads the whole class path afresh behind it. */
     URLClassLoader load(Path folder) throws IOException {
-        Path original = Path.of("src/main/java/cutline", file);
-        String source = Files.readString(original);
-        assertThat(source).as("the safeguard that %s removes", this).containsOnlyOnce(safeguard);
-        Path changed =
-                Files.writeString(folder.resolve(original.getFileName()), source.replace(safeguard, replacement));
-        String classPath = System.getProperty("java.class.path");
-        int status = ToolProvider.getSystemJavaCompiler()
-                .run(null, null, null, "-proc:none", "-cp", classPath, "-d", folder.toString(), changed.toString());
-        assertThat(status).as("compiling %s", this).isZero();
+        new ChangedSource(file, safeguard, replacement).compileInto(folder);
 
         List<URL> urls = new ArrayList<>(List.of(folder.toUri().toURL()));
-        for (String entry : classPath.split(File.pathSeparator, -1)) {
+        for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
             urls.add(Path.of(entry).toUri().toURL());
         }
         return new ProductFirst(urls.toArray(URL[]::new));
