@@ -15,7 +15,7 @@ fail points that switch validation off. The stored form of each was then listed,
 | `bits`, `min`, `max`, `textIndexVersion` and the like, on another kind of index | Created, but not listed, so the check blamed a client | Only the settings that a kind heeds are compared |
 | `bits: 20.5`, `expireAfterSeconds: 1.5` | Listed as whole numbers | Compared as such |
 | Unknown fields, `weights` with no text, a TTL on a compound index | Refused | Left out |
-| `expireAfterSeconds: NaN`, negative, or no number | Refused, and listed as 68 years. **By reading, a restore took NaN for 0** and would have expired everything | 68 years |
+| `expireAfterSeconds: NaN`, negative, or no number | Refused, and listed as 68 years. **A rewind took NaN for 0** and reported success, with an index that expires everything | 68 years |
 | `autoIndexId`; `encryption=` in a config string | Refused by 8.3; by 8.0 | Left out |
 | A time series with `metaField: '_id'` or `'$m'`, or a dotted `timeField` | `create` refuses it | Its buckets are made by `applyOps`, which all three versions allow |
 | `metaField` equal to `timeField` | The same, but then its default index repeats a key field, which nothing builds | Refused at backup time |

@@ -222,6 +222,9 @@ class ClusterAtIT {
                         .toList());
         """
         admin {shardCollection: 'a.q', key: {_id: 1}}
+        admin {shardCollection: 'a.new', key: {n: 1}}
+        admin {shardCollection: 'a.hashed', key: {n: 'hashed'}}
+        admin {shardCollection: 'a.series', key: {n: 1}, timeseries: {timeField: 't', metaField: 'n'}}
         admin {refineCollectionShardKey: 'a.p', key: {n: 1, x: 1}}
         admin {reshardCollection: 'a.p', key: {_id: 1}, numInitialChunks: 4}
         admin {split: 'a.system.buckets.heat', middle: {meta: 5, 'control.min.t': {$minKey: 1}}}

@@ -1,5 +1,7 @@
 package cutline.structure;
 
+import com.tngtech.archunit.core.domain.JavaCodeUnit;
+import cutline.base.Lossless;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -83,6 +85,18 @@ class LayersTest {
                 .check(PRODUCT);
     }
 
+    /** The driver cannot encode all that {@link Lossless} decodes. */
+    @Test
+    void everyCommandGoesToTheDriverWithoutLoss() {
+        List<JavaCodeUnit> senders = PRODUCT.stream()
+                .filter(type -> !type.getPackageName().startsWith("cutline.lab"))
+                .flatMap(type -> type.getCodeUnits().stream())
+                .filter(code -> calls(code, "runCommand"))
+                .toList();
+
+        assertThat(senders).isNotEmpty().allMatch(code -> calls(code, "forDriver"));
+    }
+
     @Test
     void theJudgeSharesNoCodeWithTheProduct() {
         noClasses()
@@ -92,6 +106,10 @@ class LayersTest {
                 .dependOnClassesThat()
                 .resideInAnyPackage(packages(LOWEST_FIRST.subList(0, LOWEST_FIRST.indexOf("lab"))))
                 .check(PRODUCT);
+    }
+
+    private static boolean calls(JavaCodeUnit code, String method) {
+        return code.getMethodCallsFromSelf().stream().anyMatch(call -> call.getName().equals(method));
     }
 
     private static String[] packages(List<String> folders) {

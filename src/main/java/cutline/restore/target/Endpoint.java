@@ -1,5 +1,6 @@
 package cutline.restore.target;
 
+import cutline.base.Lossless;
 import com.google.common.base.Suppliers;
 import com.mongodb.MongoCommandException;
 import com.mongodb.MongoException;
@@ -201,7 +202,7 @@ public final class Endpoint {
                 BsonDocument identifier = pooled.getServerSession().getIdentifier();
                 BsonValue own = identifier.put("id", new BsonBinary(session));
                 try {
-                    return untimed.runCommand(pooled, command, RawBsonDocument.class);
+                    return untimed.runCommand(pooled, Lossless.forDriver(command), RawBsonDocument.class);
                 } finally {
                     identifier.put("id", own);
                 }

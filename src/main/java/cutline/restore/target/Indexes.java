@@ -52,19 +52,11 @@ public record Indexes(Endpoint group, Name name, UUID uuid) {
                 "createIndexes",
                 name.collection(),
                 "indexes",
-                specs.stream().map(Indexes::creatable).toList(),
+                specs.stream().map(Creatable::asRequested).toList(),
                 "commitQuorum",
                 "majority",
                 "collectionUUID",
                 uuid);
-    }
-
-    /** With an expiry time, the server refuses a text index's stored key as compound. Naming any of its fields gives the same index. */
-    private static BsonDocument creatable(BsonDocument spec) {
-        if (!spec.containsKey(Expiry.SECONDS) || !spec.getDocument("key").containsKey("_fts")) {
-            return spec;
-        }
-        return spec.clone().append("key", Fields.of(spec.getDocument("weights").getFirstKey(), "text"));
     }
 
     /** How many builds the server runs side by side. A role made by version 0.1.0 may not ask. */
@@ -136,10 +128,6 @@ public record Indexes(Endpoint group, Name name, UUID uuid) {
                 throw new Failure(name + " has the indexes " + left + " instead of " + wanted);
             }
         }
-    }
-
-    public static BsonDocument withoutCollationVersion(BsonDocument definition) {
-        return Creatable.view(definition);
     }
 
     public List<BsonDocument> list() {
