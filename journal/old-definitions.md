@@ -18,6 +18,7 @@ fail points that switch validation off. The stored form of each was then listed,
 | `expireAfterSeconds: NaN`, negative, or no number | Refused, and listed as 68 years. **A rewind took NaN for 0** and reported success, with an index that expires everything | 68 years |
 | `autoIndexId`; `encryption=` in a config string | Refused by 8.3; by 8.0 | Left out |
 | A time series with `metaField: '_id'` or `'$m'`, or a dotted `timeField` | `create` refuses it | Its buckets are made by `applyOps`, which all three versions allow |
+| The same with `$`, and sharded | 8.3 refuses `shardCollection` too | Refused at backup time, on 8.3 |
 | `metaField` equal to `timeField` | The same, but then its default index repeats a key field, which nothing builds | Refused at backup time |
 | An `_id` index of version 1 | Logged as a `create` with no `idIndex` | Folded and loaded as version 1 |
 | A validator that no longer parses | Refused, by `applyOps` too | Named by each backup |

@@ -13,6 +13,7 @@ import cutline.job.Patience;
 import cutline.job.Site;
 import cutline.mongo.NoOp;
 import cutline.mongo.RawCursor;
+import cutline.mongo.Release;
 import cutline.mongo.Server;
 import cutline.mongo.Shard;
 import cutline.oplog.Unsupported;
@@ -25,6 +26,9 @@ import org.bson.RawBsonDocument;
 
 /** The real database. */
 public record MongoSource(Site site, Archive archive) implements Source {
+    private static final BsonDocument SHARDED_SERIES =
+            BsonDocument.parse("{unsplittable: {$ne: true}, timeseriesFields: {$exists: true}}");
+
     @Override
     public Group group() {
         return site.group();
@@ -43,6 +47,13 @@ public record MongoSource(Site site, Archive archive) implements Source {
                 Unsupported.refuse(new RawBsonDocument(listed));
                 hold.progressed();
             });
+        }
+        if (group().role() == Group.Role.CONFIG
+                && !Release.of(site.place().primary()).shardsDollarSeries()) {
+            site.place()
+                    .primary()
+                    .find(Server.CONFIG, "collections", SHARDED_SERIES)
+                    .forEach(Unsupported::refuseDollarSeries);
         }
     }
 

@@ -55,6 +55,11 @@ public record Release(int major, int minor, int patch) {
         return major >= 8;
     }
 
+    /** Whether a time series' {@code timeField} or {@code metaField} may start with {@code $}. */
+    public boolean shardsDollarSeries() {
+        return major < 8 || (major == 8 && minor == 0);
+    }
+
     public boolean takesAutoIndexId() {
         return major < 8 || (major == 8 && minor < 2);
     }

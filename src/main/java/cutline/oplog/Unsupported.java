@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 
 /** What no restore could bring back. A backup fails and names it, so that nobody finds out when it is needed. */
@@ -79,6 +80,19 @@ public final class Unsupported {
         });
     }
 
+    /** {@code sharded} is from {@code config.collections}, on a server that no longer takes such fields. */
+    public static void refuseDollarSeries(BsonDocument sharded) {
+        BsonDocument series = sharded.getDocument("timeseriesFields");
+        if (Stream.of("timeField", "metaField")
+                .anyMatch(field ->
+                        series.isString(field) && Fields.text(series, field).startsWith("$"))) {
+            throw refusal(
+                    Fields.text(sharded, "_id"),
+                    "its timeField or metaField starts with $, and this server would not shard it again",
+                    "Copy it to a time series with other fields");
+        }
+    }
+
     /** Why the collection cannot be restored, if it cannot. */
     public static Optional<String> reason(CatalogEntry entry) {
         if (entry.options().containsKey("encryptedFields")) {
@@ -115,7 +129,7 @@ public final class Unsupported {
                 && !series;
     }
 
-    public static Failure refusal(String namespace, String reason, String advice) {
+    private static Failure refusal(String namespace, String reason, String advice) {
         return new Failure(
                 "cannot back up " + namespace + ": " + reason + ". " + advice + " or drop it, then back up again");
     }

@@ -115,6 +115,20 @@ class OddDefinitionsIT {
     }
 
     @Test
+    void aShardedSeriesThatAnUpgradeHasOutlawedIsRefusedByName() {
+        Rewinding db = Rewinding.in(
+                Rewinding.backedUp(LAB.sandbox(ClusterSpec.sharded(1).members(1))), "odd");
+        db.run("{create: 'dollar', timeseries: {timeField: 't', metaField: '$m'}}");
+        db.admin("{shardCollection: 'odd.dollar', key: {t: 1}}");
+        db.sandbox().cli().json("backup");
+
+        db.sandbox().cluster().nodes().forEach(node -> node.upgrade("8.3.7"));
+
+        assertThat(db.sandbox().cli().run("backup", "--json").json().getString("reason"))
+                .contains("cannot back up odd.system.buckets.dollar");
+    }
+
+    @Test
     void changesToWhatWasMadeStandaloneStopNoOtherCollection() {
         Rewinding db = backedUp(ClusterSpec.DEFAULT_VERSION);
         Rewinding other = new Rewinding(db.sandbox(), "other");

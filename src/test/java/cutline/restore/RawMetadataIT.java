@@ -107,6 +107,20 @@ class RawMetadataIT {
     }
 
     @Test
+    void aDatabaseThatNoDriverCanAddressIsRefusedByName() {
+        Sandbox alone = Rewinding.backedUp(LAB.sandbox(ClusterSpec.replicaSet().members(1)));
+        Rewinding.in(alone, "plain").insert("orders", 1, _ -> "{}");
+        alone.cluster()
+                .client()
+                .getDatabase("admin")
+                .runCommand(
+                        OddBson.parse("{renameCollection: 'plain.orders', to: 'gr~n.orders'}"), RawBsonDocument.class);
+
+        assertThat(alone.cli().run("backup", "--json").json().getString("reason"))
+                .contains("n.orders", "UTF-8");
+    }
+
+    @Test
     void accountsComeBack() {
         Rewinding db = Rewinding.in(sandbox, "staff");
         db.run("{create: 'any'}");

@@ -1,14 +1,14 @@
 package cutline.structure;
 
-import com.tngtech.archunit.core.domain.JavaCodeUnit;
-import cutline.base.Lossless;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaCodeUnit;
 import com.tngtech.archunit.core.domain.JavaPackage;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import cutline.base.Lossless;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -109,7 +109,8 @@ class LayersTest {
     }
 
     private static boolean calls(JavaCodeUnit code, String method) {
-        return code.getMethodCallsFromSelf().stream().anyMatch(call -> call.getName().equals(method));
+        return code.getMethodCallsFromSelf().stream()
+                .anyMatch(call -> call.getName().equals(method));
     }
 
     private static String[] packages(List<String> folders) {

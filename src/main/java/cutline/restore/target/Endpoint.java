@@ -1,6 +1,5 @@
 package cutline.restore.target;
 
-import cutline.base.Lossless;
 import com.google.common.base.Suppliers;
 import com.mongodb.MongoCommandException;
 import com.mongodb.MongoException;
@@ -12,6 +11,7 @@ import com.mongodb.client.MongoDatabase;
 import com.mongodb.connection.ServerDescription;
 import com.mongodb.connection.TopologyVersion;
 import cutline.base.ClusterTime;
+import cutline.base.Lossless;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
