@@ -3,6 +3,7 @@ package cutline.mongo;
 import com.mongodb.MongoException;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoDatabase;
+import cutline.base.Lossless;
 import cutline.bson.Fields;
 import cutline.control.Operations;
 import cutline.control.Result;
@@ -76,8 +77,8 @@ public final class AnnouncedResult {
                 "awaitData",
                 true);
         while (true) {
-            BsonDocument cursor =
-                    admin.runCommand(session, command, BsonDocument.class).getDocument("cursor");
+            BsonDocument cursor = admin.runCommand(session, Lossless.forDriver(command), BsonDocument.class)
+                    .getDocument("cursor");
             BsonArray batch = cursor.getArray("firstBatch", cursor.getArray("nextBatch", new BsonArray()));
             if (!batch.isEmpty()) {
                 return Optional.of(
