@@ -1,5 +1,6 @@
 package cutline.restore;
 
+import com.mongodb.client.MongoClients;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -108,17 +109,24 @@ class UnfinishedRestoreIT {
     @Test
     void aWritePastTheBlockFailsTheRestoreAndCancelIsTooLate() {
         BsonDocument before = ordersUuid();
-        failOnRouter("{times: 1}", "failCommands: ['collMod'], blockConnection: true, blockTimeMS: 15000");
-        Cli.Running restore = cluster.start(good);
-        Await.until("the rename", () -> !ordersUuid().equals(before));
+        Cli.Running restore;
+        Cli.Result cancel;
+        // The time series gets its view after the renames.
+        try (Trap _ = Trap.on(sandbox.cluster().shard(0).primary().client(), "applyOps");
+                Trap _ = Trap.on(sandbox.cluster().shard(1).primary().client(), "applyOps");
+                MongoClient root = MongoClients.create(sandbox.cluster().administratorUri())) {
+            restore = cluster.start(good);
+            Await.until("the rename", () -> !ordersUuid().equals(before));
 
-        run("shop", "{insert: 'orders', documents: [{_id: 'intruder'}], mayBypassWriteBlocking: true}");
-        Cli.Result cancel = sandbox.cli().run("cancel");
+            Menagerie.insert(root, "shop", "orders", 1, _ -> "{_id: 'intruder'}");
+            cancel = sandbox.cli().run("cancel");
+        }
 
         assertThat(cancel.status()).isEqualTo(3);
         assertThat(cancel.err()).contains("begun to change live data");
         assertThat(restore.await().status()).isEqualTo(1);
         assertThat(restore.await().json().getString("reason")).contains("past the write block", "shop.orders");
+        write();
         cluster.restore(good);
         cluster.assertHolds(good);
     }
@@ -140,9 +148,14 @@ class UnfinishedRestoreIT {
         String hang = "{configureFailPoint: 'hangBeforeWritingDecision', mode: '%s'}";
         Menagerie.run(coordinator, "admin", hang.formatted("alwaysOn"));
         CompletableFuture<?> committed;
+        if (insertedFirst > 0) {
+            // A worker writes a note as it starts, too. The next trap replaces this one.
+            Trap inserts = Trap.on(filled, "insert", "namespace: 'right.%s'".formatted(staging));
+            worker.resume();
+            inserts.awaitHits(1);
+        }
         try (Trap _ = Trap.on(filled, "appendOplogNote")) {
             if (insertedFirst > 0) {
-                worker.resume();
                 Await.until(
                         "the inserts",
                         () -> Menagerie.collection(filled, "right", staging).countDocuments() == insertedFirst);

@@ -20,6 +20,8 @@ final class Scheduler {
 
     private record Wake(long atNanos, long order, Semaphore thread) {}
 
+    private static final ScopedValue<Scheduler> RUNNING = ScopedValue.newInstance();
+
     private final ScopedValue<Semaphore> current = ScopedValue.newInstance();
     private final PriorityQueue<Wake> wakes =
             new PriorityQueue<>(Comparator.comparingLong(Wake::atNanos).thenComparingLong(Wake::order));
@@ -58,13 +60,12 @@ final class Scheduler {
             turn.acquireUninterruptibly();
             try {
                 if (!over) {
-                    ScopedValue.where(current, turn).run(task);
+                    ScopedValue.where(current, turn).where(RUNNING, this).run(task);
                 }
             } catch (Stop stopped) {
                 // The thread has ended as it was told to.
             } catch (Throwable thrown) {
-                failure = over ? failure : thrown;
-                over = true;
+                fail(thrown);
             }
             passOn();
         });
@@ -80,6 +81,18 @@ final class Scheduler {
         if (over) {
             throw new Stop();
         }
+    }
+
+    /** Ends the calling thread's run with {@code thrown}, even if product code then catches it, as a job's turn does. */
+    static void failRun(Throwable thrown) {
+        if (RUNNING.isBound()) {
+            RUNNING.get().fail(thrown);
+        }
+    }
+
+    private void fail(Throwable thrown) {
+        failure = over ? failure : thrown;
+        over = true;
     }
 
     private void passOn() {
