@@ -1,11 +1,11 @@
 package cutline.restore;
 
-import com.mongodb.client.MongoClients;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoClients;
 import cutline.base.ClusterTime;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;

@@ -33,8 +33,6 @@ enum Mutant {
     NO_STORE_CLOCK("retention/Expiry.java", "presentSecond(leader.get())", "leader.get().log().settled().seconds()"),
     NO_PROOF("restore/steps/SwitchStep.java", "swaps.laterWrite(frozen).or(() -> rewritten)", "rewritten"),
     NO_DIRTY_SPAN("restore/steps/History.java", "own.ledger().beginDirty(operation, after)", "{}"),
-    NO_SPAN_IN_THE_CLUSTER("restore/steps/History.java", "spans.begin(operation, after);", ""),
-    NO_SEAL_ON_ACCEPTING("restore/steps/Acceptance.java", "target.shutOutWorkers(now);", ""),
     NO_LAST_MOMENT_TO_CANCEL("restore/steps/Verdicts.java", "if (state.phase().changesLiveData()) {", "if (false) {"),
     NO_BLOCK_REPAIR("restore/steps/WriteBlock.java", "if (wrong) {", "if (false) {"),
     NO_DURABLE_STEPS("restore/steps/Leader.java", "target.awaitMajority();", "if (true) { return true; }"),

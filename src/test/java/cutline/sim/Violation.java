@@ -11,7 +11,8 @@ final class Violation extends AssertionError {
     @FormatMethod
     static void unless(boolean holds, Object invariant, String format, Object... arguments) {
         if (!holds) {
-            Violation violation = new Violation(invariant.getClass().getSimpleName() + ": " + format.formatted(arguments));
+            Violation violation =
+                    new Violation(invariant.getClass().getSimpleName() + ": " + format.formatted(arguments));
             Scheduler.failRun(violation);
             throw violation;
         }
