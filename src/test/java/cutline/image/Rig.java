@@ -6,6 +6,7 @@ import com.mongodb.ConnectionString;
 import cutline.archive.Archive;
 import cutline.archive.Base;
 import cutline.base.Clock;
+import cutline.base.ClusterTime;
 import cutline.base.SystemClock;
 import cutline.control.Lease;
 import cutline.control.Progress;
@@ -16,7 +17,9 @@ import cutline.mongo.Connector;
 import cutline.mongo.Member;
 import cutline.mongo.NoOp;
 import cutline.store.ObjectStore;
+import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 
 /** Plays the agents of one replica set: each call is one holder's turn at a backup. */
@@ -25,6 +28,9 @@ final class Rig implements AutoCloseable {
     private static final Clock CLOCK = new SystemClock();
 
     private final Connector connector;
+    /** Every holder of one backup asks for the same earliest time. A later one would mean that the copy starts again. */
+    private final Map<String, ClusterTime> starts = new ConcurrentHashMap<>();
+
     private long bytesRead;
 
     Rig(Node any) {
@@ -64,8 +70,9 @@ final class Rig implements AutoCloseable {
                         .claim(backup, site.group(), node.address(), run)
                         .orElseThrow());
         try {
-            Base base = ImageCopy.run(
-                    site, archive, hold, new ImageRequest(backup, epoch, NoOp.write(place.primary()), bytesPerSecond));
+            ClusterTime now = NoOp.write(place.primary());
+            ClusterTime notBefore = starts.computeIfAbsent(backup + "/" + epoch, _ -> now);
+            Base base = ImageCopy.run(site, archive, hold, new ImageRequest(backup, epoch, notBefore, bytesPerSecond));
             assertThat(base.epoch()).isEqualTo(epoch);
             return base;
         } finally {
