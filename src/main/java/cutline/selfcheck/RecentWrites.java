@@ -48,7 +48,7 @@ final class RecentWrites {
                 {$concatArrays: [{$objectToArray: '$o.diff'}, {$objectToArray: {$ifNull: ['$o.diff.d', {}]}}]},
                 {$objectToArray: '$o'}]}}}]}},
               count: {$sum: 1},
-              ids: {$firstN: {n: 100, input: '$id'}}}}""");
+              ids: {$firstN: {n: 25, input: '$id'}}}}""");
 
     /** @param id as {@code {_id: value}} */
     record Written(UUID collection, byte[] id) {}

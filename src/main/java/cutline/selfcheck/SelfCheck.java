@@ -117,14 +117,21 @@ public final class SelfCheck {
         return next.isPresent() ? Duration.ZERO : BETWEEN_PASSES;
     }
 
+    /** Runs are fetched and decoded side by side, so a round can take more processor time than it lasts. */
     private Duration compare() {
         Duration start = clock.uptime();
+        Duration usedBefore = processorTime();
         try {
             Moment.newest(archive, site.group()).ifPresent(this::compare);
         } catch (Damaged | MissingObject | Unfoldable unreadable) {
             suspect(unreadable);
         }
-        return restAfter(clock.since(start), SHORTEST_REST, LONGEST_REST);
+        Duration work = Comparators.max(clock.since(start), processorTime().minus(usedBefore));
+        return restAfter(work, SHORTEST_REST, LONGEST_REST);
+    }
+
+    private static Duration processorTime() {
+        return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
     }
 
     private void compare(Moment moment) {

@@ -60,7 +60,7 @@ class WrongFoldIT {
 
     private static final Clock CLOCK = new SystemClock();
     private static final Duration WARM_UP = Duration.ofMinutes(1);
-    private static final Duration MEASURED = Duration.ofMinutes(3);
+    private static final Duration MEASURED = Duration.ofMinutes(5);
     private static final String MEASURED_USER = "cutline-" + Access.BACKUP + "@admin";
     private static final ChangedSource ID_FAULT = new ChangedSource(
             "bson/Ids.java", "        if (isFirst(document)) {", "        if (document.length > 0) {");
