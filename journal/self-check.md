@@ -63,3 +63,4 @@ A backup lists what it depends on a thousand slots to a request. One listing of 
 We took a round's length as a bound on its processor time. It is not: runs are fetched and decoded side by side. With 100 ids of each form and
 that rule, the checks took 8.2 s of a freshly started JVM and 0.4 s of the server in 3 minutes, under 1,000 writes a second: 4.8% of one core. The rest
 now goes by the process's processor time if that is more, and a form gives 25 ids, as the hundredth write of one form tells little that the first did not.
+Both together gave 7.6 s and 0.4 s in 5 minutes, or 2.7%. That includes the compiler and the reading of the store, which were not told apart.
