@@ -11,6 +11,7 @@ import cutline.control.Control;
 import cutline.control.Holder;
 import cutline.control.Lease;
 import cutline.control.Leases;
+import cutline.control.Row;
 import cutline.control.Rows;
 import cutline.mongo.Cluster;
 import cutline.run.RunRef;
@@ -18,6 +19,7 @@ import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Supplier;
 
 /**
@@ -65,9 +67,12 @@ public record StoreOwnership(Cluster cluster, StoreAddress address, Archive arch
 
     /** Who holds the leading group's log, by this cluster's own tables. */
     static Optional<Holder> liveLogHolder(Control control) {
+        return liveLogLease(control).map(row -> row.value().claimed());
+    }
+
+    private static Optional<Row<Lease>> liveLogLease(Control control) {
         return control.leases().of(Lease.LOG).stream()
                 .filter(row -> row.value().group().leads() && !Leases.isFree(row))
-                .map(row -> row.value().claimed())
                 .findAny();
     }
 
@@ -98,11 +103,23 @@ public record StoreOwnership(Cluster cluster, StoreAddress address, Archive arch
         return tail.appends() != first.appends();
     }
 
-    /** A copy inherits the lease, but nothing renews it there. */
+    /** A copy inherits the lease, which looks alive there for some seconds. But nothing renews it. */
     private boolean isOurs(Link<LogState, RunRef> tail) {
         return liveLogHolder(cluster.control())
                 .filter(holder -> holder.name().equals(tail.holder()))
+                .filter(holder -> members().contains(holder.host()) || isLogLeaseRenewed())
                 .isPresent();
+    }
+
+    private boolean isLogLeaseRenewed() {
+        Clock clock = new SystemClock();
+        Optional<UUID> first = liveLogLease(cluster.control()).map(Row::version);
+        Optional<UUID> latest = first;
+        while (latest.isPresent() && latest.equals(first)) {
+            clock.sleep(POLL);
+            latest = liveLogLease(cluster.control()).map(Row::version);
+        }
+        return latest.isPresent();
     }
 
     private Link<LogState, RunRef> tailOf(StoreOwner owner) {

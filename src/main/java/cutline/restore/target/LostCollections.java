@@ -1,11 +1,13 @@
 package cutline.restore.target;
 
+import com.google.common.collect.Maps;
 import cutline.base.Refused;
 import cutline.bson.Fields;
+import cutline.mongo.ErrorCodes;
+import cutline.mongo.Server;
 import cutline.oplog.Namespaces;
 import cutline.restore.plan.Name;
 import cutline.restore.plan.Scope;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,7 +27,8 @@ public record LostCollections(Hosts hosts, Scope scope) {
             return;
         }
         Map<Name, UUID> listed = Catalog.read(hosts, scope::touches).collections();
-        Set<UUID> present = new HashSet<>(listed.values());
+        Set<UUID> present =
+                Set.copyOf(Maps.filterKeys(listed, name -> !name.inStaging()).values());
         // Read on both sides of the listing, so that one which a client creates or drops meanwhile is left alone.
         tracked().forEach((name, uuid) -> {
             if (uuid.equals(before.get(name)) && !listed.containsKey(name) && !present.contains(uuid)) {
@@ -39,7 +42,18 @@ public record LostCollections(Hosts hosts, Scope scope) {
             throw new Refused("the config group has the time series " + name.visible()
                     + ", but its database's primary shard has lost it; drop it, and restore again");
         }
-        hosts.fence().command(hosts.homeOf(name.db()), List.of(Edit.command("create", name, uuid, new BsonDocument())));
+        // A create cannot go behind the fence, and a late one would push the restored collection off its name. Under a
+        // staging name it is harmless, and the rename replaces nothing.
+        Endpoint home = hosts.homeOf(name.db());
+        Name staging = new Name(name.db(), Namespaces.STAGING_PREFIX + "lost." + uuid);
+        BsonDocument create = Fields.of(
+                "op", "c", "ns", name.db() + ".$cmd", "ui", uuid, "o", Fields.of("create", staging.collection()));
+        home.change(Server.ADMIN, Fields.of("applyOps", List.of(create)));
+        Rejected.unless(
+                () -> home.change(
+                        Server.ADMIN, Fields.of("renameCollection", staging, "to", name, "collectionUUID", uuid)),
+                ErrorCodes.UUID_MISMATCH,
+                ErrorCodes.NAMESPACE_NOT_FOUND);
     }
 
     private Map<Name, UUID> tracked() {
