@@ -1,5 +1,6 @@
 package cutline.restore.plan;
 
+import cutline.bson.RawDocument;
 import cutline.fold.Definitions;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
@@ -110,7 +111,10 @@ public record Blueprint(
 
     /** {@code moveRange} takes any number as a hashed field's bound, but the commands that lay out staging take only a long. */
     private static BsonDocument withLongHashes(BsonDocument bound, BsonDocument key) {
-        BsonDocument same = bound.clone();
+        if (key.values().stream().noneMatch(BsonValue::isString)) {
+            return bound;
+        }
+        BsonDocument same = RawDocument.of(bound).decode();
         same.replaceAll((field, value) -> {
             BsonValue whole = key.isString(field) && value.isNumber()
                     ? new BsonInt64(value.asNumber().longValue())
