@@ -118,6 +118,10 @@ class FailedRestoreIT {
         assertThat(result.reason())
                 .contains("cannot read stored object", "/slots/", "checksum", "No live data was changed");
         restores.awaitWritable();
+        // The agents may have met the damage too, withdrawn its times and begun a new image.
+        awaitIdle();
+        drill.cli().run("verify").succeeded();
+        awaitIdle();
         restores.requireExact(restores.start(method));
     }
 
@@ -164,6 +168,10 @@ class FailedRestoreIT {
         home.awaitHealthy();
 
         restores.requireExact(restore);
+    }
+
+    private static void awaitIdle() {
+        Await.until("the lock", () -> drill.cli().json("status").get("operation") == null);
     }
 
     private static boolean isLeftAloneByClients(String namespace) {

@@ -1,5 +1,6 @@
 package cutline.restore;
 
+import com.mongodb.client.MongoClients;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
@@ -76,21 +77,34 @@ class PastTheBlockIT {
             load   | shop.orders    | refineCollectionShardKey: 'shop.orders', key: {a: 1, b: 1}
             """)
     void theRestoreFailsAndAnotherRepairsIt(String method, String name, String command) {
-        // The expiry of 'sessions' is the last thing that the switch sets.
-        long hits = run(
-                        "admin",
-                        "{configureFailPoint: 'failCommand', mode: {times: 1}, data: {failCommands: ['collMod'],"
-                                + " blockConnection: true, blockTimeMS: 4000, appName: 'cutline'}}")
-                .getNumber("count")
-                .longValue();
-        Cli.Running restore = sandbox.cli().start(restore(method, good));
-        run("admin", "{waitForFailPoint: 'failCommand', timesEntered: %d, maxTimeMS: 90000}".formatted(hits + 1));
+        // So that either route renames a collection, and then sets an expiry on the shard under a token.
+        run("shop", "{drop: 'orders'}");
+        run("shop", "{collMod: 'sessions', expireAfterSeconds: 8888}");
+        Cli.Running restore;
+        long hits;
+        try (Trap rename = Trap.on(cluster.client(), "renameCollection")) {
+            restore = sandbox.cli().start(restore(method, good));
+            rename.awaitHits(1);
+            // Dropping that token is the last thing that the switch does before its proof.
+            hits = Menagerie.run(
+                            shard(),
+                            "admin",
+                            "{configureFailPoint: 'failCommand', mode: {times: 1}, data: {failCommands: ['drop'],"
+                                    + " blockConnection: true, blockTimeMS: 4000, appName: 'cutline'}}")
+                    .getNumber("count")
+                    .longValue();
+        }
+        Menagerie.run(
+                shard(),
+                "admin",
+                "{waitForFailPoint: 'failCommand', timesEntered: %d, maxTimeMS: 90000}".formatted(hits + 1));
 
-        String passing = "{%s, mayBypassWriteBlocking: true}".formatted(command);
         if (command.startsWith("refineCollectionShardKey")) {
-            Menagerie.run(sandbox.cluster().routers().getFirst().client(), "admin", passing);
+            try (MongoClient root = MongoClients.create(sandbox.cluster().administratorUri())) {
+                Menagerie.run(root, "admin", "{" + command + "}");
+            }
         } else {
-            Menagerie.run(shard(), "shop", passing);
+            Menagerie.run(shard(), "shop", "{%s, mayBypassWriteBlocking: true}".formatted(command));
         }
         Cli.Result failed = restore.await();
         Cli.Result repair = sandbox.cli().run(restore(method, good));
