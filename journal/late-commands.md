@@ -34,8 +34,12 @@ another. So revoking needs no lease and no order, and a stale revoker does no ha
 
 ## The price
 Commands in `applyOps` take the global lock; edits of documents do not. The lock waits for open transactions, and the commit of a prepared one
-queues behind it ([write-block-deadlock.md](write-block-deadlock.md)). So a try lasts 0.3 s, growing to 2 s, and from the second on the open
-transactions are drained first. Only times that differ are sent, 20 to a command.
+queues behind it ([write-block-deadlock.md](write-block-deadlock.md)). So a try lasts 0.3 s, growing to 2 s. Only times that differ are sent, 20 to a command.
+
+The first design held new transactions back for a moment, let them go, and then sent the command. That only works by luck: a transaction that this
+shard coordinates cannot commit while the command waits, and the command waits for it. Under 24 clients' cross-shard transactions eight commands took
+2 to 28 s each, and on a busy machine one did not get through in 100 s. Now two tries disturb nobody, and the third keeps new transactions back until
+the command is waiting, then aborts the unprepared ones. The same eight took 1.6 to 1.8 s each.
 
 **Privileges.** `applyOps` checks each entry as the plain operation, and the agents had it already. They gain `listSessions`, `createIndex` and
 `convertToCapped` on `system.js`, and at the accounts level writes to `system.roles`, which `userAdminAnyDatabase` amounted to before. I weighed and

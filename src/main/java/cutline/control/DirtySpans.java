@@ -2,6 +2,7 @@ package cutline.control;
 
 import cutline.archive.DirtySpan;
 import cutline.archive.Ledger;
+import cutline.archive.LedgerState;
 import cutline.base.ClusterTime;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -53,6 +54,21 @@ public final class DirtySpans {
     public void end(ClusterTime cleanAt) {
         update(spans -> {
             spans.replaceAll((_, span) -> span.endedAt(cleanAt));
+            return spans;
+        });
+    }
+
+    /**
+     * For a cluster that takes a store over. Its stored log, which ends at {@code settled}, is of a history whose restores
+     * are all in the ledger. Restores that ran here meanwhile, on a copy, say nothing about those times.
+     */
+    public void leaveStoredHistory(LedgerState ledger, ClusterTime settled) {
+        Map<String, DirtySpan> stored = byOperation(ledger.dirty());
+        update(spans -> {
+            spans.replaceAll((operation, span) -> stored.containsKey(operation)
+                    ? span
+                    : new DirtySpan(
+                            operation, span.after().max(settled), span.until().max(settled.next())));
             return spans;
         });
     }

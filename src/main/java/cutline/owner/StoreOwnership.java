@@ -8,6 +8,7 @@ import cutline.base.Refused;
 import cutline.base.SystemClock;
 import cutline.chain.Link;
 import cutline.control.Control;
+import cutline.control.DirtySpans;
 import cutline.control.Holder;
 import cutline.control.Lease;
 import cutline.control.Leases;
@@ -58,6 +59,8 @@ public record StoreOwnership(Cluster cluster, StoreAddress address, Archive arch
             throw new Refused("the cluster at " + String.join(", ", owner.hostsWith(tail)) + " is still writing to "
                     + address + "; stop its agents, or give it another store, before this one takes over");
         }
+        new DirtySpans(control)
+                .leaveStoredHistory(archive.ledger().read(), tail.state().settled());
         // The agents record their deployment's name again, if they have one.
         if (!owner.change(archive, members(), null)) {
             throw new Refused("another cluster has just claimed " + address);

@@ -1,11 +1,11 @@
 package cutline.restore;
 
-import com.mongodb.client.MongoClients;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoClients;
 import com.mongodb.client.MongoCollection;
 import cutline.base.ClusterTime;
 import cutline.bson.Fields;

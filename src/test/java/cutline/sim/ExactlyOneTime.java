@@ -35,6 +35,13 @@ record ExactlyOneTime(World world) {
         }
     }
 
+    /** Whether {@link #check} would pass. A violation ends the run even if it is caught, so this is the way to ask. */
+    boolean holds(ArchiveView view, ClusterTime time) {
+        return view.groupsAt(time).size() == world.groups.size()
+                && world.groups.stream()
+                        .allMatch(source -> fold(view, source, time).equals(source.stateAt(time)));
+    }
+
     void check(ArchiveView view, ClusterTime time) {
         List<GroupView> groups = view.groupsAt(time);
         Violation.unless(groups.size() == world.groups.size(), this, "only %d groups count at %s", groups.size(), time);

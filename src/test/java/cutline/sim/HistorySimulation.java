@@ -224,14 +224,9 @@ public final class HistorySimulation {
     }
 
     private void requireOneTimeline(ArchiveView view, ClusterTime time) {
-        for (World earlier : timelines.subList(0, timelines.size() - 1)) {
-            try {
-                new ExactlyOneTime(earlier).check(view, time);
-                return;
-            } catch (Violation other) {
-                // It may be from a later one.
-            }
+        List<World> earlier = timelines.subList(0, timelines.size() - 1);
+        if (earlier.stream().noneMatch(timeline -> new ExactlyOneTime(timeline).holds(view, time))) {
+            new ExactlyOneTime(world).check(view, time);
         }
-        new ExactlyOneTime(world).check(view, time);
     }
 }
