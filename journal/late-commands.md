@@ -66,3 +66,6 @@ Now each request has a session id of its own. The config primary notes when it f
 request is undone only if the block changed after it arrived. Two things remain. A late lift does lift an operator's block, until its sender
 has the answer or an agent next looks, within 5 s. And the primary forgets sessions at an election and every five minutes, so a late block that a
 frozen router delivers just then stays until the operator lifts it: the safe side, since the other mistake lets writes into a migration.
+
+The simulation found one more race, in 1 of 2,048 seeds. A lift was answered, a late block arrived, and only then did the sender read the time up to
+which all counts as settled. The late block then passed for an operator's, for ever. The sender now looks at the block again after reading that time.

@@ -38,3 +38,10 @@ in the copied `config.mongos`, and dropped collections there. Old disks raise th
 
 Counted, not timed: four store requests and three database reads at each job's start and every 20 s in each agent, a GET before each link,
 an oplog read for each image link, two control writes for each router that is chosen, and up to 2 s at an image's end.
+
+## A bucket put back between the look and the write
+
+A writer looks for its last link and then writes the next. If the bucket goes back between the two, the chain has a hole. The simulation met that in 6
+of 1,024 seeds. Readers fail on the hole, so nothing wrong came out, but the lost times stayed on offer when only full backups followed: a full backup
+needs nothing earlier, and so listed nothing earlier. Deleting the link after a second look would close the hole, but a paused writer cannot tell a bucket
+that went back from a sweep, and would delete a sound link. So every backup now lists what the last image and the log since need, and withdraws what is lost.

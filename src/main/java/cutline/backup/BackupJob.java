@@ -76,10 +76,11 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
         ClusterTime fresh = source.freshTime();
         List<Base> bases = stored.coverage().basesIn(epoch);
         Optional<ClusterTime> badUntil = archive.withdrawals().imageWantedAfter(stored, ledger.floor());
-        if (!request.full() && !bases.isEmpty() && badUntil.isEmpty()) {
+        // A full backup needs nothing earlier, but the times before it must not stay on offer if they are lost.
+        if (!bases.isEmpty() && badUntil.isEmpty()) {
             check(hold, () -> {
                 List<String> missing = missingSince(bases.getLast());
-                return missing.isEmpty() ? source.compareCatalog() : missing;
+                return missing.isEmpty() && !request.full() ? source.compareCatalog() : missing;
             });
             badUntil = archive.withdrawals().imageWantedAfter(stored, ledger.floor());
         }

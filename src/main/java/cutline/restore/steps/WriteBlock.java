@@ -164,6 +164,10 @@ public final class WriteBlock {
         target.blockWrites(blocking, sent.id());
         // A block that no restore needs is the operator's, put back. That settles the past just as lifting does.
         ClusterTime answered = seen.needed() ? seen.requests().settledAt() : target.leadingTime();
+        // A late request that came between the answer and that time would count as settled.
+        if (!seen.needed() && open.size() > 1 && target.writesBlocked() != blocking) {
+            return false;
+        }
         for (Seen now = look(); now.asksTheSameAs(seen); now = look()) {
             Requests rest = now.requests().without(List.of(sent));
             String liftedFor = seen.liftIsDue() ? seen.state().operation() : rest.liftedFor();
