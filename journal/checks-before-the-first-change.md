@@ -22,3 +22,15 @@ that. There the build is aborted, if the rename has waited 2 s: its collection i
 
 **The seeded test.** `TwoCatalogsIT` draws from seven names, so that they change kind and refer to each other, and keeps whatever the server
 accepts. It has no model of what is valid, and so cannot share the product's.
+
+## What the new checks cost
+
+Release 0.1.0 against the build with all of these checks, the fence and the self-check. They were not timed one by one. Three runs each, in turn, on an
+idle 32-core machine, every result compared: `scripts/bench --size 500MB --run cutline --steps backup,hourly,rewind,restore`.
+
+| Seconds | 0.1.0 | With the checks | Medians |
+|---|---|---|---|
+| Full backup | 3.24, 3.01, 2.96 | 3.31, 3.33, 3.03 | +0.3 |
+| Hourly backup | 1.19, 0.94, 1.06 | 1.25, 1.26, 1.34 | +0.2 |
+| Rewind of 1% | 4.93, 4.25, 3.95 | 5.08, 5.19, 4.95 | +0.8 |
+| Load | 9.31, 6.86, 6.89 | 8.70, 7.86, 7.29 | +1.0, with overlapping ranges |
