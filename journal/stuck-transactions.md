@@ -51,4 +51,4 @@ The keys are in the heap, up to 16 MB, or about 120,000 documents. A copy that m
 ## Evidence
 
 `StuckTransactionIT` freezes the primary, takes a backup, replaces the log's holder and takes a full backup, and checks
-that the transaction is still prepared. Both then restore to what a snapshot read gives.
+that the transaction is still prepared. Both then restore to what a snapshot read gives. It passed on MongoDB 7.0.34, 8.0.23 and 8.3.7.
