@@ -5,6 +5,8 @@ import cutline.archive.Pin;
 import cutline.store.ObjectStore.Listed;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Objects that nothing stored names any more, and that nothing will name again.
@@ -14,8 +16,7 @@ import java.util.List;
 public record Garbage(List<Listed> objects, List<Pin> pins) {
     /** False, with nothing deleted, while one of {@code pins} stands. */
     public boolean tryDelete(Archive archive) {
-        if (!pins.isEmpty()
-                && !Collections.disjoint(pins, archive.ledger().read().pins())) {
+        if (isPinned(archive)) {
             return false;
         }
         archive.store().each(objects, object -> {
@@ -23,5 +24,22 @@ public record Garbage(List<Listed> objects, List<Pin> pins) {
             return object;
         });
         return true;
+    }
+
+    boolean isPinned(Archive archive) {
+        return !pins.isEmpty()
+                && !Collections.disjoint(pins, archive.ledger().read().pins());
+    }
+
+    Garbage alsoIn(Garbage other) {
+        return only(Set.copyOf(other.objects)::contains);
+    }
+
+    Garbage notIn(Garbage other) {
+        return only(Predicate.not(Set.copyOf(other.objects)::contains));
+    }
+
+    private Garbage only(Predicate<Listed> wanted) {
+        return new Garbage(objects.stream().filter(wanted).toList(), pins);
     }
 }

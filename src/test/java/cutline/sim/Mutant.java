@@ -30,6 +30,7 @@ enum Mutant {
     NO_SECOND_WRITER("owner/OwnerWatch.java", "foreignEnds.size() >= ENDS_OF_A_LIVE_LOG", "false"),
     NO_HOSTS("owner/StoreOwner.java", "known.isEmpty() || !Collections.disjoint(known, members)", "true"),
     NO_LOOK_BACK("chain/Chain.java", "if (store.get(before).isEmpty()) {", "if (false) {"),
+    NO_SECOND_LOOK("retention/Retention.java", "earlier.alsoIn(now).tryDelete", "earlier.tryDelete"),
     NO_STORE_CLOCK("retention/Expiry.java", "presentSecond(leader.get())", "leader.get().log().settled().seconds()"),
     NO_PROOF("restore/steps/SwitchStep.java", "swaps.laterWrite(frozen).or(() -> rewritten)", "rewritten"),
     NO_DIRTY_SPAN("restore/steps/History.java", "own.ledger().beginDirty(operation, after)", "{}"),
@@ -49,7 +50,7 @@ enum Mutant {
     }
 
     Class<? extends LongConsumer> seeds() {
-        if (file.startsWith("owner/") || this == NO_LOOK_BACK || this == NO_STORE_CLOCK) {
+        if (file.startsWith("owner/") || this == NO_LOOK_BACK || this == NO_SECOND_LOOK || this == NO_STORE_CLOCK) {
             return HistorySimulation.Seeds.class;
         }
         return file.startsWith("restore/") ? RestoreSimulation.Seeds.class : Simulation.Seeds.class;

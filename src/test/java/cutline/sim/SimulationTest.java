@@ -9,16 +9,18 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
-/** To replay one seed: {@code -Dsim.first=SEED -Dsim.seeds=1}. */
+/** To replay one seed: {@code -Dsim.first=SEED -Dsim.seeds=1}. To try some mutants: {@code -Dsim.mutants=REGEX}. */
 class SimulationTest {
     private static final long FIRST = Long.getLong("sim.first", 0);
     private static final int CORES = Runtime.getRuntime().availableProcessors();
     private static final long SEEDS = Long.getLong("sim.seeds", 64L * CORES);
+    private static final String MUTANTS = System.getProperty("sim.mutants", ".*");
     private static final int SEEDS_TO_CATCH_A_MUTANT = 2000;
 
     @Test
@@ -39,7 +41,7 @@ class SimulationTest {
     }
 
     @ParameterizedTest
-    @EnumSource
+    @MethodSource("mutants")
     void aMissingSafeguardBreaksOne(Mutant mutant, @TempDir Path folder) throws Exception {
         try (URLClassLoader loader = mutant.load(folder)) {
             LongConsumer seeds = (LongConsumer)
@@ -52,6 +54,10 @@ class SimulationTest {
             assertThat(found.getFirst().getCause().getClass().getSimpleName()).isEqualTo("Violation");
             System.out.println(mutant + " is caught by " + found.getFirst().getMessage());
         }
+    }
+
+    static Stream<Mutant> mutants() {
+        return Stream.of(Mutant.values()).filter(mutant -> mutant.name().matches(MUTANTS));
     }
 
     private static List<AssertionError> failures(LongConsumer seeds, long from, long until) {
