@@ -1,0 +1,72 @@
+package cutline.generated;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import cutline.store.ObjectStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Delays each read of another store, and counts the reads. */
+public final class DistantStore implements ObjectStore {
+    private final ObjectStore store;
+    private final Duration delay;
+    private final AtomicLong requests = new AtomicLong();
+    private final AtomicLong bytes = new AtomicLong();
+
+    public DistantStore(ObjectStore store, Duration delay) {
+        this.store = store;
+        this.delay = delay;
+    }
+
+    public long requests() {
+        return requests.get();
+    }
+
+    public long bytesRead() {
+        return bytes.get();
+    }
+
+    @Override
+    public boolean putIfAbsent(String key, byte[] value) {
+        return store.putIfAbsent(key, value);
+    }
+
+    @Override
+    public Optional<byte[]> get(String key) {
+        travel();
+        return store.get(key).map(this::counted);
+    }
+
+    @Override
+    public byte[] getRange(String key, long offset, int length) {
+        travel();
+        return counted(store.getRange(key, offset, length));
+    }
+
+    @Override
+    public List<Listed> list(String prefix, int limit) {
+        travel();
+        return store.list(prefix, limit);
+    }
+
+    @Override
+    public void delete(String key) {
+        store.delete(key);
+    }
+
+    @Override
+    public void close() {
+        store.close();
+    }
+
+    private void travel() {
+        requests.incrementAndGet();
+        Uninterruptibles.sleepUninterruptibly(delay);
+    }
+
+    private byte[] counted(byte[] read) {
+        bytes.addAndGet(read.length);
+        return read;
+    }
+}
