@@ -25,6 +25,7 @@ class LayersTest {
             "chain",
             "archive",
             "past",
+            "filebuild",
             "control",
             "mongo",
             "job",

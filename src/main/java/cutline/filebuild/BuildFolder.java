@@ -1,0 +1,110 @@
+package cutline.filebuild;
+
+import cutline.base.PrivateFiles;
+import cutline.base.Records;
+import cutline.base.Units;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+
+/** The folder of one build: its table and spill files, and the small records that say which of them count. */
+record BuildFolder(Path path) {
+    static final String RESULT = "built.bson";
+
+    private static final String LOCK = "build.lock";
+
+    /** Makes the folder but none above it, and waits for any earlier process to let go of it. */
+    FileChannel lock() throws IOException {
+        try {
+            Files.createDirectory(path, PrivateFiles.FOLDER);
+        } catch (FileAlreadyExistsException _) {
+            // It may hold saved progress.
+        }
+        FileChannel lock = FileChannel.open(
+                path.resolve(LOCK), Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE), PrivateFiles.FILE);
+        lock.lock();
+        return lock;
+    }
+
+    Path file(String name) {
+        return path.resolve(name);
+    }
+
+    Optional<BuiltFiles> result() {
+        return read(RESULT, BuiltFiles.class);
+    }
+
+    /** A damaged record counts as none, since all that it describes can be built again. */
+    <T extends Record> Optional<T> read(String name, Class<T> type) {
+        try {
+            byte[] bytes = Files.readAllBytes(file(name));
+            int length = bytes.length - Integer.BYTES;
+            return length > 0 && ByteBuffer.wrap(bytes).getInt(length) == checksum(bytes, length)
+                    ? Optional.of(Records.fromBytes(bytes, type))
+                    : Optional.empty();
+        } catch (NoSuchFileException _) {
+            return Optional.empty();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Atomic and durable, and not before the names of the files that it describes. */
+    void save(String name, Record value) {
+        byte[] bytes = Records.toBytes(value);
+        ByteBuffer whole = ByteBuffer.wrap(Arrays.copyOf(bytes, bytes.length + Integer.BYTES))
+                .putInt(bytes.length, checksum(bytes, bytes.length));
+        Path draft = file(name + ".new");
+        Set<StandardOpenOption> anew =
+                Set.of(StandardOpenOption.CREATE, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.WRITE);
+        try (FileChannel out = FileChannel.open(draft, anew, PrivateFiles.FILE);
+                FileChannel folder = FileChannel.open(path)) {
+            while (whole.hasRemaining()) {
+                out.write(whole);
+            }
+            out.force(false);
+            folder.force(true);
+            Files.move(draft, file(name), StandardCopyOption.ATOMIC_MOVE);
+            folder.force(true);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    void keepOnly(Set<String> names) {
+        try (Stream<Path> files = Files.list(path)) {
+            for (Path file : files.toList()) {
+                String name = file.getFileName().toString();
+                if (!name.equals(LOCK) && !names.contains(name)) {
+                    Files.delete(file);
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    String describeFullDisk() {
+        return "the disk that holds " + path + " is full, with "
+                + Units.bytes(path.toFile().getUsableSpace())
+                + " left. Free some space and restore again, or use --method load";
+    }
+
+    private static int checksum(byte[] bytes, int length) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes, 0, length);
+        return (int) crc.getValue();
+    }
+}

@@ -1,0 +1,64 @@
+package cutline.filebuild;
+
+import cutline.base.Budget;
+import cutline.filebuild.BuildMessages.End;
+import cutline.filebuild.BuildMessages.Limit;
+import cutline.filebuild.BuildMessages.Report;
+import cutline.filebuild.BuildMessages.Start;
+import cutline.store.ObjectStore;
+import cutline.store.Stores;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+
+/** The process that {@link BuildProcess} starts. It dies as soon as its standard input closes, as when its agent dies. */
+public final class BuildMain {
+    private static final Duration REPORT_EVERY = Duration.ofMillis(200);
+
+    private BuildMain() {}
+
+    public static void main(String[] args) throws IOException {
+        Thread.ofPlatform().daemon().start(Stores::prepare);
+        BufferedReader agent = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
+        BuildMeter meter = new BuildMeter();
+        Thread.setDefaultUncaughtExceptionHandler((_, thrown) -> end(Report.of(meter.progress(), thrown)));
+        Start start = BuildMessages.fromLine(String.valueOf(agent.readLine()), Start.class)
+                .orElseThrow();
+        Thread.ofPlatform().daemon().start(() -> obey(agent, meter));
+        Future<?> _ = Executors.newSingleThreadScheduledExecutor()
+                .scheduleWithFixedDelay(
+                        () -> tell(new Report(meter.progress(), null, "")),
+                        0,
+                        REPORT_EVERY.toMillis(),
+                        TimeUnit.MILLISECONDS);
+        ObjectStore store = Stores.open(start.request().store());
+        FileBuild.Means means = FileBuild.Means.of(start.settings().compressor(), Budget.ofProcess());
+        new FileBuild(start.request(), store, Path.of(start.folder()), means, meter).run();
+        end(new Report(meter.progress(), End.DONE, ""));
+    }
+
+    private static void obey(BufferedReader agent, BuildMeter meter) {
+        try {
+            agent.lines()
+                    .flatMap(line -> BuildMessages.fromLine(line, Limit.class).stream())
+                    .forEach(limit -> meter.limitTo(limit.share()));
+        } finally {
+            Runtime.getRuntime().halt(1);
+        }
+    }
+
+    private static void tell(Report report) {
+        System.out.println(BuildMessages.toLine(report));
+    }
+
+    private static void end(Report report) {
+        tell(report);
+        Runtime.getRuntime().halt(report.end() == End.DONE ? 0 : 1);
+    }
+}

@@ -1,0 +1,140 @@
+package cutline.filebuild;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import cutline.base.Budget;
+import cutline.base.Failure;
+import cutline.base.Parallel;
+import cutline.base.Refused;
+import cutline.filebuild.BuildMessages.Limit;
+import cutline.filebuild.BuildMessages.Report;
+import cutline.filebuild.BuildMessages.Start;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.bson.BsonDocument;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A build in a JVM of its own, so that an idle agent stays small and a build that runs out of memory does not stop the
+ * log. It goes on from whatever progress its folder holds, and dies with this process.
+ */
+public final class BuildProcess implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(BuildProcess.class);
+
+    private final Process process;
+    private final Path folder;
+    private final PrintWriter input;
+    /** So that a build that does not read cannot hold up its agent. */
+    private final ExecutorService sender =
+            Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory());
+
+    private final Thread listener;
+    private final Yielding yielding = new Yielding();
+    private volatile Report latest = new Report(BuildProgress.NONE, null, "");
+
+    private BuildProcess(Process process, Path folder) {
+        this.process = process;
+        this.folder = folder;
+        this.input = new PrintWriter(process.getOutputStream(), true, StandardCharsets.UTF_8);
+        this.listener = Thread.ofPlatform().daemon().unstarted(this::listen);
+    }
+
+    /** Nothing else may use {@code folder}. Its parent must exist. */
+    public static BuildProcess start(BuildRequest request, BuildSettings settings, Path folder) {
+        Budget machine = Budget.ofProcess();
+        Budget budget = new Budget(
+                settings.memoryBytes() > 0 ? settings.memoryBytes() : machine.memoryBytes(),
+                settings.threads() > 0 ? settings.threads() : machine.processors());
+        try {
+            BuildProcess build = new BuildProcess(
+                    new ProcessBuilder(BuildJvm.command(budget))
+                            .redirectError(Redirect.INHERIT)
+                            .start(),
+                    folder);
+            build.listener.start();
+            build.send(new Start(request, settings, folder.toAbsolutePath().toString()));
+            return build;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public ProcessHandle handle() {
+        return process.toHandle();
+    }
+
+    public BuildProgress progress() {
+        return latest.progress();
+    }
+
+    /**
+     * Empty if the build is still at work after {@code patience}. A {@link Failure} is final. After any other exception,
+     * start the build again.
+     */
+    public Optional<BuiltFiles> await(Duration patience) {
+        try {
+            if (!listener.join(patience)) {
+                return Optional.empty();
+            }
+            Report last = latest;
+            return switch (last.end()) {
+                case DONE -> Optional.of(BuiltFiles.read(folder).orElseThrow());
+                case REFUSED -> throw new Refused(last.reason());
+                case FAILED -> throw new Failure(last.reason());
+                case INTERRUPTED -> throw new IllegalStateException("the build was interrupted by " + last.reason());
+                case null ->
+                    throw new IllegalStateException("the build's process died with status " + process.waitFor());
+            };
+        } catch (InterruptedException e) {
+            throw Parallel.cancelled();
+        }
+    }
+
+    /** Given the member's {@code serverStatus} about once a second, the build slows down while the member has clients. */
+    public void observe(BsonDocument serverStatus) {
+        send(new Limit(yielding.shareAfter(serverStatus)));
+    }
+
+    /** Kills the process, and waits until it can write no more. The saved progress stays. */
+    @Override
+    public void close() {
+        process.toHandle().destroyForcibly();
+        Uninterruptibles.joinUninterruptibly(listener);
+        process.onExit().join();
+        sender.shutdownNow();
+        input.close();
+    }
+
+    private void send(Record message) {
+        if (process.isAlive()) {
+            sender.execute(() -> input.println(BuildMessages.toLine(message)));
+        }
+    }
+
+    private void listen() {
+        try (BufferedReader output = process.inputReader(StandardCharsets.UTF_8)) {
+            for (String line = output.readLine(); line != null; line = output.readLine()) {
+                Optional<Report> report = BuildMessages.fromLine(line, Report.class);
+                if (report.isEmpty()) {
+                    LOG.warn("the build said: {}", line);
+                } else {
+                    latest = report.get();
+                    if (latest.end() != null) {
+                        return;
+                    }
+                }
+            }
+        } catch (IOException e) {
+            LOG.debug("the build's output ended", e);
+        }
+    }
+}

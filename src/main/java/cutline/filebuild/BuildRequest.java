@@ -1,0 +1,16 @@
+package cutline.filebuild;
+
+import cutline.base.ClusterTime;
+import cutline.past.Outline;
+import cutline.store.StoreAddress;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What every member of one group must build. It holds nothing that the target's server chooses, so a build can start
+ * before the staging collections exist.
+ *
+ * @param outline spares the build reading every group's catalog
+ */
+public record BuildRequest(
+        StoreAddress store, ClusterTime time, @Nullable Outline outline, List<CollectionRequest> collections) {}

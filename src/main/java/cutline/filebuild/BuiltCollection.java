@@ -1,0 +1,37 @@
+package cutline.filebuild;
+
+import java.util.List;
+import org.bson.BsonBinary;
+import org.bson.BsonDocument;
+
+/**
+ * One collection's finished files.
+ *
+ * @param bytes the sum of its documents' sizes
+ * @param compressor that of {@code records}; indexes have none
+ * @param indexes without those that were given up
+ * @param witnesses a few of its documents, byte for byte, that between them make every multikey path of {@code indexes}
+ */
+public record BuiltCollection(
+        String name,
+        long documents,
+        long bytes,
+        String compressor,
+        BuiltTable records,
+        List<BuiltIndex> indexes,
+        List<GivenUp> givenUp,
+        List<BsonBinary> witnesses) {
+
+    /**
+     * @param file its name in the build's folder
+     * @param checkpoint the value of {@code checkpoint} for its row in the member's metadata
+     */
+    public record BuiltTable(String file, String checkpoint, long entries, long fileBytes) {}
+
+    /** @param multikeyPaths as the server's catalog has them; empty for an index that keeps none */
+    public record BuiltIndex(
+            String name, BsonDocument spec, BuiltTable table, boolean multikey, BsonDocument multikeyPaths) {}
+
+    /** An index for which some document makes keys that only the server can write. */
+    public record GivenUp(String name, String reason) {}
+}

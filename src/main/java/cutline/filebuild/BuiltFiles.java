@@ -1,0 +1,26 @@
+package cutline.filebuild;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A finished build: every file is synced and has been read back. It is saved in the build's folder, last.
+ *
+ * @param digest equal on all members that built the same documents and index entries, whatever their record ids,
+ *     compressors and threads
+ * @param collections in the order of the request
+ */
+public record BuiltFiles(String digest, List<BuiltCollection> collections) {
+    /** Empty unless a build in {@code folder} has finished. */
+    public static Optional<BuiltFiles> read(Path folder) {
+        return new BuildFolder(folder).result();
+    }
+
+    public BuiltCollection collection(String name) {
+        return collections.stream()
+                .filter(collection -> collection.name().equals(name))
+                .findAny()
+                .orElseThrow();
+    }
+}

@@ -1,0 +1,39 @@
+package cutline.filebuild;
+
+import java.util.List;
+import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One collection to build.
+ *
+ * @param name what the result and messages call it; no other in the request has it
+ * @param source null if it holds just {@code documents}
+ * @param options as the target's {@code listCollections} will show them
+ * @param indexes the specs of those to write, with {@code _id_} unless the collection is clustered
+ * @param owned null if it is not sharded on the target, or this group owns every range
+ * @param compressor null for the member's own, {@link BuildSettings#compressor}
+ */
+public record CollectionRequest(
+        String name,
+        @Nullable Source source,
+        List<BsonDocument> documents,
+        BsonDocument options,
+        List<BsonDocument> indexes,
+        @Nullable OwnedRanges owned,
+        @Nullable String compressor) {
+
+    /** A collection of the backup, and those of its shards whose documents go to this group. */
+    public record Source(String db, String collection, List<String> shards) {}
+
+    /** The group's ranges on the target. The build fails unless the source's shards owned just these. */
+    public record OwnedRanges(BsonDocument shardKey, List<Range> ranges) {}
+
+    public record Range(BsonDocument min, BsonDocument max) {}
+
+    /** A collection that is not in the backup. It has only the index on {@code _id}. */
+    public static CollectionRequest holding(String name, List<BsonDocument> documents) {
+        BsonDocument id = BsonDocument.parse("{v: 2, key: {_id: 1}, name: '_id_'}");
+        return new CollectionRequest(name, null, documents, new BsonDocument(), List.of(id), null, null);
+    }
+}

@@ -1,0 +1,67 @@
+package cutline.filebuild;
+
+import cutline.base.Failure;
+import cutline.base.Parallel;
+import cutline.bson.RawDocument;
+import cutline.filebuild.CollectionRequest.Source;
+import cutline.past.ClusterAt;
+import cutline.past.CollectionAt;
+import cutline.past.CollectionAt.Part;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A requested collection, found in the backup.
+ *
+ * @param number its place in the request
+ * @param stored null if the request itself holds its documents
+ * @param parts those that go to this group
+ */
+record SourceCollection(
+        int number, CollectionRequest request, @Nullable CollectionAt stored, List<Part> parts, long estimatedBytes) {
+    private static final int READS_AT_ONCE = 16;
+
+    static List<SourceCollection> allOf(BuildRequest request, ClusterAt cluster) {
+        Set<List<String>> wanted = request.collections().stream()
+                .flatMap(collection -> Stream.ofNullable(collection.source()))
+                .map(source -> List.of(source.db(), source.collection()))
+                .collect(Collectors.toSet());
+        Map<List<String>, CollectionAt> stored =
+                cluster.collections((db, name) -> wanted.contains(List.of(db, name))).stream()
+                        .collect(Collectors.toMap(found -> List.of(found.db(), found.name()), found -> found));
+        return Parallel.map(
+                READS_AT_ONCE,
+                IntStream.range(0, request.collections().size()).boxed().toList(),
+                number -> find(number, request.collections().get(number), stored, cluster));
+    }
+
+    private static SourceCollection find(
+            int number, CollectionRequest request, Map<List<String>, CollectionAt> all, ClusterAt cluster) {
+        Source source = request.source();
+        if (source == null) {
+            long bytes = request.documents().stream()
+                    .mapToLong(document -> RawDocument.of(document).length())
+                    .sum();
+            return new SourceCollection(number, request, null, List.of(), bytes);
+        }
+        CollectionAt stored = all.get(List.of(source.db(), source.collection()));
+        if (stored == null) {
+            throw new Failure("the backup has no " + source.db() + "." + source.collection() + " at " + cluster.time());
+        }
+        List<Part> parts = stored.parts().stream()
+                .filter(part -> source.shards().contains(part.shard()))
+                .toList();
+        TargetOwnership.require(request, stored, parts);
+        return new SourceCollection(
+                number,
+                request,
+                stored,
+                parts,
+                parts.stream().mapToLong(cluster::estimateBytes).sum());
+    }
+}

@@ -1,0 +1,106 @@
+package cutline.filebuild.sort;
+
+import cutline.base.PrivateFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.zip.CRC32C;
+
+/** A file in which many threads reserve room for runs, write them and read them again. */
+final class SpillFile implements AutoCloseable {
+    /** The JDK copies a heap array through a native buffer of the same size, and keeps that buffer for the thread. */
+    private static final int MOST_BYTES_A_CALL = 1 << 20;
+
+    private final Path path;
+    private final FileChannel channel;
+    private final AtomicLong end;
+
+    /** Keeps the first {@code length} bytes of any file that is there. */
+    SpillFile(Path path, long length) {
+        this.path = path;
+        this.end = new AtomicLong(length);
+        try {
+            channel = FileChannel.open(
+                    path,
+                    Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE),
+                    PrivateFiles.FILE);
+            channel.truncate(length);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    long reserve(long bytes) {
+        return end.getAndAdd(bytes);
+    }
+
+    void write(byte[] bytes, int length, long offset) {
+        try {
+            for (int done = 0; done < length; ) {
+                done += channel.write(
+                        ByteBuffer.wrap(bytes, done, Math.min(length - done, MOST_BYTES_A_CALL)), offset + done);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    void read(byte[] bytes, int at, int length, long offset) {
+        try {
+            for (int done = 0; done < length; ) {
+                int read = channel.read(
+                        ByteBuffer.wrap(bytes, at + done, Math.min(length - done, MOST_BYTES_A_CALL)), offset + done);
+                if (read < 0) {
+                    throw damaged();
+                }
+                done += read;
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Returns its length. */
+    long sync() {
+        try {
+            channel.force(false);
+            return end.get();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    DamagedSpill damaged() {
+        return new DamagedSpill(path + " does not hold what was written to it");
+    }
+
+    void delete() {
+        close();
+        try {
+            Files.deleteIfExists(path);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        try {
+            channel.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    static int checksum(byte[] bytes, int offset, int length) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes, offset, length);
+        return (int) crc.getValue();
+    }
+}
