@@ -14,6 +14,7 @@ public record FileBuild(BuildRequest request, ObjectStore store, Path folder, Me
     }
 
     public BuiltFiles run() {
-        throw new Failure("this release cannot write a member's files; use --method load");
+        return BuiltFiles.read(folder)
+                .orElseThrow(() -> new Failure("this release cannot write a member's files; use --method load"));
     }
 }
