@@ -12,6 +12,7 @@ import cutline.past.CollectionAt.Sharding;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -34,7 +35,7 @@ final class TargetOwnership {
         }
         Set<String> shards = parts.stream().map(Part::shard).collect(Collectors.toSet());
         ShardKey key = ShardKey.of(owned.shardKey());
-        TreeMap<byte[], byte[]> ends = joined(key, owned.ranges());
+        NavigableMap<byte[], byte[]> ends = joined(key, owned.ranges());
         for (Chunk chunk : sharding.chunks()) {
             byte[] min = key.ofBound(chunk.min());
             byte[] max = key.ofBound(chunk.max());
@@ -51,7 +52,7 @@ final class TargetOwnership {
     }
 
     /** Where each stretch of neighbouring ranges ends, by where it starts. */
-    private static TreeMap<byte[], byte[]> joined(ShardKey key, List<Range> ranges) {
+    private static NavigableMap<byte[], byte[]> joined(ShardKey key, List<Range> ranges) {
         TreeMap<byte[], byte[]> apart = new TreeMap<>(Arrays::compareUnsigned);
         ranges.forEach(range -> apart.put(key.ofBound(range.min()), key.ofBound(range.max())));
         TreeMap<byte[], byte[]> joined = new TreeMap<>(Arrays::compareUnsigned);
