@@ -27,9 +27,18 @@ public record Field(byte[] bytes, int start, int valueStart, int end) {
         return RawDocument.of(new BsonDocument("", value)).first();
     }
 
-    static Field at(byte[] bytes, int start) {
-        int valueStart = afterCString(bytes, start + 1);
-        return new Field(bytes, start, valueStart, valueStart + valueLength(bytes, start, valueStart));
+    public static Field at(byte[] bytes, int start) {
+        int valueStart = valueStartAt(bytes, start);
+        return new Field(bytes, start, valueStart, endAt(bytes, start, valueStart));
+    }
+
+    /** With {@link #endAt}, walks a document without making an object for each field. */
+    public static int valueStartAt(byte[] bytes, int start) {
+        return afterCString(bytes, start + 1);
+    }
+
+    public static int endAt(byte[] bytes, int start, int valueStart) {
+        return valueStart + valueLength(bytes, start, valueStart);
     }
 
     public BsonType type() {
@@ -75,11 +84,11 @@ public record Field(byte[] bytes, int start, int valueStart, int end) {
         return new UUID(buffer.getLong(), buffer.getLong());
     }
 
-    double doubleValue() {
+    public double doubleValue() {
         return Double.longBitsToDouble(RawDocument.int64(bytes, valueStart));
     }
 
-    Decimal128 decimal() {
+    public Decimal128 decimal() {
         return Decimal128.fromIEEE754BIDEncoding(
                 RawDocument.int64(bytes, valueStart + Long.BYTES), RawDocument.int64(bytes, valueStart));
     }
@@ -94,7 +103,7 @@ public record Field(byte[] bytes, int start, int valueStart, int end) {
     }
 
     /** The server's rank for this value's type. Types that compare with each other share one. */
-    int rank() {
+    public int rank() {
         return switch (type()) {
             case MIN_KEY -> -1;
             case END_OF_DOCUMENT, UNDEFINED -> 0;

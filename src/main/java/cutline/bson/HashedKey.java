@@ -1,27 +1,49 @@
 package cutline.bson;
 
-import com.google.common.hash.Hashing;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.security.DigestException;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import org.bson.types.Decimal128;
 
-/** The 64-bit value that a hashed index or shard key stores for a field. */
-final class HashedKey {
+/** The 64-bit value that a hashed index or shard key stores for a field. One thread may reuse an instance. */
+public final class HashedKey {
     private static final int SEED = 0;
     private static final int END_RANK = 0;
     private static final int USUAL_INPUT_BYTES = 32;
     private static final BigDecimal LOWEST = BigDecimal.valueOf(Long.MIN_VALUE);
     private static final BigDecimal HIGHEST = BigDecimal.valueOf(Long.MAX_VALUE);
 
-    private HashedKey() {}
+    private final Output input = new Output(USUAL_INPUT_BYTES);
+    private final MessageDigest md5;
+    private final byte[] digest;
 
-    @SuppressWarnings("deprecation") // The server chose MD5.
+    public HashedKey() {
+        try {
+            md5 = MessageDigest.getInstance("MD5");
+        } catch (NoSuchAlgorithmException impossible) {
+            throw new IllegalStateException(impossible);
+        }
+        digest = new byte[md5.getDigestLength()];
+    }
+
     static long of(Field field) {
-        Output input = new Output(USUAL_INPUT_BYTES);
+        return new HashedKey().hash(field);
+    }
+
+    public long hash(Field field) {
+        input.clear();
         input.putLittleEndian(SEED, Integer.BYTES);
         input.putLittleEndian(field.rank(), Integer.BYTES);
         writeValue(field, input);
-        return Hashing.md5().hashBytes(input.toBytes()).asLong();
+        md5.update(input.array(), 0, input.size());
+        try {
+            md5.digest(digest, 0, digest.length);
+        } catch (DigestException impossible) {
+            throw new IllegalStateException(impossible);
+        }
+        return RawDocument.int64(digest, 0);
     }
 
     private static void writeValue(Field field, Output input) {

@@ -1,38 +1,58 @@
 package cutline.bson;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
-/** A growing byte array, with the few writes that sort keys and patched documents need. */
-final class Output {
+/** A growing byte array, with the few writes that keys and patched documents need. */
+public final class Output {
+    private static final VarHandle BIG_ENDIAN =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
     private byte[] bytes;
     private int size;
 
-    Output(int capacity) {
+    public Output(int capacity) {
         bytes = new byte[capacity];
     }
 
-    int size() {
+    public int size() {
         return size;
     }
 
-    void put(int oneByte) {
+    /** The array that holds the first {@link #size} bytes, until the next write. */
+    public byte[] array() {
+        return bytes;
+    }
+
+    public void clear() {
+        size = 0;
+    }
+
+    public void put(int oneByte) {
         reserve(1);
         bytes[size++] = (byte) oneByte;
     }
 
-    void put(byte[] source, int from, int to) {
+    public void put(byte[] source, int from, int to) {
         reserve(to - from);
         System.arraycopy(source, from, bytes, size, to - from);
         size += to - from;
     }
 
-    void putBigEndian(long value, int width) {
+    public void putBigEndian(long value, int width) {
+        if (size + Long.BYTES <= bytes.length) {
+            BIG_ENDIAN.set(bytes, size, value << (Long.SIZE - width * Byte.SIZE));
+            size += width;
+            return;
+        }
         for (int i = width - 1; i >= 0; i--) {
             put((int) (value >>> (i * Byte.SIZE)));
         }
     }
 
-    void putLittleEndian(long value, int width) {
+    public void putLittleEndian(long value, int width) {
         for (int i = 0; i < width; i++) {
             put((int) (value >>> (i * Byte.SIZE)));
         }
@@ -53,13 +73,13 @@ final class Output {
     }
 
     /** Reverses the order in which everything written since {@code start} sorts. */
-    void invertFrom(int start) {
+    public void invertFrom(int start) {
         for (int i = start; i < size; i++) {
             bytes[i] = (byte) ~bytes[i];
         }
     }
 
-    byte[] toBytes() {
+    public byte[] toBytes() {
         return size == bytes.length ? bytes : Arrays.copyOf(bytes, size);
     }
 

@@ -90,11 +90,11 @@ public record RawDocument(byte[] bytes, int offset) implements Iterable<Field> {
         };
     }
 
-    static int int32(byte[] bytes, int position) {
+    public static int int32(byte[] bytes, int position) {
         return (int) INT32.get(bytes, position);
     }
 
-    static long int64(byte[] bytes, int position) {
+    public static long int64(byte[] bytes, int position) {
         return (long) INT64.get(bytes, position);
     }
 }

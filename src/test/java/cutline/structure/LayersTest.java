@@ -18,6 +18,8 @@ class LayersTest {
     private static final List<String> LOWEST_FIRST = List.of(
             "base",
             "bson",
+            "filter",
+            "index",
             "store",
             "run",
             "fold",

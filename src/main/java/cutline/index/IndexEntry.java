@@ -1,0 +1,46 @@
+package cutline.index;
+
+import cutline.bson.Output;
+
+/**
+ * One index entry, in a reused buffer: the encoded fields, the record's id, then any type bits. The index's table has
+ * the bytes before {@link #keyEnd} as its key, and the rest as its value.
+ */
+public final class IndexEntry {
+    private final Output out;
+    private int fieldsEnd;
+    private int recordIdEnd;
+    private int keyEnd;
+
+    IndexEntry(Output out) {
+        this.out = out;
+    }
+
+    public byte[] bytes() {
+        return out.array();
+    }
+
+    /** A unique index has no two entries that are equal up to here. */
+    public int fieldsEnd() {
+        return fieldsEnd;
+    }
+
+    public int recordIdEnd() {
+        return recordIdEnd;
+    }
+
+    /** {@link #fieldsEnd} in the index on {@code _id}, and {@link #recordIdEnd} in any other. */
+    public int keyEnd() {
+        return keyEnd;
+    }
+
+    public int end() {
+        return out.size();
+    }
+
+    void divide(int fieldsEnd, int recordIdEnd, int keyEnd) {
+        this.fieldsEnd = fieldsEnd;
+        this.recordIdEnd = recordIdEnd;
+        this.keyEnd = keyEnd;
+    }
+}

@@ -1,0 +1,131 @@
+package cutline.index;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import cutline.base.Lossless;
+import cutline.bson.Fields;
+import cutline.filter.Filter;
+import cutline.filter.UnknownFilter;
+import java.util.List;
+import java.util.Set;
+import org.bson.BsonDocument;
+import org.bson.BsonValue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What decides an index's entries, from its spec as {@code listIndexes} gives it. Any option not known here is refused.
+ *
+ * @param filter null unless the index is partial
+ */
+public record IndexSpec(
+        String name,
+        List<Part> parts,
+        boolean isUnique,
+        boolean isSparse,
+        @Nullable Filter filter) {
+    private static final String FILTER = "partialFilterExpression";
+    private static final int VERSION = 2;
+    private static final int ORDINARY_FORMAT = 8;
+    private static final int UNIQUE_FORMAT = 14;
+
+    /** Multikey paths are kept as the bits of a long. */
+    private static final int LONGEST_PATH = Long.SIZE;
+
+    private static final Set<String> UNDERSTOOD = Set.of("v", "key", "name", "unique", "sparse", FILTER);
+
+    private static final Set<String> NOT_IN_ENTRIES =
+            Set.of("hidden", "expireAfterSeconds", "background", "prepareUnique", "originalSpec", "ns");
+
+    public enum Order {
+        ASCENDING,
+        DESCENDING,
+        HASHED
+    }
+
+    /** One field of the key pattern, with its dotted path. */
+    public record Part(String path, Order order) {
+        List<String> steps() {
+            return Splitter.on('.').splitToList(path);
+        }
+    }
+
+    /** @throws NotWritable if the server must build it */
+    public static IndexSpec of(BsonDocument spec) {
+        List<Part> parts = spec.getDocument("key").entrySet().stream()
+                .map(part -> part(part.getKey(), part.getValue()))
+                .toList();
+        for (String option : spec.keySet()) {
+            if (!UNDERSTOOD.contains(option) && !NOT_IN_ENTRIES.contains(option)) {
+                throw new NotWritable(
+                        option.equals("collation") ? "it has a collation" : "it has the option " + option);
+            }
+        }
+        if (spec.containsKey("v") && spec.getNumber("v").intValue() != VERSION) {
+            throw new NotWritable("it is a version " + spec.getNumber("v").intValue() + " index");
+        }
+        return new IndexSpec(
+                Fields.text(spec, "name"), parts, flag(spec, "unique"), flag(spec, "sparse"), filter(spec));
+    }
+
+    /** The server tells this index by its key, whatever its name. */
+    public boolean isId() {
+        return parts.size() == 1 && parts.getFirst().path().equals("_id") && !isHashed();
+    }
+
+    public boolean isHashed() {
+        return parts.stream().anyMatch(part -> part.order() == Order.HASHED);
+    }
+
+    /** What the {@code app_metadata} of the index's table must say, for these entries to be right in it. */
+    public int formatVersion() {
+        return isUnique && !isId() ? UNIQUE_FORMAT : ORDINARY_FORMAT;
+    }
+
+    private static Part part(String path, BsonValue kind) {
+        Part part = new Part(path, order(kind));
+        List<String> steps = part.steps();
+        if (steps.contains("$**")) {
+            throw new NotWritable("it is a wildcard index");
+        }
+        if (steps.contains("")
+                || steps.size() > LONGEST_PATH
+                || !Lossless.fieldName(path).equals(path)) {
+            throw new NotWritable("its key has an empty, repeated or very long path");
+        }
+        if (steps.stream().skip(1).anyMatch(CharMatcher.inRange('0', '9')::matchesAllOf)) {
+            throw new NotWritable("its path " + path + " may name a position in an array");
+        }
+        return part;
+    }
+
+    private static Order order(BsonValue kind) {
+        if (kind.isString()) {
+            String name = kind.asString().getValue();
+            if (!name.equals("hashed")) {
+                throw new NotWritable("it is a " + name + " index");
+            }
+            return Order.HASHED;
+        }
+        double direction = kind.isNumber() ? kind.asNumber().doubleValue() : 0;
+        if (direction == 0 || Double.isNaN(direction)) {
+            throw new NotWritable("its key has a direction that is neither positive nor negative");
+        }
+        return direction > 0 ? Order.ASCENDING : Order.DESCENDING;
+    }
+
+    private static @Nullable Filter filter(BsonDocument spec) {
+        try {
+            return spec.containsKey(FILTER) ? Filter.ofAnyServer(spec.getDocument(FILTER)) : null;
+        } catch (UnknownFilter unknown) {
+            throw new NotWritable("its partial filter has " + unknown.what());
+        }
+    }
+
+    private static boolean flag(BsonDocument spec, String option) {
+        BsonValue value = spec.get(option);
+        if (value != null && !value.isBoolean() && !value.isNumber()) {
+            throw new NotWritable("its option " + option + " is neither true nor false");
+        }
+        return Fields.flag(spec, option, false);
+    }
+}

@@ -1,0 +1,209 @@
+package cutline.index;
+
+import static cutline.index.FieldFinder.MISSING;
+
+import cutline.base.Lossless;
+import cutline.bson.Field;
+import cutline.bson.HashedKey;
+import cutline.bson.RawDocument;
+import cutline.filter.Filter;
+import cutline.filter.UnknownFilter;
+import cutline.index.IndexSpec.Order;
+import cutline.index.IndexSpec.Part;
+import java.util.Arrays;
+import org.bson.BsonBinary;
+import org.bson.BsonDocument;
+import org.bson.BsonNull;
+import org.bson.BsonType;
+
+/**
+ * Makes one index's keys for a document. Each part of the key follows its path until it ends or meets an array. The
+ * parts that meet the array then go on together, once for each of its elements, and may meet another inside it.
+ */
+final class KeyMaker {
+    /** In place of a field: the path ended at an empty array, which is indexed as undefined. */
+    private static final int NO_ELEMENT = -2;
+
+    private static final int ARRAY = BsonType.ARRAY.getValue();
+    private static final int DOCUMENT = BsonType.DOCUMENT.getValue();
+    private static final Field NULL = Field.of(BsonNull.VALUE);
+
+    private final int index;
+    private final IndexSpec spec;
+    private final boolean isId;
+    private final boolean takesArrays;
+    private final FieldFinder topLevel;
+    private final EntryWriter entries;
+    private final HashedKey hashes = new HashedKey();
+
+    private final Order[] orders;
+    private final byte[][][] paths;
+    private final int[] topLevelNames;
+
+    /** For each depth of arrays and each part: the field reached, and how many steps of the path that took. */
+    private final int[][] fields;
+
+    private final int[][] steps;
+
+    /** For each part, a bit for each step at which any document so far had an array. */
+    private final long[] arraySteps;
+
+    private boolean foundNewPath;
+
+    KeyMaker(int index, IndexSpec spec, FieldFinder topLevel, EntryWriter entries) {
+        this.index = index;
+        this.spec = spec;
+        this.topLevel = topLevel;
+        this.entries = entries;
+        isId = spec.isId();
+        takesArrays = !isId && !spec.isHashed();
+        orders = spec.parts().stream().map(Part::order).toArray(Order[]::new);
+        paths = spec.parts().stream()
+                .map(part -> part.steps().stream().map(Lossless::bytes).toArray(byte[][]::new))
+                .toArray(byte[][][]::new);
+        topLevelNames =
+                Arrays.stream(paths).mapToInt(path -> topLevel.want(path[0])).toArray();
+        int depths =
+                1 + Arrays.stream(paths).mapToInt(path -> path.length).max().orElse(0);
+        fields = new int[depths][paths.length];
+        steps = new int[depths][paths.length];
+        arraySteps = new long[paths.length];
+    }
+
+    /** Emits the entries of the document that {@link #topLevel} last walked. Returns whether it set a multikey path. */
+    boolean add(byte[] bytes, int document) {
+        if (spec.filter() != null && !matches(spec.filter(), new RawDocument(bytes, document))) {
+            return false;
+        }
+        foundNewPath = false;
+        int array = MISSING;
+        for (int part = 0; part < paths.length; part++) {
+            array = follow(bytes, 0, part, topLevel.found(topLevelNames[part]), 1, array);
+        }
+        if (array != MISSING) {
+            if (!takesArrays) {
+                throw new NotWritable("an array, which this index cannot hold");
+            }
+            entries.startArray();
+            expand(bytes, 0, array);
+        } else if (isId && fields[0][0] == MISSING) {
+            throw new NotWritable("no _id");
+        } else if (encode(bytes, fields[0])) {
+            entries.emit(index, isId);
+        }
+        return foundNewPath;
+    }
+
+    boolean isMultikey() {
+        return Arrays.stream(arraySteps).anyMatch(bits -> bits != 0);
+    }
+
+    BsonDocument multikeyPaths() {
+        BsonDocument all = new BsonDocument();
+        for (int part = 0; part < paths.length && !spec.isHashed(); part++) {
+            byte[] flags = new byte[paths[part].length];
+            for (int step = 0; step < flags.length; step++) {
+                flags[step] = (byte) (arraySteps[part] >>> step & 1);
+            }
+            all.put(spec.parts().get(part).path(), new BsonBinary(flags));
+        }
+        return all;
+    }
+
+    /**
+     * Takes one part on from {@code field}, which is {@code taken} steps along its path, through any documents.
+     *
+     * @param array the one that other parts have met at this depth, if any
+     * @return the array that this part or those have met, if any
+     */
+    private int follow(byte[] bytes, int depth, int part, int field, int taken, int array) {
+        byte[][] path = paths[part];
+        int reached = field;
+        int step = taken;
+        while (reached != MISSING && step < path.length && bytes[reached] != ARRAY) {
+            reached = inside(bytes, reached, path[step++]);
+        }
+        fields[depth][part] = reached;
+        steps[depth][part] = step;
+        if (reached == MISSING || bytes[reached] != ARRAY) {
+            return array;
+        }
+        if (array != MISSING && array != reached) {
+            throw new NotWritable("two parallel arrays");
+        }
+        // The server would take that element by position. Only an array with odd field names has one.
+        if (step < path.length && FieldFinder.find(bytes, Field.valueStartAt(bytes, reached), path[step]) != MISSING) {
+            throw new NotWritable("an array whose elements are named, not numbered");
+        }
+        long bit = 1L << (step - 1);
+        foundNewPath |= (arraySteps[part] & bit) == 0;
+        arraySteps[part] |= bit;
+        return reached;
+    }
+
+    private void expand(byte[] bytes, int depth, int array) {
+        int element = Field.valueStartAt(bytes, array) + Integer.BYTES;
+        if (bytes[element] == 0) {
+            expandElement(bytes, depth, array, NO_ELEMENT);
+        }
+        while (bytes[element] != 0) {
+            expandElement(bytes, depth, array, element);
+            element = Field.endAt(bytes, element, Field.valueStartAt(bytes, element));
+        }
+    }
+
+    private void expandElement(byte[] bytes, int depth, int array, int element) {
+        int[] next = fields[depth + 1];
+        int inner = MISSING;
+        for (int part = 0; part < paths.length; part++) {
+            int step = steps[depth][part];
+            if (fields[depth][part] != array) {
+                next[part] = fields[depth][part];
+            } else if (step == paths[part].length) {
+                next[part] = element; // Even if it is an array: one inside another is a single value.
+            } else {
+                int field = element == NO_ELEMENT ? MISSING : inside(bytes, element, paths[part][step]);
+                inner = follow(bytes, depth + 1, part, field, step + 1, inner);
+            }
+        }
+        if (inner != MISSING) {
+            expand(bytes, depth + 1, inner);
+        } else if (encode(bytes, next)) {
+            entries.emitOnce(index);
+        }
+    }
+
+    /** Returns false if the index is sparse and has no key for these fields. */
+    private boolean encode(byte[] bytes, int[] values) {
+        KeyEncoder key = entries.startKey();
+        boolean anyFound = false;
+        for (int part = 0; part < values.length; part++) {
+            int field = values[part];
+            int start = key.output().size();
+            anyFound |= field != MISSING;
+            if (orders[part] == Order.HASHED) {
+                key.write(hashes.hash(field == MISSING ? NULL : Field.at(bytes, field)));
+            } else if (field >= 0) {
+                key.write(bytes, field);
+            } else {
+                key.write(field == MISSING ? BsonType.NULL : BsonType.UNDEFINED);
+            }
+            if (orders[part] == Order.DESCENDING) {
+                key.output().invertFrom(start);
+            }
+        }
+        return anyFound || !spec.isSparse();
+    }
+
+    private static boolean matches(Filter filter, RawDocument document) {
+        try {
+            return filter.matches(document);
+        } catch (UnknownFilter unknown) {
+            throw new NotWritable("a value that leaves open " + unknown.what());
+        }
+    }
+
+    private static int inside(byte[] bytes, int field, byte[] name) {
+        return bytes[field] == DOCUMENT ? FieldFinder.find(bytes, Field.valueStartAt(bytes, field), name) : MISSING;
+    }
+}

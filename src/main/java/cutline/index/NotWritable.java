@@ -1,0 +1,14 @@
+package cutline.index;
+
+import cutline.base.Failure;
+
+/** Only the server can be trusted with this index or this value. The message says why, to an operator. */
+public final class NotWritable extends Failure {
+    NotWritable(String reason) {
+        super(reason);
+    }
+
+    String reason() {
+        return String.valueOf(getMessage());
+    }
+}
