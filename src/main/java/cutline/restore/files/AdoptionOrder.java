@@ -1,0 +1,33 @@
+package cutline.restore.files;
+
+import cutline.base.ClusterTime;
+import cutline.restore.plan.Name;
+import java.util.List;
+import java.util.UUID;
+import org.bson.BsonDocument;
+
+/**
+ * What a member's data folder must show before built files may go into it. It is written once for each group.
+ *
+ * @param digest of the only build that may be adopted
+ * @param laidAt when the tripwire was laid; all of {@code collections} were ready by then
+ * @param collections those of the build that are adopted, the tripwire too
+ */
+public record AdoptionOrder(String operation, String digest, ClusterTime laidAt, List<Destination> collections) {
+    /**
+     * A collection whose files are replaced.
+     *
+     * @param built its name in the build
+     * @param options as {@code listCollections} showed them on this group
+     * @param indexes as {@code listIndexes} showed them on this group; the build has each, and may have more
+     */
+    public record Destination(String built, Name name, UUID uuid, BsonDocument options, List<BsonDocument> indexes) {}
+
+    public Destination tripwire() {
+        Name name = Tripwire.name(operation);
+        return collections.stream()
+                .filter(collection -> collection.name().equals(name))
+                .findAny()
+                .orElseThrow();
+    }
+}

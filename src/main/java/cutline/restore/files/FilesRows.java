@@ -1,0 +1,103 @@
+package cutline.restore.files;
+
+import cutline.archive.Group;
+import cutline.control.Control;
+import cutline.control.LargeRow;
+import cutline.control.Row;
+import cutline.control.Rows;
+import cutline.filebuild.BuildRequest;
+import cutline.filebuild.BuiltFiles;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+
+/**
+ * The rows between one group's holder and its members, in one restore.
+ *
+ * <ol>
+ *   <li>The holder fixes the {@link #buildRequest}. A group without one has nothing to write.
+ *   <li>Each member builds and offers its result as {@link #built}. The first stands, and no other digest is adopted.
+ *   <li>The holder inserts the witnesses, lays the {@link Tripwire} and fixes the {@link #adoption}.
+ *   <li>Members stop when {@link #restarts} lets them, take their files, and are checked. They say so in {@link #report}.
+ *   <li>The holder raises the {@link #armNotice}, and arms the tripwire.
+ * </ol>
+ *
+ * All but the notice are removed when the restore has ended.
+ */
+public final class FilesRows {
+    private static final String PREFIX = "restore/files/";
+
+    private final Control control;
+    private final Group group;
+    private final String prefix;
+
+    public FilesRows(Control control, String operation, Group group) {
+        this.control = control;
+        this.group = group;
+        this.prefix = PREFIX + operation + "/" + group.id() + "/";
+    }
+
+    /** The build names the tripwire by its namespace. */
+    public LargeRow<BuildRequest> buildRequest() {
+        return new LargeRow<>(control.table(), prefix + "request", BuildRequest.class);
+    }
+
+    public LargeRow<BuiltFiles> built() {
+        return new LargeRow<>(control.table(), prefix + "built", BuiltFiles.class);
+    }
+
+    public LargeRow<AdoptionOrder> adoption() {
+        return new LargeRow<>(control.table(), prefix + "adoption", AdoptionOrder.class);
+    }
+
+    public RestartOrder restarts() {
+        return restartRow().value(Rows.ONLY).orElse(RestartOrder.NONE);
+    }
+
+    RestartOrder order(UnaryOperator<RestartOrder> change) {
+        while (true) {
+            Optional<Row<RestartOrder>> seen = restartRow().get(Rows.ONLY);
+            RestartOrder next = change.apply(seen.map(Row::value).orElse(RestartOrder.NONE));
+            if (restartRow().writeOver(seen, Rows.ONLY, next).isPresent()) {
+                return next;
+            }
+        }
+    }
+
+    private Rows<RestartOrder> restartRow() {
+        return new Rows<>(control.table(), prefix + "restarts", RestartOrder.class);
+    }
+
+    public void report(MemberReport report) {
+        reportRows().put(report.host(), report);
+    }
+
+    public List<MemberReport> reports() {
+        return reportRows().list().stream().map(Row::value).toList();
+    }
+
+    private Rows<MemberReport> reportRows() {
+        return new Rows<>(control.table(), prefix + "member/", MemberReport.class);
+    }
+
+    /** The newest restore whose tripwire may have been armed in {@code group}. */
+    public static Optional<ArmNotice> armNotice(Control control, Group group) {
+        return notices(control).value(group.id());
+    }
+
+    void raise(ArmNotice notice) {
+        Rows<ArmNotice> notices = notices(control);
+        if (notices.insert(group.id(), notice).isEmpty()) {
+            notices.update(group.id(), last -> notice.laidAt().isAfter(last.laidAt()) ? notice : last);
+        }
+    }
+
+    private static Rows<ArmNotice> notices(Control control) {
+        return new Rows<>(control.table(), "restore/armed/", ArmNotice.class);
+    }
+
+    /** Removes every group's rows. */
+    public static void discard(Control control, String operation) {
+        control.table().list(List.of(PREFIX + operation + "/")).forEach(control.table()::delete);
+    }
+}

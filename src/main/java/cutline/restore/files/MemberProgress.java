@@ -1,0 +1,76 @@
+package cutline.restore.files;
+
+import cutline.base.Clock;
+import cutline.restore.files.MemberReport.Stage;
+import cutline.restore.files.StagedGroup.DataMember;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Tells the members that are making progress from those that have stalled, by when their reports last changed. */
+final class MemberProgress {
+    static final Duration STALLED_AFTER = Duration.ofMinutes(2);
+
+    /** For a member that is down, or has no agent. */
+    private static final Duration ABSENT_AFTER = Duration.ofSeconds(15);
+
+    /** @param silence since its report last changed, or it was last given something to do */
+    record Standing(DataMember member, MemberReport report, Duration silence) {
+        String host() {
+            return member.host();
+        }
+
+        boolean is(Stage stage) {
+            return report.stage() == stage;
+        }
+
+        boolean hasStalled() {
+            boolean present = member.attended() && (member.up() || is(Stage.RESTARTING));
+            return silence.compareTo(present ? STALLED_AFTER : ABSENT_AFTER) > 0;
+        }
+
+        String describe() {
+            String state = !report.note().isEmpty()
+                    ? report.note()
+                    : !member.attended() ? "its agent is not running" : member.up() ? "no progress" : "it is down";
+            return host() + ": " + state;
+        }
+    }
+
+    private record Seen(List<Object> progress, Duration at) {}
+
+    private final Clock clock;
+    private final Map<String, Seen> seen = new HashMap<>();
+
+    MemberProgress(Clock clock) {
+        this.clock = clock;
+    }
+
+    /** A member that has not reported counts as building. */
+    List<Standing> observe(List<DataMember> members, List<MemberReport> reports) {
+        return members.stream()
+                .map(member -> standing(
+                        member,
+                        reports.stream()
+                                .filter(report -> report.host().equals(member.host()))
+                                .findAny()
+                                .orElse(new MemberReport(member.host(), Stage.BUILDING, 0, 0, 0, 0, ""))))
+                .toList();
+    }
+
+    /** For a member that was rightly silent, as it waited for the holder. */
+    void forgive(String host) {
+        seen.remove(host);
+    }
+
+    private Standing standing(DataMember member, MemberReport report) {
+        List<Object> progress = List.of(report.stage(), report.bytesDone(), report.steps(), report.round());
+        Seen last = seen.get(member.host());
+        if (last == null || !last.progress().equals(progress)) {
+            last = new Seen(progress, clock.uptime());
+            seen.put(member.host(), last);
+        }
+        return new Standing(member, report, clock.since(last.at()));
+    }
+}

@@ -1,0 +1,28 @@
+package cutline.restore.files;
+
+/**
+ * How far one member has come. Only its own agent writes it. The stage can go back, as when the member is synced afresh.
+ *
+ * @param steps changes whenever the member gets nearer to {@link Stage#VERIFIED}: it builds, replicates towards the
+ *     tripwire, stops, swaps or starts. The holder waits for as long as this or the stage changes
+ * @param round for {@link Stage#VERIFIED}, the {@link RestartOrder#round} that was read before the check began
+ * @param note what it waits for or why it has failed, for the operator; else empty
+ */
+public record MemberReport(
+        String host, Stage stage, long bytesDone, long bytesTotal, long steps, long round, String note) {
+    public enum Stage {
+        BUILDING,
+        /** It has files with the group's digest. It waits for the tripwire to be laid and committed on its member. */
+        BUILT,
+        /** It would stop at once if it were allowed to. */
+        READY,
+        /** From just before {@code shutdown} until the member is a secondary or primary again, and has been checked. */
+        RESTARTING,
+        /** The member is a secondary or primary with no ballast, and its counts, sizes and multikey flags are the build's. */
+        VERIFIED,
+        /** This member cannot adopt, and holds no built files. The others may go on without it. */
+        UNABLE,
+        /** The restore must fail: the build was refused, or files that the member has taken are wrong. */
+        FAILED
+    }
+}

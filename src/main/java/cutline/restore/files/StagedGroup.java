@@ -1,0 +1,41 @@
+package cutline.restore.files;
+
+import cutline.filebuild.BuiltFiles;
+import java.util.List;
+
+/**
+ * What {@link GroupAdoption} needs of the group that holds the staging collections. A call that throws may or may not
+ * take effect, then or later.
+ */
+public interface StagedGroup {
+    /** @param majority how many of the members that vote must hold a write */
+    record Membership(List<DataMember> members, int majority) {}
+
+    /**
+     * @param up the primary can reach it
+     * @param attended its agent is running
+     */
+    record DataMember(String host, boolean votes, boolean delayed, boolean primary, boolean up, boolean attended) {}
+
+    enum Arming {
+        ARMED,
+        /** The primary still has the ballast, and nothing was written. */
+        PRIMARY_LACKS_FILES,
+        /** The tripwire or its document is gone, so it would stop nobody. */
+        NOTHING_TO_ARM
+    }
+
+    Membership membership();
+
+    /** Inserts the witnesses, and then lays the tripwire, at majority. Repeating it writes nothing. */
+    AdoptionOrder layTripwire(BuiltFiles built);
+
+    /** Fails if anything but the arm has written to one of the order's collections since the tripwire was laid. */
+    void requireUnchanged(AdoptionOrder order);
+
+    /** At majority. Repeating it writes nothing. */
+    Arming arm(AdoptionOrder order);
+
+    /** Asks the primary to hand over to another member. */
+    void stepDown();
+}

@@ -1,0 +1,54 @@
+package cutline.restore.files;
+
+import cutline.bson.Fields;
+import cutline.restore.plan.Name;
+import java.util.UUID;
+import org.bson.BsonBinary;
+import org.bson.BsonDocument;
+import org.bson.BsonString;
+
+/**
+ * The collection that stops a member which has not taken its files. Its one document is replicated nearly as large as a
+ * document may be, and the built files hold it without that ballast. Arming makes it grow, which only a member with the
+ * built files can apply. It is in {@code admin}, because an initial sync copies that first.
+ */
+public final class Tripwire {
+    /** A member that the arm stops prints this in its log. */
+    public static final BsonString ID = new BsonString("this member missed a restore; see Cutline's docs/files.md");
+
+    public static final String BALLAST = "ballast";
+    public static final String PREFIX = "cutline.tripwire.";
+
+    private static final int BALLAST_BYTES = 16 * 1024 * 1024 - 1024;
+    private static final String PADDING = "padding";
+    private static final int PADDING_BYTES = 256 * 1024;
+
+    private Tripwire() {}
+
+    /** Each restore has its own, so that one's late arm cannot stop the members of the next. */
+    public static Name name(String operation) {
+        return new Name("admin", PREFIX + operation);
+    }
+
+    /** As it is replicated. */
+    public static BsonDocument withBallast() {
+        return withoutBallast().append(BALLAST, new BsonBinary(new byte[BALLAST_BYTES]));
+    }
+
+    /** The fields that arming sets. */
+    public static BsonDocument arming() {
+        return new BsonDocument(PADDING, new BsonBinary(new byte[PADDING_BYTES]));
+    }
+
+    /** Matches the oplog's entry for an update that only adds fields, among them those of {@link #arming}. */
+    static BsonDocument armInOplog(UUID tripwire) {
+        BsonDocument absent = Fields.of("$exists", false);
+        BsonDocument filter = Fields.of("ui", tripwire, "op", "u", "o.diff.d", absent, "o.diff.u", absent);
+        return filter.append("o.diff.i." + PADDING, Fields.of("$exists", true));
+    }
+
+    /** As the built files hold it. */
+    public static BsonDocument withoutBallast() {
+        return new BsonDocument("_id", ID);
+    }
+}
