@@ -27,7 +27,8 @@ public record LargeRow<T extends Record>(Table table, String id, Class<T> type) 
         }
         List<byte[]> parts = new ArrayList<>();
         for (int number = 0; number < first.get().pages(); number++) {
-            Optional<Page> page = number == 0 ? first : pages().value(name(first.get().writer(), number));
+            Optional<Page> page =
+                    number == 0 ? first : pages().value(name(first.get().writer(), number));
             if (page.isEmpty()) {
                 return Optional.empty();
             }

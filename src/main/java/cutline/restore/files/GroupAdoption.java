@@ -221,8 +221,9 @@ public final class GroupAdoption {
     }
 
     private static String describe(List<Standing> unfinished) {
-        List<Standing> stopped =
-                unfinished.stream().filter(member -> member.is(Stage.RESTARTING)).toList();
+        List<Standing> stopped = unfinished.stream()
+                .filter(member -> member.is(Stage.RESTARTING))
+                .toList();
         return stopped.isEmpty()
                 ? "waiting for the files of " + Units.some(hosts(unfinished))
                 : "restarting " + Units.some(hosts(stopped));
