@@ -2,15 +2,11 @@ package cutline.filter;
 
 import com.google.common.collect.Iterables;
 import cutline.bson.Field;
-import cutline.bson.SortKey;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.EnumSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
-import org.bson.BsonDouble;
 import org.bson.BsonNull;
 import org.bson.BsonType;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 /** The tests of a single value: order, membership, type and size. */
 final class ValueTests {
     private static final Field NULL = Field.of(BsonNull.VALUE);
-    private static final byte[] NAN = SortKey.of(new BsonDouble(Double.NaN));
     private static final int MIN_KEY_CODE = -1;
 
     /** In the order of their codes, from 1. */
@@ -55,37 +50,23 @@ final class ValueTests {
      * @param wanted is given the sign of the value less the bound
      */
     ValueTest ordered(Field bound, IntPredicate wanted) {
-        byte[] boundKey = keyOfOperand(bound);
+        requireDefined(bound);
         int rank = bound.rank();
         boolean isNull = bound.type() == BsonType.NULL;
         boolean isExtreme = bound.type() == BsonType.MIN_KEY || bound.type() == BsonType.MAX_KEY;
-        boolean isNan = Arrays.equals(boundKey, NAN);
+        boolean isNan = ValueOrder.isNan(bound);
         return found -> {
             Field value = asCompared(found, isNull);
-            if (value.rank() != rank) {
-                return isExtreme && wanted.test(Integer.compare(value.rank(), rank));
-            }
-            if (!isNan && fitsDouble(value) && fitsDouble(bound)) {
-                double difference = asDouble(value) == asDouble(bound) ? 0 : asDouble(value) - asDouble(bound);
-                return !Double.isNaN(difference) && wanted.test((int) Math.signum(difference));
-            }
-            byte[] key = SortKey.of(value);
-            return isNan == Arrays.equals(key, NAN) && wanted.test(Arrays.compareUnsigned(key, boundKey));
+            boolean comparable = isExtreme || (value.rank() == rank && ValueOrder.isNan(value) == isNan);
+            return comparable && wanted.test(ValueOrder.compare(value, bound));
         };
     }
 
     ValueTest among(List<Field> choices) {
-        Set<ByteBuffer> keys = new HashSet<>();
-        Set<Integer> ranks = new HashSet<>();
-        for (Field choice : choices) {
-            keys.add(ByteBuffer.wrap(keyOfOperand(choice)));
-            ranks.add(choice.rank());
-        }
-        boolean hasNull = ranks.contains(NULL.rank());
-        return found -> {
-            Field value = asCompared(found, hasNull);
-            return ranks.contains(value.rank()) && keys.contains(ByteBuffer.wrap(SortKey.of(value)));
-        };
+        choices.forEach(ValueTests::requireDefined);
+        Field[] sorted = choices.stream().sorted(ValueOrder::compare).toArray(Field[]::new);
+        boolean hasNull = choices.stream().anyMatch(choice -> choice.type() == BsonType.NULL);
+        return found -> Arrays.binarySearch(sorted, asCompared(found, hasNull), ValueOrder::compare) >= 0;
     }
 
     static ValueTest ofType(Field operand) {
@@ -108,11 +89,12 @@ final class ValueTests {
     }
 
     static int wholeNumber(String operator, Field operand) {
-        boolean isNumber = fitsDouble(operand) || operand.type() == BsonType.INT64;
-        if (!isNumber || asDouble(operand) != (int) asDouble(operand)) {
+        boolean isNumber = ValueOrder.isInteger(operand) || operand.type() == BsonType.DOUBLE;
+        double number = isNumber ? ValueOrder.asDouble(operand) : Double.NaN;
+        if (number != (int) number) {
             throw new UnknownFilter(operator + " with that value");
         }
-        return (int) asDouble(operand);
+        return (int) number;
     }
 
     private Field asCompared(@Nullable Field found, boolean againstNull) {
@@ -120,19 +102,10 @@ final class ValueTests {
         return found == null || isNull ? NULL : found;
     }
 
-    private static byte[] keyOfOperand(Field operand) {
+    private static void requireDefined(Field operand) {
         if (operand.type() == BsonType.UNDEFINED) {
             throw new UnknownFilter("a comparison with undefined");
         }
-        return SortKey.of(operand);
-    }
-
-    private static boolean fitsDouble(Field value) {
-        return value.type() == BsonType.INT32 || value.type() == BsonType.DOUBLE;
-    }
-
-    private static double asDouble(Field number) {
-        return number.type() == BsonType.DOUBLE ? number.doubleValue() : (double) number.longValue();
     }
 
     private static Set<BsonType> typesNamed(String name) {

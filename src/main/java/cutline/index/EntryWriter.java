@@ -43,8 +43,8 @@ final class EntryWriter {
     }
 
     /** The encoder, emptied for the next key's fields. */
-    KeyEncoder startKey() {
-        key.clear();
+    KeyEncoder startKey(boolean underCollation) {
+        key.start(underCollation);
         return key;
     }
 

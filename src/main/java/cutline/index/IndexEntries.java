@@ -1,6 +1,5 @@
 package cutline.index;
 
-import cutline.bson.Field;
 import cutline.bson.RawDocument;
 import java.util.List;
 import java.util.Optional;
@@ -15,8 +14,6 @@ import org.jspecify.annotations.Nullable;
  * those that it has are useless.
  */
 public final class IndexEntries {
-    private static final int LONGEST_ID_SHOWN = 200;
-
     private final FieldFinder topLevel = new FieldFinder();
     private final RecordKey recordKey = new RecordKey();
     private final EntryWriter entries;
@@ -34,8 +31,9 @@ public final class IndexEntries {
     }
 
     /**
-     * @return whether this document is the first here to make some path multikey. A server that is given just those
-     *     documents comes to the same multikey paths
+     * @return whether it is a witness: the first here to make some path multikey, or to have some type of value in some
+     *     index. A server that is given just the witnesses comes to the same multikey paths, and its entries for them
+     *     show whether ours are right
      */
     public boolean add(byte[] bytes, int document, long recordId) {
         entries.startRecord(recordId);
@@ -64,23 +62,16 @@ public final class IndexEntries {
 
     private boolean addToEach(byte[] bytes, int document) {
         topLevel.walk(bytes, document);
-        boolean foundNewPath = false;
+        boolean isWitness = false;
         for (int index = 0; index < makers.length; index++) {
             if (givenUp[index] == null) {
                 try {
-                    foundNewPath |= makers[index].add(bytes, document);
+                    isWitness |= makers[index].add(bytes, document);
                 } catch (NotWritable doubt) {
-                    givenUp[index] = describe(new RawDocument(bytes, document)) + " has " + doubt.reason();
+                    givenUp[index] = doubt.reasonIn(new RawDocument(bytes, document));
                 }
             }
         }
-        return foundNewPath;
-    }
-
-    private static String describe(RawDocument document) {
-        Field id = document.find("_id");
-        return id == null || id.end() - id.valueStart() > LONGEST_ID_SHOWN
-                ? "a document"
-                : "the document " + new BsonDocument("_id", document.decode().get("_id")).toJson();
+        return isWitness;
     }
 }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What decides an index's entries, from its spec as {@code listIndexes} gives it. Any option not known here is refused.
  *
+ * @param isCollated then it can be written only if none of its keys holds text
  * @param filter null unless the index is partial
  */
 public record IndexSpec(
@@ -22,8 +23,10 @@ public record IndexSpec(
         List<Part> parts,
         boolean isUnique,
         boolean isSparse,
+        boolean isCollated,
         @Nullable Filter filter) {
-    private static final String FILTER = "partialFilterExpression";
+    static final String COLLATION = "collation";
+    static final String FILTER = "partialFilterExpression";
     private static final int VERSION = 2;
     private static final int ORDINARY_FORMAT = 8;
     private static final int UNIQUE_FORMAT = 14;
@@ -31,7 +34,7 @@ public record IndexSpec(
     /** Multikey paths are kept as the bits of a long. */
     private static final int LONGEST_PATH = Long.SIZE;
 
-    private static final Set<String> UNDERSTOOD = Set.of("v", "key", "name", "unique", "sparse", FILTER);
+    private static final Set<String> UNDERSTOOD = Set.of("v", "key", "name", "unique", "sparse", COLLATION, FILTER);
 
     private static final Set<String> NOT_IN_ENTRIES =
             Set.of("hidden", "expireAfterSeconds", "background", "prepareUnique", "originalSpec", "ns");
@@ -56,15 +59,23 @@ public record IndexSpec(
                 .toList();
         for (String option : spec.keySet()) {
             if (!UNDERSTOOD.contains(option) && !NOT_IN_ENTRIES.contains(option)) {
-                throw new NotWritable(
-                        option.equals("collation") ? "it has a collation" : "it has the option " + option);
+                throw new NotWritable("it has the option " + option);
             }
         }
         if (spec.containsKey("v") && spec.getNumber("v").intValue() != VERSION) {
             throw new NotWritable("it is a version " + spec.getNumber("v").intValue() + " index");
         }
-        return new IndexSpec(
-                Fields.text(spec, "name"), parts, flag(spec, "unique"), flag(spec, "sparse"), filter(spec));
+        IndexSpec parsed = new IndexSpec(
+                Fields.text(spec, "name"),
+                parts,
+                flag(spec, "unique"),
+                flag(spec, "sparse"),
+                hasCollation(spec),
+                filter(spec));
+        if (parsed.isCollated() && (parsed.isHashed() || parsed.filter() != null)) {
+            throw new NotWritable("it is hashed or partial, under a collation");
+        }
+        return parsed;
     }
 
     /** The server tells this index by its key, whatever its name. */
@@ -79,6 +90,11 @@ public record IndexSpec(
     /** What the {@code app_metadata} of the index's table must say, for these entries to be right in it. */
     public int formatVersion() {
         return isUnique && !isId() ? UNIQUE_FORMAT : ORDINARY_FORMAT;
+    }
+
+    /** For an index's spec or a collection's options. */
+    static boolean hasCollation(BsonDocument definition) {
+        return definition.containsKey(COLLATION) && !definition.get(COLLATION).equals(Fields.of("locale", "simple"));
     }
 
     private static Part part(String path, BsonValue kind) {

@@ -24,6 +24,7 @@ final class KeyEncoder {
     private final TypeBits typeBits = new TypeBits();
     private final NumberEncoder numbers = new NumberEncoder(out);
     private final DecimalEncoder decimals = new DecimalEncoder(numbers, typeBits);
+    private boolean isCollated;
 
     Output output() {
         return out;
@@ -33,7 +34,9 @@ final class KeyEncoder {
         return typeBits;
     }
 
-    void clear() {
+    /** Begins a key. A collation changes nothing in it but text. */
+    void start(boolean underCollation) {
+        isCollated = underCollation;
         out.clear();
         typeBits.clear();
     }
@@ -75,6 +78,9 @@ final class KeyEncoder {
     private void writeBody(BsonType type, byte[] bytes, int field, int value) {
         switch (type) {
             case STRING, SYMBOL -> {
+                if (isCollated) { // Its key depends on the collation library that the server was built with.
+                    throw new NotWritable("text under a collation");
+                }
                 typeBits.add(type == BsonType.SYMBOL ? 1 : 0, 1);
                 writeText(bytes, value);
             }

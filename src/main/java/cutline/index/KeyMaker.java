@@ -24,6 +24,9 @@ final class KeyMaker {
     /** In place of a field: the path ended at an empty array, which is indexed as undefined. */
     private static final int NO_ELEMENT = -2;
 
+    /** Witnesses travel through the control tables. */
+    private static final int LARGEST_TYPE_WITNESS = 16 * 1024;
+
     private static final int ARRAY = BsonType.ARRAY.getValue();
     private static final int DOCUMENT = BsonType.DOCUMENT.getValue();
     private static final Field NULL = Field.of(BsonNull.VALUE);
@@ -48,7 +51,11 @@ final class KeyMaker {
     /** For each part, a bit for each step at which any document so far had an array. */
     private final long[] arraySteps;
 
-    private boolean foundNewPath;
+    /** For each part, a bit for each type of value that a witness has had there. */
+    private final int[] typesShown;
+
+    private boolean isSmall;
+    private boolean isWitness;
 
     KeyMaker(int index, IndexSpec spec, FieldFinder topLevel, EntryWriter entries) {
         this.index = index;
@@ -68,14 +75,16 @@ final class KeyMaker {
         fields = new int[depths][paths.length];
         steps = new int[depths][paths.length];
         arraySteps = new long[paths.length];
+        typesShown = new int[paths.length];
     }
 
-    /** Emits the entries of the document that {@link #topLevel} last walked. Returns whether it set a multikey path. */
+    /** Emits the entries of the document that {@link #topLevel} last walked. Returns whether it is a witness. */
     boolean add(byte[] bytes, int document) {
         if (spec.filter() != null && !matches(spec.filter(), new RawDocument(bytes, document))) {
             return false;
         }
-        foundNewPath = false;
+        isSmall = RawDocument.int32(bytes, document) <= LARGEST_TYPE_WITNESS;
+        isWitness = false;
         int array = MISSING;
         for (int part = 0; part < paths.length; part++) {
             array = follow(bytes, 0, part, topLevel.found(topLevelNames[part]), 1, array);
@@ -91,7 +100,7 @@ final class KeyMaker {
         } else if (encode(bytes, fields[0])) {
             entries.emit(index, isId);
         }
-        return foundNewPath;
+        return isWitness;
     }
 
     boolean isMultikey() {
@@ -136,7 +145,7 @@ final class KeyMaker {
             throw new NotWritable("an array whose elements are named, not numbered");
         }
         long bit = 1L << (step - 1);
-        foundNewPath |= (arraySteps[part] & bit) == 0;
+        isWitness |= (arraySteps[part] & bit) == 0;
         arraySteps[part] |= bit;
         return reached;
     }
@@ -175,7 +184,7 @@ final class KeyMaker {
 
     /** Returns false if the index is sparse and has no key for these fields. */
     private boolean encode(byte[] bytes, int[] values) {
-        KeyEncoder key = entries.startKey();
+        KeyEncoder key = entries.startKey(spec.isCollated());
         boolean anyFound = false;
         for (int part = 0; part < values.length; part++) {
             int field = values[part];
@@ -185,6 +194,7 @@ final class KeyMaker {
                 key.write(hashes.hash(field == MISSING ? NULL : Field.at(bytes, field)));
             } else if (field >= 0) {
                 key.write(bytes, field);
+                noteType(part, bytes[field]);
             } else {
                 key.write(field == MISSING ? BsonType.NULL : BsonType.UNDEFINED);
             }
@@ -193,6 +203,14 @@ final class KeyMaker {
             }
         }
         return anyFound || !spec.isSparse();
+    }
+
+    private void noteType(int part, byte type) {
+        int bit = 1 << type; // MinKey and MaxKey share the highest.
+        if ((typesShown[part] & bit) == 0 && isSmall) {
+            typesShown[part] |= bit;
+            isWitness = true;
+        }
     }
 
     private static boolean matches(Filter filter, RawDocument document) {

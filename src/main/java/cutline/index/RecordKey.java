@@ -1,22 +1,45 @@
 package cutline.index;
 
 import cutline.base.Lossless;
+import cutline.bson.RawDocument;
+import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
 
 /** The key of a document in a clustered collection's table: its encoded {@code _id}. One thread may reuse it. */
 public final class RecordKey {
     private static final byte[] ID = Lossless.bytes("_id");
 
     private final KeyEncoder key = new KeyEncoder();
+    private final boolean isCollated;
+    private final @Nullable PlainBuckets buckets;
+
+    /** For a collection with no collation that is not a time series. */
+    public RecordKey() {
+        this(new BsonDocument());
+    }
+
+    /** @param options the collection's, as {@code listCollections} gives them */
+    public RecordKey(BsonDocument options) {
+        isCollated = IndexSpec.hasCollation(options);
+        buckets = options.isDocument("timeseries") ? new PlainBuckets(options.getDocument("timeseries")) : null;
+    }
 
     /** @throws NotWritable if the collection must be loaded */
     public RecordKey of(byte[] bytes, int document) {
-        int id = FieldFinder.find(bytes, document, ID);
-        if (id == FieldFinder.MISSING) {
-            throw new NotWritable("a document has no _id");
+        try {
+            int id = FieldFinder.find(bytes, document, ID);
+            if (id == FieldFinder.MISSING) {
+                throw new NotWritable("no _id");
+            }
+            key.start(isCollated);
+            key.write(bytes, id);
+            if (buckets != null) {
+                buckets.require(new RawDocument(bytes, document));
+            }
+            return this;
+        } catch (NotWritable doubt) {
+            throw new NotWritable(doubt.reasonIn(new RawDocument(bytes, document)));
         }
-        key.clear();
-        key.write(bytes, id);
-        return this;
     }
 
     public byte[] bytes() {

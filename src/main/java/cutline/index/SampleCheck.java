@@ -1,0 +1,179 @@
+package cutline.index;
+
+import com.google.common.base.Ascii;
+import cutline.bson.Field;
+import cutline.bson.Fields;
+import cutline.bson.RawDocument;
+import cutline.bson.SortKey;
+import cutline.index.IndexSpec.Order;
+import cutline.index.IndexSpec.Part;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.bson.BsonArray;
+import org.bson.BsonDocument;
+import org.bson.BsonValue;
+import org.bson.RawBsonDocument;
+
+/**
+ * Asks one server which keys it makes of some documents, and compares their bytes with ours. The documents travel in a
+ * pipeline, so nothing is stored and no privilege is needed. Thread-safe.
+ *
+ * <p>A pipeline shows neither type bits, record ids nor descending fields. Those are compared in each member's own
+ * files, before it takes ours. See journal/sample-check.md.
+ */
+public final class SampleCheck {
+    private static final int MOST_SHOWN = 80;
+    private static final HexFormat HEX = HexFormat.of();
+
+    /** One key's values, as an array, in the server's bytes. */
+    private static final BsonDocument KEY_BYTES = BsonDocument.parse(
+            "{$_internalKeyStringValue: {input: {$map: {input: {$objectToArray: '$$this'}, in: '$$this.v'}}}}");
+
+    private final Function<BsonDocument, List<byte[]>> server;
+    private final Map<BsonDocument, Optional<String>> edgeVerdicts = new ConcurrentHashMap<>();
+
+    /** A document that has keys: its {@code _id}, and those keys' fields. */
+    private record Keyed(String id, Set<String> keys) {}
+
+    /** @param server runs an {@code aggregate} command on a mongod, and returns all that its cursor has */
+    public SampleCheck(Function<BsonDocument, List<byte[]>> server) {
+        this.server = server;
+    }
+
+    /**
+     * Why the server must build this index, going by edge cases and by {@code sample}.
+     *
+     * @param spec one that {@link Writable} allows
+     * @param sample documents of the collection, of a few megabytes in all
+     */
+    public Optional<String> whyNot(BsonDocument spec, List<byte[]> sample) {
+        BsonDocument comparable = comparable(spec);
+        BsonDocument unfiltered = comparable.clone();
+        unfiltered.remove(IndexSpec.FILTER);
+        return onEdges(unfiltered).or(() -> onEdges(comparable)).or(() -> compare(comparable, sample));
+    }
+
+    /** Only what decides the keys, and with every field ascending, as the server's expression demands. */
+    private static BsonDocument comparable(BsonDocument spec) {
+        IndexSpec parsed = IndexSpec.of(spec);
+        BsonDocument key = new BsonDocument();
+        for (Part part : parsed.parts()) {
+            key.putAll(Fields.of(part.path(), part.order() == Order.HASHED ? "hashed" : 1));
+        }
+        BsonDocument comparable = Fields.of("v", 2, "key", key, "name", parsed.isId() ? "_id_" : "sample");
+        if (parsed.isSparse()) {
+            comparable.putAll(Fields.of("sparse", true));
+        }
+        if (parsed.isCollated()) {
+            comparable.put(IndexSpec.COLLATION, spec.get(IndexSpec.COLLATION));
+        }
+        if (parsed.filter() != null) {
+            comparable.put(IndexSpec.FILTER, spec.get(IndexSpec.FILTER));
+        }
+        return comparable;
+    }
+
+    private Optional<String> onEdges(BsonDocument spec) {
+        return edgeVerdicts.computeIfAbsent(spec, _ -> {
+            Set<String> paths = new LinkedHashSet<>(spec.getDocument("key").keySet());
+            addFilterPaths(spec.getDocument(IndexSpec.FILTER, new BsonDocument()), paths);
+            return compare(spec, onlyWritable(spec, EdgeDocuments.at(paths)));
+        });
+    }
+
+    private static void addFilterPaths(BsonDocument filter, Set<String> paths) {
+        filter.forEach((name, operand) -> {
+            if (!name.startsWith("$")) {
+                paths.add(name);
+            } else if (operand.isArray()) {
+                operand.asArray().forEach(branch -> addFilterPaths(branch.asDocument(), paths));
+            }
+        });
+    }
+
+    private static List<byte[]> onlyWritable(BsonDocument spec, List<byte[]> documents) {
+        List<byte[]> writable = new ArrayList<>();
+        IndexEntries entries = new IndexEntries(List.of(spec), (_, _) -> {});
+        for (byte[] document : documents) {
+            entries.add(document, 0, 1);
+            if (entries.givenUp(0).isEmpty()) {
+                writable.add(document);
+            } else {
+                entries = new IndexEntries(List.of(spec), (_, _) -> {});
+            }
+        }
+        return writable;
+    }
+
+    private Optional<String> compare(BsonDocument spec, List<byte[]> documents) {
+        List<Keyed> ours = new ArrayList<>();
+        Set<String> keys = new TreeSet<>();
+        // Less the byte that ends the fields.
+        IndexEntries entries = new IndexEntries(
+                List.of(spec), (_, entry) -> keys.add(HEX.formatHex(entry.bytes(), 0, entry.fieldsEnd() - 1)));
+        for (byte[] document : documents) {
+            entries.add(document, 0, 1);
+            if (!keys.isEmpty()) {
+                ours.add(new Keyed(id(RawDocument.of(document)), new TreeSet<>(keys)));
+                keys.clear();
+            }
+        }
+        if (entries.givenUp(0).isPresent()) {
+            return entries.givenUp(0);
+        }
+        return documents.isEmpty() ? Optional.empty() : firstDifference(theirs(spec, documents), ours);
+    }
+
+    private static Optional<String> firstDifference(List<Keyed> theirs, List<Keyed> ours) {
+        int at = Arrays.mismatch(theirs.toArray(), ours.toArray());
+        return at < 0
+                ? Optional.empty()
+                : Optional.of("in a trial the server made the keys %s where Cutline would make %s"
+                        .formatted(shown(theirs, at), shown(ours, at)));
+    }
+
+    private static String shown(List<Keyed> all, int at) {
+        return at < all.size() ? Ascii.truncate(all.get(at).keys().toString(), MOST_SHOWN, "...") : "[]";
+    }
+
+    private List<Keyed> theirs(BsonDocument spec, List<byte[]> documents) {
+        List<Keyed> theirs = new ArrayList<>();
+        for (byte[] bytes : server.apply(command(spec, documents))) {
+            RawDocument answer = RawDocument.of(bytes);
+            Set<String> keys = new TreeSet<>();
+            for (Field key : answer.require("keys").document()) {
+                // After a binary's length and subtype, the array has one byte before its values and two after them.
+                keys.add(HEX.formatHex(bytes, key.valueStart() + Integer.BYTES + 2, key.end() - 2));
+            }
+            if (!keys.isEmpty()) {
+                theirs.add(new Keyed(id(answer), keys));
+            }
+        }
+        return theirs;
+    }
+
+    private static BsonDocument command(BsonDocument spec, List<byte[]> documents) {
+        BsonValue literals =
+                new BsonArray(documents.stream().map(RawBsonDocument::new).toList());
+        BsonDocument keys = Fields.of("$_internalIndexKey", Fields.of("doc", "$$ROOT", "spec", spec));
+        List<BsonDocument> pipeline = List.of(
+                Fields.of("$documents", Fields.of("$literal", literals)),
+                Fields.of("$match", spec.getDocument(IndexSpec.FILTER, new BsonDocument())),
+                Fields.of("$project", Fields.of("keys", Fields.of("$map", Fields.of("input", keys, "in", KEY_BYTES)))));
+        return Fields.of("aggregate", 1, "pipeline", pipeline, "cursor", Fields.of("batchSize", documents.size() + 1));
+    }
+
+    private static String id(RawDocument document) {
+        Field id = document.find("_id");
+        return id == null ? "" : HEX.formatHex(SortKey.of(id));
+    }
+}

@@ -1,0 +1,88 @@
+package cutline.filter;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Sets;
+import com.mongodb.client.MongoCollection;
+import cutline.base.Lossless;
+import cutline.bson.RandomDocuments;
+import cutline.bson.RawDocument;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.LocalCluster;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.bson.BsonDocument;
+import org.bson.BsonInt32;
+import org.bson.RawBsonDocument;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Seeded filters choose the documents that each real server's {@code find} does. */
+class FilterIT {
+    private static final int DOCUMENTS = 500;
+    private static final int FILTERS = Integer.getInteger("filters", 3000);
+    private static final BsonDocument ONLY_ID = BsonDocument.parse("{_id: 1}");
+
+    @ParameterizedTest
+    @ValueSource(strings = {"7.0.34", "8.0.23", "8.3.7"})
+    void filtersChooseWhatTheServerFinds(String version, @TempDir Path folder) {
+        Random random = new Random(Long.getLong("seed", 1));
+        RandomDocuments source = new RandomDocuments(random);
+        List<byte[]> documents = IntStream.range(0, DOCUMENTS)
+                .mapToObj(id -> source.document(new BsonInt32(id)))
+                .toList();
+        RandomFilters filters = new RandomFilters(random);
+        List<String> wrong = new ArrayList<>();
+        int telling = 0;
+        try (LocalCluster server =
+                LocalCluster.start(ClusterSpec.replicaSet().members(1).version(version), folder)) {
+            MongoCollection<RawBsonDocument> collection =
+                    server.client().getDatabase("a").getCollection("b", RawBsonDocument.class);
+            collection.insertMany(documents.stream().map(RawBsonDocument::new).toList());
+            for (int i = 0; i < FILTERS; i++) {
+                BsonDocument filter = filters.filter(2);
+                Set<Integer> ours;
+                try {
+                    ours = chosen(Filter.of(filter, version), documents);
+                } catch (UnknownFilter unknown) {
+                    assertThat(unknown.what()).isIn("a regular expression", "a comparison with undefined");
+                    continue;
+                }
+                Set<Integer> theirs = collection
+                        .find(Lossless.forDriver(filter))
+                        .projection(ONLY_ID)
+                        .batchSize(DOCUMENTS + 1)
+                        .map(found -> found.getInt32("_id").getValue())
+                        .into(new HashSet<>());
+                telling += theirs.isEmpty() || theirs.size() == DOCUMENTS ? 0 : 1;
+                Sets.symmetricDifference(ours, theirs).stream()
+                        .map(id -> "%s is %s for %s".formatted(filter, theirs.contains(id), text(documents.get(id))))
+                        .min((one, other) -> one.length() - other.length())
+                        .ifPresent(wrong::add);
+            }
+        }
+        wrong.sort((one, other) -> one.length() - other.length());
+        assertThat(wrong.stream().limit(10).collect(Collectors.joining("\n")))
+                .as("%d wrong filters", wrong.size())
+                .isEmpty();
+        assertThat(telling).as("filters that choose some, but not all").isGreaterThan(FILTERS / 3);
+    }
+
+    private static Set<Integer> chosen(Filter filter, List<byte[]> documents) {
+        return IntStream.range(0, documents.size())
+                .filter(id -> filter.matches(RawDocument.of(documents.get(id))))
+                .boxed()
+                .collect(Collectors.toSet());
+    }
+
+    private static String text(byte[] document) {
+        return RawDocument.of(document).decode().toJson();
+    }
+}

@@ -1,0 +1,83 @@
+package cutline.index;
+
+import cutline.bson.Fields;
+import cutline.bson.RandomDocuments;
+import cutline.bson.RawDocument;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.bson.BsonDocument;
+import org.bson.BsonType;
+import org.bson.BsonValue;
+
+/** Every kind of index that we write, and seeded documents for them. */
+final class KeyCases {
+    static final BsonDocument ID = BsonDocument.parse("{v: 2, key: {_id: 1}, name: '_id_'}");
+
+    static final List<BsonDocument> SPECS = Stream.concat(
+                    Stream.of(ID),
+                    Stream.of(
+                                    "key: {a: 1}",
+                                    "key: {a: -1.0}, hidden: true",
+                                    "key: {a: 1}, expireAfterSeconds: 2147483647",
+                                    "key: {a: 1}, unique: true",
+                                    "key: {a: 1}, sparse: true",
+                                    "key: {'0': 1}",
+                                    "key: {a: 1}, collation: {locale: 'fr', strength: 2, numericOrdering: true}",
+                                    "key: {a: 1, b: -1, c: 1}",
+                                    "key: {b: -1, _id: 1}, unique: true, sparse: true",
+                                    "key: {'a.b': 1}",
+                                    "key: {'a.b': -1}, sparse: true",
+                                    "key: {'a.b.c': 1, 'a.b.a': -1}",
+                                    "key: {'a.a': 1, 'a.b': 1, c: 1}, sparse: true",
+                                    "key: {a: 1, 'a.b': -1, 'a.b.a': 1}",
+                                    "key: {'_id.a': 1}",
+                                    "key: {_id: 'hashed'}",
+                                    "key: {a: 'hashed'}",
+                                    "key: {b: -1, 'a.b': 'hashed', c: 1}, sparse: true",
+                                    "key: {a: 1}, partialFilterExpression: {b: {$exists: true}}",
+                                    "key: {a: 1}, partialFilterExpression: {a: {$gt: 1, $lte: 2.5}}, unique: true",
+                                    "key: {'a.b': 1}, partialFilterExpression: {'a.b': {$type: 'number'}, c: null}",
+                                    "key: {c: -1}, partialFilterExpression: {$or: [{a: {$in: ['x', 2, []]}}, {'b.0': 1}]}")
+                            .map(options -> BsonDocument.parse("{v: 2, name: 'other', " + options + "}")))
+            .toList();
+
+    private KeyCases() {}
+
+    /** Some have an {@code _id} of an unusual type, and a few of those are equal. */
+    static List<byte[]> documents(long seed, int count) {
+        Random random = new Random(seed);
+        RandomDocuments source = new RandomDocuments(random);
+        List<byte[]> documents = new ArrayList<>();
+        while (documents.size() < count) {
+            BsonValue value = random.nextInt(300) == 0 ? source.longValue() : source.value(1);
+            boolean canBeId =
+                    !value.isArray() && !value.isRegularExpression() && value.getBsonType() != BsonType.UNDEFINED;
+            BsonValue id = random.nextInt(3) == 0 && canBeId ? value : Fields.of("a", value, "n", documents.size());
+            documents.add(
+                    switch (random.nextInt(4)) {
+                        case 0 ->
+                            RawDocument.of(Fields.of("_id", id, "a", source.number()))
+                                    .copy();
+                        case 1 ->
+                            RawDocument.of(Fields.of("_id", id, "a", value)).copy();
+                        default -> source.document(id);
+                    });
+        }
+        return documents;
+    }
+
+    static List<byte[]> writable(BsonDocument spec, List<byte[]> documents) {
+        return documents.stream()
+                .filter(document -> whyGivenUp(spec, document).isEmpty())
+                .toList();
+    }
+
+    static Optional<String> whyGivenUp(BsonDocument spec, byte[] document) {
+        IndexEntries entries = new IndexEntries(List.of(spec), (_, _) -> {});
+        entries.add(document, 0, 1);
+        return entries.givenUp(0);
+    }
+}
