@@ -10,6 +10,7 @@ import cutline.cli.output.Output;
 import cutline.control.Operation;
 import cutline.mongo.Cluster;
 import cutline.past.ClusterAt;
+import cutline.restore.RestoreMethod;
 import cutline.restore.Restores;
 import cutline.restore.plan.Blueprint;
 import cutline.restore.plan.Request;
@@ -57,7 +58,13 @@ final class RestoreCommand implements Callable<Integer> {
     enum Method {
         AUTO,
         LOAD,
-        REWIND
+        REWIND,
+        FILES;
+
+        /** Any target can be loaded, so that stands in until the route is chosen. */
+        Request.Method asked() {
+            return this == AUTO ? Request.Method.LOAD : Request.Method.valueOf(name());
+        }
     }
 
     private record Checked(Request request, Blueprint blueprint) {}
@@ -80,8 +87,10 @@ final class RestoreCommand implements Callable<Integer> {
 
     @Option(
             names = "--method",
-            paramLabel = "auto|load|rewind",
-            description = "Load everything anew, or rewind only what changed. Default: auto, the faster safe one.")
+            paramLabel = "auto|load|rewind|files",
+            description =
+                    "Load everything anew, rewind only what changed, or write the members' files and restart them."
+                            + " Default: auto, the fastest safe one.")
     Method method = Method.AUTO;
 
     @Option(names = "--users", description = "Restore users and roles too. The agents' own stay as they are.")
@@ -140,10 +149,9 @@ final class RestoreCommand implements Callable<Integer> {
                         .forEach(omitted -> output.note("Not restored: " + omitted + "."));
             }
             if (unseen && method != Method.AUTO) {
-                if (checked.request().method() == Request.Method.REWIND) {
-                    Failovers.outlast(() -> restores.preview(checked.request(), checked.blueprint()))
-                            .requireRoomToRewind();
-                }
+                RestoreMethod.of(checked.request().method())
+                        .requireRoom(() ->
+                                Failovers.outlast(() -> restores.preview(checked.request(), checked.blueprint())));
                 return run(restores, checked.request());
             }
             Forecast forecast = Failovers.outlast(() -> forecast(restores, checked));
@@ -166,12 +174,21 @@ final class RestoreCommand implements Callable<Integer> {
         Request asked = checked.request();
         Preview preview = restores.preview(asked, checked.blueprint());
         if (asked.method() == Request.Method.DOCUMENTS) {
-            return preview.ofDocuments(asked.ids().size());
+            return preview.documents();
         }
         return method == Method.AUTO
-                ? preview.best(() -> Preflight.requireNoneRunning(
-                        hosts(restores), asked.by(Request.Method.REWIND), restores.clock()))
-                : preview.of(asked.method());
+                ? preview.best(other -> requirePossible(restores, asked.by(other), checked.blueprint()))
+                : RestoreMethod.of(asked.method()).forecast(preview).because("you asked for it");
+    }
+
+    /** The preview itself finds out whether the store allows a rewind. */
+    private static void requirePossible(Restores restores, Request other, Blueprint blueprint) {
+        if (other.method() == Request.Method.REWIND) {
+            Preflight.requireNoneRunning(hosts(restores), other, restores.clock());
+        } else {
+            restores.checkMethod(other, blueprint, hosts(restores));
+            Preflight.checkAsClient(hosts(restores), other, blueprint, restores.clock());
+        }
     }
 
     private static RestorePlan plan(Restores restores, Request request, Blueprint blueprint, Forecast forecast) {
@@ -207,12 +224,11 @@ final class RestoreCommand implements Callable<Integer> {
         Past.awaitIfRecent(source, time);
         Scope scope = part.scope(() -> knownNames(restores, source, time));
         List<BsonDocument> ids = part.ids(source, time, scope, undoPoint(restores, from, time));
-        Request.Method route = method == Method.REWIND ? Request.Method.REWIND : Request.Method.LOAD;
         return new Request(
                 time,
                 from,
                 scope,
-                ids.isEmpty() ? route : Request.Method.DOCUMENTS,
+                ids.isEmpty() ? method.asked() : Request.Method.DOCUMENTS,
                 ids,
                 users,
                 keepTtlPaused,

@@ -77,6 +77,7 @@ record RestorePlan(Request request, String cluster, Forecast forecast, Map<Strin
                                 + String.join(", ", effect.getValue()) + ".\n")
                         .collect(Collectors.joining())
                 + discarded()
+                + restarts()
                 + changeStreams()
                 + "Disk: " + Units.bytes(forecast.diskBytes()) + " for staging on each member of the fullest shard,"
                 + " before compression and indexes.\n"
@@ -92,6 +93,15 @@ record RestorePlan(Request request, String cluster, Forecast forecast, Map<Strin
                 + request.scope() + ".\n";
     }
 
+    private String restarts() {
+        return forecast.restarted().isEmpty()
+                ? ""
+                : "Restarts: " + Units.some(forecast.restarted())
+                        + ", once each and before live data changes. While the"
+                        + " cluster is in use they take turns, and each shard has one election. A member that is down or"
+                        + " delayed must take its files later, or be synced afresh.\n";
+    }
+
     private String changeStreams() {
         Set<Action> actions = forecast.lines().stream().map(Line::action).collect(Collectors.toSet());
         List<String> seen = new ArrayList<>();
@@ -99,12 +109,16 @@ record RestorePlan(Request request, String cluster, Forecast forecast, Map<Strin
             seen.add("documents that are put back in place show as ordinary writes");
         }
         if (request.scope().as() == null
-                && !Collections.disjoint(actions, Set.of(Action.LOAD, Action.DROP, Action.RENAME))) {
-            seen.add("a stream on a collection that is loaded, renamed or dropped is invalidated");
+                && !Collections.disjoint(actions, Set.of(Action.LOAD, Action.WRITE, Action.DROP, Action.RENAME))) {
+            seen.add("a stream on a collection that is loaded, written, renamed or dropped is invalidated");
         }
         if (actions.contains(Action.LOAD)) {
             seen.add("streams on a database or the cluster get an insert for each loaded document under a "
                     + Namespaces.STAGING_PREFIX + "* name, then a rename, and no event for what is discarded");
+        }
+        if (actions.contains(Action.WRITE)) {
+            seen.add("documents that are written as files are in no oplog, so streams do not see them, and whatever"
+                    + " mirrors the oplog must be seeded again");
         }
         return seen.isEmpty() ? "" : "Change streams: " + String.join("; ", seen) + ".\n";
     }
@@ -138,6 +152,7 @@ record RestorePlan(Request request, String cluster, Forecast forecast, Map<Strin
                 "collections", Lists.transform(forecast.lines(), RestorePlan::json),
                 "effects", others,
                 "unchanged", forecast.untouched(),
+                "restarts", forecast.restarted(),
                 "diskBytes", forecast.diskBytes(),
                 "seconds", forecast.duration().toSeconds(),
                 "blockedSeconds", blocked == null ? null : blocked.toSeconds());

@@ -15,12 +15,9 @@ import cutline.job.Site;
 import cutline.mongo.Access;
 import cutline.past.ClusterAt;
 import cutline.past.GroupAt;
-import cutline.restore.documents.DocumentsRoute;
-import cutline.restore.load.LoadRoute;
 import cutline.restore.plan.Blueprint;
 import cutline.restore.plan.Placement;
 import cutline.restore.plan.Request;
-import cutline.restore.rewind.RewindRoute;
 import cutline.restore.steps.Dirty;
 import cutline.restore.steps.Ending;
 import cutline.restore.steps.History;
@@ -47,6 +44,7 @@ public final class RestoreJob implements Job {
     private final Site site;
     private final Operation operation;
     private final Request request;
+    private final RestoreMethod method;
     private final Restores restores;
     private final List<Route> opened = new ArrayList<>();
 
@@ -54,6 +52,7 @@ public final class RestoreJob implements Job {
         this.site = site;
         this.operation = operation;
         this.request = Records.fromDocument(operation.request(), Request.class);
+        this.method = RestoreMethod.of(request.method());
         this.restores = Restores.forOne(site.cluster(), site.archives(), site.clock());
     }
 
@@ -120,10 +119,7 @@ public final class RestoreJob implements Job {
         if (request.from() == null) {
             source.ledger().pin(operation.id(), request.time());
         }
-        if (request.method() == Request.Method.REWIND) {
-            // The log catches up while the check runs.
-            site.control().operations().publishCut(operation.id(), new MongoTarget(hosts).now());
-        }
+        method.begin(operation.id(), hosts, site.control());
         Blueprint blueprint = Parallel.await(checking);
         outlines().savePast(blueprint.past());
         return blueprint.placement();
@@ -156,11 +152,7 @@ public final class RestoreJob implements Job {
                 .orElseGet(() -> ClusterAt.of(view, request.time()));
         Blueprint blueprint = Blueprint.of(past, request.scope(), state.placement(), hosts.isSharded());
         Assignment job = new Assignment(request, view, blueprint, hosts, history, site, hold);
-        Route route = switch (request.method()) {
-            case LOAD -> new LoadRoute(job);
-            case DOCUMENTS -> new DocumentsRoute(job);
-            case REWIND -> new RewindRoute(job);
-        };
+        Route route = method.open(job);
         opened.add(route);
         return route;
     }

@@ -16,11 +16,11 @@ import cutline.control.Result;
 import cutline.control.Rows;
 import cutline.mongo.Cluster;
 import cutline.mongo.ErrorCodes;
+import cutline.mongo.Seeds;
 import cutline.mongo.Shard;
 import cutline.owner.Standing;
 import cutline.owner.StoreOwnership;
 import cutline.past.ClusterAt;
-import cutline.restore.documents.DocumentsRoute;
 import cutline.restore.plan.Blueprint;
 import cutline.restore.plan.Name;
 import cutline.restore.plan.Request;
@@ -79,15 +79,23 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
         return check(request, hosts(request.routers()), dirty().orElse(null));
     }
 
+    /** The part of {@link #check} that depends on the method. */
+    public void checkMethod(Request request, Blueprint blueprint, Hosts hosts) {
+        LiveAgents.of(control())
+                .requireSupport(LiveAgents.restoreBy(request.method().name()));
+        RestoreMethod.of(request.method()).check(request, blueprint, hosts, this);
+    }
+
     /** {@code blueprint} is what {@link #check} gave for {@code request}. */
     public Preview preview(Request request, Blueprint blueprint) {
         Archive source = source(request.from());
         return new Preview(
                 source.view().about(request.scope().only()),
                 blueprint,
-                request.keepTtlPaused(),
+                request,
                 hosts(request.routers()),
                 LiveAgents.of(control()),
+                this::dataMembers,
                 () -> {
                     dirty().ifPresent(left -> left.requireRewindableTo(request.time()));
                     return Rewindable.check(request, source, blueprint);
@@ -182,8 +190,6 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
     }
 
     Blueprint check(Request request, Hosts hosts, @Nullable Dirty dirty) {
-        LiveAgents.of(control())
-                .requireSupport(LiveAgents.restoreBy(request.method().name()));
         try {
             return checkOnce(request, hosts, dirty);
         } catch (MissingObject perhapsCompacted) {
@@ -213,12 +219,17 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
                                         request.time())
                                 .withCatalogsRead())
                 .check(dirty);
-        if (request.method() == Request.Method.DOCUMENTS) {
-            DocumentsRoute.check(request, blueprint, hosts);
-        } else if (request.method() == Request.Method.REWIND) {
-            Rewindable.check(request, source(request.from()), blueprint);
-        }
+        checkMethod(request, blueprint, hosts);
         return blueprint;
+    }
+
+    /** Hidden ones are left out. */
+    private List<String> dataMembers() {
+        return cluster.isSharded()
+                ? cluster.shards().stream()
+                        .flatMap(shard -> Seeds.parse(shard.seeds()).members().stream())
+                        .toList()
+                : cluster.leadingSeeds().members();
     }
 
     private List<String> groupsWithoutAgent() {

@@ -14,8 +14,12 @@ import java.util.List;
 import org.bson.BsonDocument;
 import org.bson.Document;
 
-/** Restores a sandbox by loading, as an operator would, and has the judge look at the result. */
-record Restoring(Sandbox sandbox) {
+/** Restores a sandbox as an operator would, and has the judge look at the result. */
+record Restoring(Sandbox sandbox, String method) {
+    Restoring(Sandbox sandbox) {
+        this(sandbox, "load");
+    }
+
     MongoClient client() {
         return sandbox.cluster().client();
     }
@@ -41,7 +45,7 @@ record Restoring(Sandbox sandbox) {
             "--yes",
             "--json",
             "--method",
-            "load",
+            method,
             "--time",
             ClusterTime.of(to.time()).toString()
         };

@@ -158,6 +158,9 @@ record FakeTarget(World world, SimProcess process, String restore) implements Ta
         world.cluster.awaitMajority(process, term);
     }
 
+    @Override
+    public void dropTripwire(String operation) {}
+
     void mayLoseReplication(int risk) {
         if (world.strikes(world.requestFaults * risk)) {
             world.cluster.loseReplicationFor(world.upToSeconds(20));

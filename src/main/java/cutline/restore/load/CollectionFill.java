@@ -51,7 +51,7 @@ final class CollectionFill {
     }
 
     private Open insertAll(Open from, boolean indexesFirst) {
-        dropStandIns();
+        copy.dropStandIns();
         if (indexesFirst) {
             indexes.build(specs);
         }
@@ -66,15 +66,6 @@ final class CollectionFill {
                 position,
                 FillProgress.weigh(copy.planned(), position.fingerprint().documents()));
         return position;
-    }
-
-    /** The server gives a new time series an index of its own, which the source may have defined otherwise. */
-    private void dropStandIns() {
-        if (source.isTimeSeries()) {
-            indexes.dropOthers(specs);
-        } else if (copy.planned().isSharded()) {
-            indexes.dropOtherNames(specs);
-        }
     }
 
     /**

@@ -40,9 +40,13 @@ public final class Guard {
                 watch.verifyAgain(turns);
             }
         });
-        List<Planned> collections = built.stream()
+        requireShardKeys(built.stream()
                 .flatMap(staging -> staging.collections().stream())
-                .toList();
+                .toList());
+    }
+
+    /** Fails if a client has sharded the staging copy of one of {@code collections}, or refined its key. */
+    public void requireShardKeys(List<Planned> collections) {
         new ShardKeys(job.hosts())
                 .firstChanged(collections, collection -> collection.staging(job.operation()))
                 .ifPresent(collection -> {

@@ -30,6 +30,12 @@ import org.bson.BsonDocument;
 public record Staging(Assignment job, String task, List<Planned> collections) {
     /** For the leader. When it returns, a majority of every group holds the verified documents and their indexes. */
     public void build(Crew crew) {
+        create(crew);
+        awaitFilled(crew);
+    }
+
+    /** For the leader: creates the collections, empty, and then gives out {@link #task}. */
+    public void create(Crew crew) {
         Stager stager = new Stager(job, task);
         if (!crew.hasStarted(task)) {
             job.hold().note("creating staging collections");
@@ -37,6 +43,11 @@ public record Staging(Assignment job, String task, List<Planned> collections) {
         }
         crew.start(task);
         stager.removeZones();
+    }
+
+    /** For the leader, once the collections exist. */
+    public void awaitFilled(Crew crew) {
+        crew.start(task);
         crew.await(task, FillProgress.class, FillProgress::inserted);
         requireCounts(crew);
         crew.awaitDone(task);
@@ -87,7 +98,8 @@ public record Staging(Assignment job, String task, List<Planned> collections) {
         });
     }
 
-    private Swap.Staged staged(Planned collection, Map<Name, UUID> live) {
+    /** Fails if it is not among {@code live}. */
+    public Swap.Staged staged(Planned collection, Map<Name, UUID> live) {
         Name staging = collection.staging(job.operation());
         UUID uuid = live.get(staging);
         if (uuid == null) {

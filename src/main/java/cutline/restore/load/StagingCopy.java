@@ -42,9 +42,10 @@ import org.bson.RawBsonDocument;
  * One staging collection on one group. Every command carries its UUID, so the server refuses them all once it has been
  * renamed or dropped. Until then a stale holder can only insert what its successor would.
  */
-record StagingCopy(Assignment job, String shard, Endpoint group, Planned planned, UUID uuid) {
+public record StagingCopy(Assignment job, String shard, Endpoint group, Planned planned, UUID uuid) {
     /** Those of {@code collections} that {@code group} holds, by their number. */
-    static Map<Integer, StagingCopy> on(Assignment job, String shard, Endpoint group, List<Planned> collections) {
+    public static Map<Integer, StagingCopy> on(
+            Assignment job, String shard, Endpoint group, List<Planned> collections) {
         // Only ever by staging name: the UUID outlives the rename, and would lead a stale holder to the live
         // collection.
         Map<Name, UUID> here =
@@ -59,7 +60,7 @@ record StagingCopy(Assignment job, String shard, Endpoint group, Planned planned
         return copies;
     }
 
-    List<Part> parts() {
+    public List<Part> parts() {
         return job.blueprint().partsFor(planned, shard);
     }
 
@@ -71,12 +72,22 @@ record StagingCopy(Assignment job, String shard, Endpoint group, Planned planned
                         new Size(parts.stream().mapToLong(past::estimateBytes).sum(), past.hasLargeDocuments(parts)));
     }
 
-    Indexes indexes() {
+    public Indexes indexes() {
         return new Indexes(group, name(), uuid);
     }
 
+    /** The server gives a new time series an index of its own, which the source may have defined otherwise. */
+    public void dropStandIns() {
+        List<BsonDocument> specs = Indexes.stagingSpecsOf(source());
+        if (source().isTimeSeries()) {
+            indexes().dropOthers(specs);
+        } else if (planned.isSharded()) {
+            indexes().dropOtherNames(specs);
+        }
+    }
+
     /** Only the primary is waited for; see {@link Barrier}. {@code merging} says that several shards' documents meet here. */
-    void insert(List<byte[]> batch, boolean merging) {
+    public void insert(List<byte[]> batch, boolean merging) {
         // In stretches, for the sake of a capped collection's order.
         for (int start = 0, end = 1; start < batch.size(); end++) {
             boolean verbatim = VerbatimInserts.isNeededFor(batch.get(start));
@@ -140,7 +151,7 @@ record StagingCopy(Assignment job, String shard, Endpoint group, Planned planned
     }
 
     /** Fails unless it has the options and indexes that a finished copy should have. */
-    void requireDefinition() {
+    public void requireDefinition() {
         BsonDocument wanted = source().options().clone();
         wanted.remove(Expiry.SECONDS);
         BsonDocument listed =
@@ -155,7 +166,7 @@ record StagingCopy(Assignment job, String shard, Endpoint group, Planned planned
                 });
     }
 
-    Failure changed(String how) {
+    public Failure changed(String how) {
         return Switch.changedInStaging(name(), planned.name(), how);
     }
 
@@ -206,7 +217,7 @@ record StagingCopy(Assignment job, String shard, Endpoint group, Planned planned
         return Fields.of(verb, name().collection(), "collectionUUID", uuid);
     }
 
-    private Name name() {
+    public Name name() {
         return planned.staging(job.operation());
     }
 

@@ -30,7 +30,8 @@ public record Request(
     public enum Method {
         LOAD,
         REWIND,
-        DOCUMENTS
+        DOCUMENTS,
+        FILES
     }
 
     public Request {

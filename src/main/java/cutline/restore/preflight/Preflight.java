@@ -41,7 +41,7 @@ public final class Preflight {
     /** What a command can find out through a router, with its own login. It changes nothing. */
     public static void checkAsClient(Hosts hosts, Request request, Blueprint blueprint, Clock clock) {
         Catalog live = Catalog.read(hosts, blueprint.scope()::touches);
-        new Privileges(level(request), blueprint, live).requireOfInstalledRole(hosts.leading());
+        new Privileges(level(request), request.method(), blueprint, live).requireOfInstalledRole(hosts.leading());
         ViewGraph.check(blueprint, live.views());
         requireNoneRunning(hosts, request, clock);
     }
@@ -77,8 +77,9 @@ public final class Preflight {
 
     private void check(Crew crew, Duration patience) {
         Catalog live = Catalog.read(hosts, blueprint.scope()::touches);
-        new Privileges(level(job.request()), blueprint, live).requireOfLogin(hosts.leading(), "the cluster");
-        Privileges onShards = new Privileges(Access.RESTORE, blueprint, live);
+        new Privileges(level(job.request()), job.request().method(), blueprint, live)
+                .requireOfLogin(hosts.leading(), "the cluster");
+        Privileges onShards = new Privileges(Access.RESTORE, job.request().method(), blueprint, live);
         Parallel.forEach(
                 Hosts.SIDE_BY_SIDE,
                 hosts.shards(),

@@ -9,6 +9,7 @@ import cutline.mongo.Server;
 import cutline.restore.plan.Blueprint;
 import cutline.restore.plan.Name;
 import cutline.restore.plan.Planned;
+import cutline.restore.plan.Request;
 import cutline.restore.target.Catalog;
 import cutline.restore.target.Endpoint;
 import cutline.restore.target.Rejected;
@@ -35,8 +36,8 @@ final class Privileges {
     private final Access level;
     private final List<BsonDocument> needed;
 
-    /** What only views, time series or stored scripts need is asked for only if the restore will meet one. */
-    Privileges(Access level, Blueprint blueprint, Catalog live) {
+    /** What only views, time series, stored scripts or restarts need is asked for only if the restore will meet one. */
+    Privileges(Access level, Request.Method method, Blueprint blueprint, Catalog live) {
         Set<String> met = Stream.of(
                         blueprint.collections().stream().map(Planned::name),
                         blueprint.scripts().keySet().stream(),
@@ -52,6 +53,8 @@ final class Privileges {
                 .skip(Access.BACKUP.definitions().size())
                 .flatMap(role -> role.getArray("privileges").stream().map(BsonValue::asDocument))
                 .filter(privilege -> isNeeded(privilege.getDocument(RESOURCE), met))
+                .filter(privilege ->
+                        method == Request.Method.FILES || actions(privilege).noneMatch("shutdown"::equals))
                 .toList();
     }
 

@@ -38,14 +38,14 @@ public final class Counts {
         Map<Name, CollectionAt> wanted = new HashMap<>();
         blueprint.collections().forEach(each -> wanted.put(each.name().visible(), each.source()));
         Set<Line> counted = forecast.lines().stream()
-                .filter(line -> line.action() == Action.LOAD || line.action() == Action.DROP)
+                .filter(line -> line.action().fills() || line.action() == Action.DROP)
                 .limit(MOST_COLLECTIONS)
                 .collect(Collectors.toSet());
         return forecast.with(Parallel.map(AT_ONCE, forecast.lines(), line -> {
             if (!counted.contains(line)) {
                 return line;
             }
-            CollectionAt source = line.action() == Action.LOAD ? wanted.get(line.name()) : null;
+            CollectionAt source = line.action().fills() ? wanted.get(line.name()) : null;
             Amount loaded = source == null ? Amount.NONE : count(blueprint.past(), source);
             List<String> details = Stream.concat(
                             Stream.of(line.detail()).filter(detail -> !detail.isEmpty()),

@@ -1,12 +1,14 @@
 package cutline.restore.preview;
 
 import com.google.common.collect.Maps;
+import cutline.control.AgentInfo;
 import cutline.control.LiveAgents;
 import cutline.fold.CatalogEntry;
 import cutline.fold.Definitions;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Part;
 import cutline.past.CollectionAt.Sharding;
+import cutline.restore.files.RestartConsent;
 import cutline.restore.plan.Blueprint;
 import cutline.restore.plan.Name;
 import cutline.restore.plan.Planned;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.bson.BsonDocument;
 
@@ -37,6 +40,8 @@ final class Draft {
     private final Workload workload = new Workload();
     private final List<Line> lines = new ArrayList<>();
     private final Set<Name> accountedFor = new HashSet<>();
+    private final Map<String, Long> written = new TreeMap<>();
+    private final List<String> restarted = new ArrayList<>();
     private int untouched;
 
     Draft(Blueprint blueprint, Sizes sizes, Catalog live) {
@@ -54,6 +59,38 @@ final class Draft {
         workload.stage(collection.isSharded());
         account(collection.name());
         lines.add(new Line(collection.name().visible(), Action.LOAD, total.documents(), total.bytes(), why));
+    }
+
+    /** {@code serverBuilt} has the reason for each index that is not written. */
+    void write(Planned collection, Map<String, String> serverBuilt) {
+        Amount total = Amount.NONE;
+        for (Part part : collection.source().parts()) {
+            String shard = blueprint.placement().targetOf(part.shard());
+            workload.write(shard, sizes.of(part), serverBuilt.size());
+            written.merge(shard, sizes.of(part).bytes(), Long::sum);
+            total = total.plus(sizes.of(part));
+        }
+        workload.stage(collection.isSharded());
+        account(collection.name());
+        String detail = serverBuilt.entrySet().stream()
+                .map(index -> "the server builds " + index.getKey() + " (" + index.getValue() + ")")
+                .collect(Collectors.joining(", "));
+        lines.add(new Line(collection.name().visible(), Action.WRITE, total.documents(), total.bytes(), detail));
+    }
+
+    /** After every {@link #write}. */
+    void restartMembers(LiveAgents agents) {
+        boolean together = live.collections().keySet().stream().noneMatch(Name::ordinary)
+                && blueprint.scope().whole();
+        for (String shard : written.keySet()) {
+            List<AgentInfo> members = RestartConsent.onShard(agents, shard).all();
+            workload.restart(shard, together ? 1 : members.size());
+            members.forEach(member -> restarted.add(member.host()));
+        }
+    }
+
+    void requireDisk(LiveAgents agents) {
+        written.forEach((shard, bytes) -> RestartConsent.requireDisk(RestartConsent.onShard(agents, shard), bytes));
     }
 
     void rewind(Kept collection, Map<String, ChangeCount> changes) {
@@ -110,7 +147,7 @@ final class Draft {
         addScripts();
         lines.sort(Comparator.comparing(Line::name));
         Duration blocked = blueprint.scope().whole() || contended ? workload.live() : null;
-        return new Forecast(method, "", lines, untouched, workload.diskBytes(), workload.total(), blocked);
+        return new Forecast(method, "", lines, untouched, restarted, workload.diskBytes(), workload.total(), blocked);
     }
 
     private List<String> indexWork(IndexChanges changes, Part part) {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param reason why this route, as a clause
  * @param lines one for each collection or view that would change, in order of name
  * @param untouched how many collections would stay as they are
+ * @param restarted the members that would restart
  * @param diskBytes the most that one member needs beside its data, before compression and indexes
  * @param blocked for how long user writes would be blocked; null if they would not be
  */
@@ -20,6 +21,7 @@ public record Forecast(
         String reason,
         List<Line> lines,
         int untouched,
+        List<String> restarted,
         long diskBytes,
         Duration duration,
         @Nullable Duration blocked) {
@@ -27,21 +29,27 @@ public record Forecast(
     public enum Action {
         REWIND,
         LOAD,
+        WRITE,
         REPLACE,
         RENAME,
         CREATE,
         REDEFINE,
-        DROP
+        DROP;
+
+        /** Whether the collection is made anew from the backup. */
+        public boolean fills() {
+            return this == LOAD || this == WRITE;
+        }
     }
 
-    /** @param documents how many would be rewritten or loaded */
+    /** @param documents how many would be rewritten, loaded or written */
     public record Line(Name name, Action action, long documents, long bytes, String detail) {}
 
     Forecast with(List<Line> others) {
-        return new Forecast(method, reason, others, untouched, diskBytes, duration, blocked);
+        return new Forecast(method, reason, others, untouched, restarted, diskBytes, duration, blocked);
     }
 
-    Forecast because(String why) {
-        return new Forecast(method, why, lines, untouched, diskBytes, duration, blocked);
+    public Forecast because(String why) {
+        return new Forecast(method, why, lines, untouched, restarted, diskBytes, duration, blocked);
     }
 }

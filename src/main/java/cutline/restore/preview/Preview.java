@@ -8,8 +8,11 @@ import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.control.LiveAgents;
+import cutline.restore.files.FileChoice;
+import cutline.restore.files.RestartConsent;
 import cutline.restore.plan.Blueprint;
 import cutline.restore.plan.Planned;
+import cutline.restore.plan.Request;
 import cutline.restore.plan.Request.Method;
 import cutline.restore.rewind.Comparison;
 import cutline.restore.rewind.Kept;
@@ -23,9 +26,10 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** Forecasts one restore by either route, and chooses between them. */
+/** Forecasts one restore by any route, and chooses between them. */
 public final class Preview {
     /** A collection that changed this shortly before the log's end is taken to be in use. */
     private static final long IN_USE_SECONDS = 5;
@@ -33,10 +37,11 @@ public final class Preview {
     private static final int SHARDS_AT_ONCE = 4;
 
     private final Blueprint blueprint;
-    private final boolean keepTtlPaused;
+    private final Request request;
     private final Future<Catalog> live;
     private final Future<Sizes> sizes;
     private final LiveAgents agents;
+    private final Supplier<List<String>> dataMembers;
     private final Supplier<Present> present;
 
     private record Rewind(Forecast forecast, boolean inUse) {}
@@ -45,20 +50,18 @@ public final class Preview {
     public Preview(
             ArchiveView source,
             Blueprint blueprint,
-            boolean keepTtlPaused,
+            Request request,
             Hosts hosts,
             LiveAgents agents,
+            Supplier<List<String>> dataMembers,
             Supplier<Present> present) {
         this.blueprint = blueprint;
-        this.keepTtlPaused = keepTtlPaused;
+        this.request = request;
         this.live = source.store().ahead(() -> Catalog.read(hosts, blueprint.scope()::touches));
         this.sizes = source.store().ahead(() -> new Sizes(source, blueprint));
         this.agents = agents;
+        this.dataMembers = dataMembers;
         this.present = present;
-    }
-
-    public Forecast of(Method method) {
-        return (method == Method.REWIND ? rewind().forecast() : load()).because("you asked for it");
     }
 
     /** Refuses a rewind that would not fit the agents' disks. What cannot be read is left for them to meet and report. */
@@ -71,7 +74,8 @@ public final class Preview {
     }
 
     /** For {@code --id}, which has one route and leaves the rest of its collection alone. */
-    public Forecast ofDocuments(int count) {
+    public Forecast documents() {
+        int count = request.ids().size();
         Planned collection = blueprint.collections().getFirst();
         long bytes = Parallel.await(sizes)
                 .ofDocuments(collection.source().parts().getFirst(), count)
@@ -79,30 +83,64 @@ public final class Preview {
         Forecast.Line line =
                 new Forecast.Line(collection.name(), Forecast.Action.REPLACE, count, bytes, "in one transaction");
         return new Forecast(
-                Method.DOCUMENTS, "--id changes only those named", List.of(line), 0, 0, new Workload().total(), null);
+                Method.DOCUMENTS,
+                "--id changes only those named",
+                List.of(line),
+                0,
+                List.of(),
+                0,
+                new Workload().total(),
+                null);
     }
 
-    /** The faster of the routes that are safe. {@code checkRewind} may refuse a rewind, as {@code present} may. */
-    public Forecast best(Runnable checkRewind) {
+    /**
+     * The fastest of the routes that are safe.
+     *
+     * @param check refuses a method that is not possible, as {@code present} may for a rewind
+     */
+    public Forecast best(Consumer<Method> check) {
+        Forecast anew = fasterToStage(check);
         Rewind rewind;
         try {
-            checkRewind.run();
-            rewind = rewind();
+            check.accept(Method.REWIND);
+            rewind = inPlace();
         } catch (Refused refused) {
-            return load().because(String.valueOf(refused.getMessage()));
+            return alsoBecause(anew, String.valueOf(refused.getMessage()));
         } catch (Damaged | MissingObject unreadable) {
-            return load().because("a rewind needs the log since that time, and " + unreadable.getMessage());
+            return alsoBecause(anew, "a rewind needs the log since that time, and " + unreadable.getMessage());
         }
-        Forecast load = load();
         Forecast inPlace = rewind.forecast();
-        if (inPlace.duration().compareTo(load.duration()) >= 0) {
-            return load.because("so much has changed that a rewind would take " + against(inPlace, load));
+        if (inPlace.duration().compareTo(anew.duration()) >= 0) {
+            return alsoBecause(anew, "so much has changed that a rewind would take " + against(inPlace, anew));
         }
         if (rewind.inUse() && !blueprint.scope().whole()) {
-            return load.because("clients are writing to " + blueprint.scope() + ", so a rewind would have to block"
-                    + " writes on the whole cluster; --method rewind would take " + against(inPlace, load));
+            return alsoBecause(
+                    anew,
+                    "clients are writing to " + blueprint.scope() + ", so a rewind would have to block"
+                            + " writes on the whole cluster; --method rewind would take " + against(inPlace, anew));
         }
-        return inPlace.because("a load would take " + against(load, inPlace));
+        String other = anew.method() == Method.FILES ? "writing the files" : "a load";
+        return inPlace.because(other + " would take " + against(anew, inPlace));
+    }
+
+    /** The reason is empty if files would gain nothing. */
+    private Forecast fasterToStage(Consumer<Method> check) {
+        Forecast load = load();
+        Forecast files = draftOfFiles().finish(Method.FILES, false);
+        if (files.duration().compareTo(load.duration()) >= 0) {
+            return load;
+        }
+        try {
+            check.accept(Method.FILES);
+            RestartConsent.requireHarmless(agents, dataMembers.get());
+            return files().because("a load would take " + against(load, files));
+        } catch (Refused refused) {
+            return load.because(String.valueOf(refused.getMessage()));
+        }
+    }
+
+    private static Forecast alsoBecause(Forecast chosen, String reason) {
+        return chosen.because(chosen.reason().isEmpty() ? reason : chosen.reason() + "; and " + reason);
     }
 
     private static String against(Forecast other, Forecast chosen) {
@@ -113,15 +151,38 @@ public final class Preview {
         return new Draft(blueprint, Parallel.await(sizes), Parallel.await(live));
     }
 
-    private Forecast load() {
+    /** Refuses if a member lacks the disk. */
+    public Forecast files() {
+        Draft draft = draftOfFiles();
+        draft.requireDisk(agents);
+        return draft.finish(Method.FILES, false);
+    }
+
+    private Draft draftOfFiles() {
+        Draft draft = draft();
+        for (Planned collection : blueprint.collections()) {
+            FileChoice choice = new FileChoice(collection);
+            choice.whyLoaded()
+                    .ifPresentOrElse(
+                            why -> draft.load(collection, why), () -> draft.write(collection, choice.serverBuilt()));
+        }
+        draft.restartMembers(agents);
+        return draft;
+    }
+
+    public Forecast load() {
         Draft draft = draft();
         blueprint.collections().forEach(collection -> draft.load(collection, ""));
         return draft.finish(Method.LOAD, false);
     }
 
-    private Rewind rewind() {
+    public Forecast rewind() {
+        return inPlace().forecast();
+    }
+
+    private Rewind inPlace() {
         Present now = present.get();
-        Comparison comparison = new Comparison(blueprint, now, keepTtlPaused);
+        Comparison comparison = new Comparison(blueprint, now, request.keepTtlPaused());
         Map<String, ChangeCount> changes = countChanges(now, comparison.kept());
         Draft draft = draft();
         changes.forEach((shard, count) -> draft.readLog(shard, count.logBytes()));

@@ -13,6 +13,7 @@ final class Workload {
     // For one shard, fitted to the runs in docs/rewind.md. The choice of route depends only on the ratios.
     private static final double LOADED_BYTES_PER_SECOND = 100e6;
     private static final double REWRITTEN_BYTES_PER_SECOND = 28e6;
+    private static final double WRITTEN_BYTES_PER_SECOND = 600e6;
     private static final double INDEXED_BYTES_PER_SECOND = 300e6;
     private static final double DECODED_BYTES_PER_SECOND = 300e6;
     /** Looking a document up decodes its whole block. */
@@ -32,6 +33,8 @@ final class Workload {
     private static final double SECONDS_TO_START = 2;
     private static final double SECONDS_TO_BEGIN_STAGING = 0.3;
     private static final double SECONDS_TO_BLOCK_AND_PROVE = 1;
+    private static final double SECONDS_TO_BEGIN_BUILDING = 3;
+    private static final double SECONDS_TO_RESTART = 3;
     private static final int MILLIS_IN_SECOND = 1000;
 
     private final Map<String, Double> secondsBeside = new HashMap<>();
@@ -44,6 +47,18 @@ final class Workload {
     void load(String shard, Amount amount) {
         secondsBeside.merge(shard, weight(amount) / LOADED_BYTES_PER_SECOND, Double::sum);
         stagedBytes.merge(shard, amount.bytes(), Long::sum);
+    }
+
+    void write(String shard, Amount amount, int serverBuiltIndexes) {
+        double seconds =
+                weight(amount) * (1 / WRITTEN_BYTES_PER_SECOND + serverBuiltIndexes / INDEXED_BYTES_PER_SECOND);
+        secondsBeside.merge(shard, seconds, Double::sum);
+        stagedBytes.merge(shard, amount.bytes(), Long::sum);
+    }
+
+    /** What files cost on a shard whatever their size. */
+    void restart(String shard, int inTurn) {
+        secondsBeside.merge(shard, SECONDS_TO_BEGIN_BUILDING + inTurn * SECONDS_TO_RESTART, Double::sum);
     }
 
     void decode(String shard, long bytes) {

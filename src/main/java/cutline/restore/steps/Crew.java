@@ -90,6 +90,10 @@ public final class Crew {
                 .toList();
     }
 
+    public State state() {
+        return leadership.state();
+    }
+
     /** For a route that finds part-way that it needs the block. It lasts until the outcome is recorded. */
     public void blockWrites() {
         blockWrites.run();

@@ -7,7 +7,9 @@ import cutline.control.Control;
 import cutline.control.Operation;
 import cutline.control.Row;
 import cutline.control.Rows;
+import cutline.restore.files.FilesRows;
 import cutline.restore.plan.Name;
+import cutline.restore.plan.Request;
 import cutline.store.StoreUnavailable;
 import java.time.Duration;
 import java.util.HashSet;
@@ -139,6 +141,10 @@ public final class Ending {
             history.publish(state);
         } catch (Failure | StoreUnavailable e) {
             post(state, "the store will be told later: " + e.getMessage());
+        }
+        if (state.request().method() == Request.Method.FILES) {
+            FilesRows.discard(control, state.operation());
+            target.dropTripwire(state.operation());
         }
     }
 

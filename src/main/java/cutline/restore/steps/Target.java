@@ -83,4 +83,7 @@ public interface Target {
 
     /** Removes what is left of staging once its collections are gone, for the names that pass {@code staging}. */
     void clearStagingTraces(Predicate<Name> staging);
+
+    /** Drops, on every group, the collection with which a restore by files stops a member that lacks them. */
+    void dropTripwire(String operation);
 }

@@ -8,6 +8,7 @@ import cutline.bson.Fields;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.NoOp;
 import cutline.mongo.Server;
+import cutline.restore.files.Tripwire;
 import cutline.restore.plan.Name;
 import cutline.restore.rewind.Fence;
 import cutline.restore.steps.Target;
@@ -208,6 +209,16 @@ public record MongoTarget(Hosts hosts) implements Target {
             }
         }
         new Zones(hosts).removeStaging(staging);
+    }
+
+    @Override
+    public void dropTripwire(String operation) {
+        Name tripwire = Tripwire.name(operation);
+        BsonDocument drop = Fields.of("drop", tripwire.collection());
+        Parallel.forEach(
+                Hosts.SIDE_BY_SIDE,
+                hosts.dataGroups(),
+                group -> Rejected.unless(() -> group.configure(tripwire.db(), drop), ErrorCodes.NAMESPACE_NOT_FOUND));
     }
 
     private Optional<String> searchOplogs(ClusterTime since, Function<OplogSince, Optional<String>> search) {

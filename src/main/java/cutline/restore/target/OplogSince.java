@@ -39,8 +39,8 @@ record OplogSince(Hosts hosts, Endpoint primary, ClusterTime time) {
         List<BsonDocument> fromPeer = hosts.peersOf(primary).stream()
                 .flatMap(peer -> ask(peer, earlier).stream())
                 .findFirst()
-                .orElseThrow(() -> new Failure("no member of a group that answers has its oplog back to the start of"
-                        + " the switch, so nothing shows that no client wrote"));
+                .orElseThrow(() -> new Failure("no member of a group that answers has its oplog back to " + time
+                        + ", so nothing shows that no client wrote since"));
         return Stream.concat(fromPeer.stream(), found.stream()).toList();
     }
 

@@ -1,0 +1,42 @@
+package cutline.restore;
+
+import cutline.control.Control;
+import cutline.restore.documents.DocumentsMethod;
+import cutline.restore.files.FilesMethod;
+import cutline.restore.load.LoadMethod;
+import cutline.restore.plan.Blueprint;
+import cutline.restore.plan.Request;
+import cutline.restore.preview.Forecast;
+import cutline.restore.preview.Preview;
+import cutline.restore.rewind.RewindMethod;
+import cutline.restore.steps.Route;
+import cutline.restore.target.Assignment;
+import cutline.restore.target.Hosts;
+import java.util.function.Supplier;
+
+/** All that differs between the ways to restore. A new one needs a {@link Request.Method}, and a line in {@link #of}. */
+public interface RestoreMethod {
+    static RestoreMethod of(Request.Method method) {
+        return switch (method) {
+            case LOAD -> new LoadMethod();
+            case REWIND -> new RewindMethod();
+            case DOCUMENTS -> new DocumentsMethod();
+            case FILES -> new FilesMethod();
+        };
+    }
+
+    /** Refuses what this method cannot do, and changes nothing. The command asks, and then the leader. */
+    default void check(Request request, Blueprint blueprint, Hosts hosts, Restores restores) {}
+
+    /** What it would do, and how long that would take. It may refuse what only the sizes show. */
+    Forecast forecast(Preview preview);
+
+    /** Refuses what {@link #forecast} would, for a command that shows no plan. */
+    default void requireRoom(Supplier<Preview> preview) {}
+
+    /** For the first leader, while its check runs. It only saves time. */
+    default void begin(String operation, Hosts hosts, Control control) {}
+
+    /** For each group's holder. */
+    Route open(Assignment job);
+}

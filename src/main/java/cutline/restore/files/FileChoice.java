@@ -1,0 +1,98 @@
+package cutline.restore.files;
+
+import cutline.bson.Fields;
+import cutline.filebuild.CollectionRequest;
+import cutline.filebuild.CollectionRequest.OwnedRanges;
+import cutline.filebuild.CollectionRequest.Range;
+import cutline.fold.CatalogEntry;
+import cutline.index.Writable;
+import cutline.past.CollectionAt;
+import cutline.past.CollectionAt.Part;
+import cutline.restore.plan.Planned;
+import cutline.restore.target.Expiry;
+import cutline.restore.target.Indexes;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.bson.BsonDocument;
+
+/**
+ * What of one collection can be written as files, going by its definition. The target's server and the documents
+ * themselves can still rule out more.
+ */
+public record FileChoice(Planned collection) {
+    private static final BsonDocument ID_INDEX =
+            Fields.of("v", 2, "key", Fields.of("_id", 1), "name", CatalogEntry.ID_INDEX);
+
+    /** Empty if its documents are written. */
+    public Optional<String> whyLoaded() {
+        return Writable.whyNotCollection(options())
+                .or(() -> source().indexes().stream()
+                        .filter(spec -> CatalogEntry.indexName(spec).equals(CatalogEntry.ID_INDEX))
+                        .filter(spec -> !spec.containsKey("clustered"))
+                        .flatMap(spec -> Writable.whyNotIndex(spec).stream())
+                        .map(why -> "of its index on _id: " + why)
+                        .findAny());
+    }
+
+    /** The indexes that are left to the server, by name, each with the reason. */
+    public Map<String, String> serverBuilt() {
+        Map<String, String> reasons = new LinkedHashMap<>();
+        for (BsonDocument spec : Indexes.stagingSpecsOf(source())) {
+            whyNotWritten(spec).ifPresent(why -> reasons.put(CatalogEntry.indexName(spec), why));
+        }
+        return reasons;
+    }
+
+    /** What {@code shard} must build, given that it takes {@code parts}. */
+    CollectionRequest request(String shard, List<Part> parts) {
+        // Not the backup's own entry: staging gets the server's usual one, whatever that says.
+        Stream<BsonDocument> id = options().containsKey("clusteredIndex") ? Stream.empty() : Stream.of(ID_INDEX);
+        Stream<BsonDocument> secondary = Indexes.stagingSpecsOf(source()).stream()
+                .filter(spec -> whyNotWritten(spec).isEmpty());
+        return new CollectionRequest(
+                nameInBuild(),
+                new CollectionRequest.Source(
+                        source().db(),
+                        source().name(),
+                        parts.stream().map(Part::shard).toList()),
+                List.of(),
+                options(),
+                Stream.concat(id, secondary).toList(),
+                collection.isSharded() ? ownedBy(shard) : null,
+                null);
+    }
+
+    String nameInBuild() {
+        return collection.name().toString();
+    }
+
+    /** An index that is being made unique may hold duplicates, and would refuse them among the witnesses. */
+    private static Optional<String> whyNotWritten(BsonDocument spec) {
+        return Fields.flag(spec, "prepareUnique", false)
+                ? Optional.of("it is being made unique")
+                : Writable.whyNotIndex(spec);
+    }
+
+    private OwnedRanges ownedBy(String shard) {
+        return new OwnedRanges(
+                Objects.requireNonNull(source().sharding()).key(),
+                collection.ranges().stream()
+                        .filter(range -> range.shard().equals(shard))
+                        .map(range -> new Range(range.min(), range.max()))
+                        .toList());
+    }
+
+    private BsonDocument options() {
+        BsonDocument options = source().options().clone();
+        options.remove(Expiry.SECONDS);
+        return options;
+    }
+
+    private CollectionAt source() {
+        return collection.source();
+    }
+}

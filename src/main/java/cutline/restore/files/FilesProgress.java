@@ -1,0 +1,32 @@
+package cutline.restore.files;
+
+import cutline.archive.Group;
+import cutline.base.ClusterTime;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far one group has come in taking its files. Its holder saves it in the lease.
+ *
+ * @param sweptTo no client has changed staging up to here; see {@link StagingWatch}. Null before the first search
+ */
+public record FilesProgress(
+        Group group, Step step, @Nullable ClusterTime sweptTo) {
+    /** It only moves down this list. */
+    public enum Step {
+        /** The config group waits for the shards. */
+        DEFERRED,
+        ADOPTING,
+        /** The server builds the indexes that were not written. */
+        ARMED,
+        FINISHED
+    }
+
+    FilesProgress at(Step next, ClusterTime swept) {
+        return new FilesProgress(group, next, swept);
+    }
+
+    ClusterTime requireSweptTo() {
+        return Objects.requireNonNull(sweptTo);
+    }
+}

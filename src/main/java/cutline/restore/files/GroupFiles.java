@@ -1,0 +1,269 @@
+package cutline.restore.files;
+
+import cutline.archive.Group;
+import cutline.base.ClusterTime;
+import cutline.base.Parallel;
+import cutline.bson.Fields;
+import cutline.control.LiveAgents;
+import cutline.control.Row;
+import cutline.control.Rows;
+import cutline.filebuild.BuildRequest;
+import cutline.filebuild.BuiltFiles;
+import cutline.filebuild.CollectionRequest;
+import cutline.filebuild.DiskNeed;
+import cutline.fold.CatalogEntry;
+import cutline.index.Writable;
+import cutline.job.Site;
+import cutline.mongo.Server;
+import cutline.restore.files.FilesProgress.Step;
+import cutline.restore.files.StagedGroup.DataMember;
+import cutline.restore.load.StagingCopy;
+import cutline.restore.plan.Planned;
+import cutline.restore.steps.Outlines;
+import cutline.restore.steps.Phase;
+import cutline.restore.steps.Shift;
+import cutline.restore.steps.State;
+import cutline.restore.target.Assignment;
+import cutline.restore.target.Catalog;
+import cutline.restore.target.Endpoint;
+import cutline.restore.target.Hosts;
+import cutline.restore.target.Indexes;
+import cutline.store.StoreAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.bson.BsonDocument;
+
+/** One group's part in each of the tasks of {@link FilesRoute}, in their order. Each takes the collections to write. */
+final class GroupFiles {
+    private static final Duration SWEEP_EVERY = Duration.ofSeconds(1);
+
+    /** The collections that this group must load after all, by their UUIDs in the backup. */
+    public record Unwritten(List<UUID> collections) {}
+
+    private final Assignment job;
+    private final Site site;
+    private final Endpoint group;
+    private final FilesRows rows;
+
+    GroupFiles(Assignment job) {
+        this.job = job;
+        this.site = job.site();
+        this.group = new Endpoint(site.place().primary(), job.hold()::progressed);
+        this.rows = new FilesRows(site.control(), job.operation(), site.group());
+    }
+
+    /** Sets the members building. That needs no staging, so it comes first. */
+    void order(List<Planned> written) {
+        List<CollectionRequest> collections = new ArrayList<>();
+        Map<String, Boolean> isHome = new HashMap<>();
+        for (Planned collection : holdsData() ? written : List.<Planned>of()) {
+            boolean here = collection.isSharded()
+                    ? !job.blueprint().partsFor(collection, job.shard()).isEmpty()
+                    : isHome.computeIfAbsent(collection.name().db(), this::isHomeOf);
+            if (here) {
+                collections.add(new FileChoice(collection)
+                        .request(job.shard(), job.blueprint().partsFor(collection, job.shard())));
+            }
+        }
+        if (collections.isEmpty()) {
+            return;
+        }
+        collections.add(CollectionRequest.holding(
+                Tripwire.name(job.operation()).toString(), List.of(Tripwire.withoutBallast())));
+        BuildRequest request = new BuildRequest(
+                store(),
+                job.request().time(),
+                new Outlines(site.control(), job.operation()).past().orElse(null),
+                collections);
+        rows.buildRequest().fix(() -> checked(request));
+    }
+
+    /** Gives staging the indexes that are being written. */
+    void define(List<Planned> written) {
+        Map<String, CollectionRequest> ordered = ordered();
+        Parallel.forEach(Hosts.SIDE_BY_SIDE, copies(written), copy -> {
+            copy.dropStandIns();
+            CollectionRequest request = ordered.get(nameInBuild(copy));
+            if (request != null) {
+                copy.indexes()
+                        .build(request.indexes().stream()
+                                .filter(spec -> !CatalogEntry.indexName(spec).equals(CatalogEntry.ID_INDEX))
+                                .toList());
+            }
+        });
+    }
+
+    /** Waits for the first member's build, and leaves staging with only the indexes that it holds. */
+    Unwritten awaitBuilt(List<Planned> written) {
+        List<StagingCopy> copies = takingFiles(copies(written));
+        if (copies.isEmpty()) {
+            return new Unwritten(List.of());
+        }
+        BuiltFiles built = adoption(new MongoStagedGroup(job, group, copies, null, _ -> {}))
+                .awaitBuilt();
+        return new Unwritten(Parallel.map(Hosts.SIDE_BY_SIDE, copies, copy -> fit(copy, built)).stream()
+                .flatMap(Optional::stream)
+                .toList());
+    }
+
+    /** Has the members take their files, arms, and lets the server build the other indexes. */
+    void take(List<Planned> written, boolean together, Shift shift) {
+        List<StagingCopy> copies = copies(written);
+        FilesProgress progress = shift.saved(FilesProgress.class)
+                .filter(saved -> saved.step() != Step.DEFERRED)
+                .orElse(new FilesProgress(site.group(), Step.ADOPTING, null));
+        if (progress.step() == Step.ADOPTING) {
+            progress = progress.at(Step.ARMED, adopt(takingFiles(copies), together, progress, shift));
+            shift.checkpoint(progress);
+        }
+        StagingWatch watch = new StagingWatch(job.hosts(), group, copies, progress.requireSweptTo());
+        if (progress.step() == Step.ARMED) {
+            buildOtherIndexes(copies, watch, progress, shift);
+            watch.sweepDocuments();
+            watch.requireDefinitions();
+            shift.checkpoint(progress.at(Step.FINISHED, watch.sweptTo()));
+        }
+        // The leader takes over the watch only when the slowest group has finished, and an oplog can wrap by then.
+        while (site.group().role() == Group.Role.SHARD && !copies.isEmpty() && isStillPreparing()) {
+            watch.sweep();
+            shift.save(progress.at(Step.FINISHED, watch.sweptTo()));
+        }
+    }
+
+    private BuildRequest checked(BuildRequest request) {
+        String version = Fields.text(group.run(Server.ADMIN, Server.command("buildInfo")), "version");
+        Writable.whyNotServer(version).ifPresent(why -> {
+            throw RestartConsent.cannot(why);
+        });
+        RestartConsent.requireOfMembers(
+                new GroupMembers(site, job.hold()).survey().members(),
+                site.control().agents().list().stream().map(Row::value).toList());
+        RestartConsent.requireDisk(
+                RestartConsent.onShard(LiveAgents.of(site.control()), job.shard()),
+                job.hold().waiting(() -> DiskNeed.estimate(job.blueprint().past(), request)));
+        return request;
+    }
+
+    /** Drops the indexes that were not built as staging has them. The result is the collection, if that is not enough. */
+    private Optional<UUID> fit(StagingCopy copy, BuiltFiles built) {
+        BuiltIndexes files = new BuiltIndexes(built.collection(nameInBuild(copy)));
+        List<BsonDocument> listed = listIndexes(copy);
+        if (!listed.stream().allMatch(files::covers)) {
+            job.hold().renew(); // A stale holder would drop what the server has built since.
+            copy.indexes().dropOtherNames(listed.stream().filter(files::covers).toList());
+            listed = listIndexes(copy);
+        }
+        Optional<String> whyNot = listed.stream()
+                .filter(index -> !files.covers(index))
+                .map(index -> "its index " + CatalogEntry.indexName(index) + " could not be written")
+                .findAny()
+                .or(() -> Catalog.options(group, copy.name(), copy.uuid()).flatMap(Writable::whyNotCollection));
+        whyNot.ifPresent(why -> job.hold().post("loading " + copy.planned().name() + ", as " + why));
+        return whyNot.map(_ -> copy.planned().source().uuid());
+    }
+
+    /** Returns a time after the arm, up to which nothing else has touched what the members took. */
+    private ClusterTime adopt(List<StagingCopy> copies, boolean together, FilesProgress progress, Shift shift) {
+        if (copies.isEmpty()) {
+            return group.awaitMajority();
+        }
+        MongoStagedGroup staged = new MongoStagedGroup(
+                job, group, copies, progress.sweptTo(), sweptTo -> shift.save(progress.at(Step.ADOPTING, sweptTo)));
+        List<String> hosts =
+                staged.membership().members().stream().map(DataMember::host).toList();
+        try (ElectionCaller _ = together ? new ElectionCaller(site, hosts) : null) {
+            staged.requireUnchanged(adoption(staged).adopt(together));
+        }
+        return staged.sweptTo();
+    }
+
+    private void buildOtherIndexes(List<StagingCopy> copies, StagingWatch watch, FilesProgress progress, Shift shift) {
+        job.hold().note("building indexes");
+        CountDownLatch built = new CountDownLatch(1);
+        Runnable build = () -> {
+            Parallel.forEach(Hosts.SIDE_BY_SIDE, copies, copy -> {
+                List<BsonDocument> specs = Indexes.stagingSpecsOf(copy.planned().source());
+                copy.indexes().build(specs);
+                copy.indexes().requireOnly(specs);
+            });
+            built.countDown();
+        };
+        Runnable sweep = () -> {
+            while (!hasEnded(built)) {
+                watch.sweepDocuments();
+                shift.save(progress.at(Step.ARMED, watch.sweptTo()));
+            }
+        };
+        Parallel.forEach(2, List.of(build, sweep), Runnable::run);
+    }
+
+    private static boolean hasEnded(CountDownLatch work) {
+        try {
+            return work.await(SWEEP_EVERY.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (InterruptedException e) {
+            throw Parallel.cancelled();
+        }
+    }
+
+    private boolean isStillPreparing() {
+        job.hold().pause(SWEEP_EVERY);
+        return State.rows(site.control())
+                .value(Rows.ONLY)
+                .filter(state -> state.operation().equals(job.operation()) && state.phase() == Phase.PREPARING)
+                .isPresent();
+    }
+
+    private GroupAdoption adoption(StagedGroup staged) {
+        return new GroupAdoption(job.operation(), rows, staged, job.hold(), site.clock());
+    }
+
+    private List<StagingCopy> copies(List<Planned> written) {
+        return holdsData()
+                ? List.copyOf(StagingCopy.on(job, job.shard(), group, written).values())
+                : List.of();
+    }
+
+    /** A shard may also hold a collection of which it owns nothing. */
+    private List<StagingCopy> takingFiles(List<StagingCopy> copies) {
+        Set<String> ordered = ordered().keySet();
+        return copies.stream()
+                .filter(copy -> ordered.contains(nameInBuild(copy)))
+                .toList();
+    }
+
+    private Map<String, CollectionRequest> ordered() {
+        return rows.buildRequest().value().stream()
+                .flatMap(request -> request.collections().stream())
+                .collect(Collectors.toMap(CollectionRequest::name, request -> request));
+    }
+
+    private List<BsonDocument> listIndexes(StagingCopy copy) {
+        return group.all(copy.name().db(), Fields.of("listIndexes", copy.name().collection()));
+    }
+
+    private static String nameInBuild(StagingCopy copy) {
+        return new FileChoice(copy.planned()).nameInBuild();
+    }
+
+    private boolean holdsData() {
+        return job.blueprint().placement().targets().contains(job.shard());
+    }
+
+    private boolean isHomeOf(String db) {
+        return !job.hosts().isSharded() || job.hosts().primaryShard(db).equals(Optional.of(job.shard()));
+    }
+
+    private StoreAddress store() {
+        StoreAddress from = job.request().from();
+        return from == null ? site.control().requireSettings().store() : from;
+    }
+}

@@ -1,0 +1,86 @@
+package cutline.restore.files;
+
+import com.mongodb.MongoException;
+import cutline.base.Clock;
+import cutline.bson.Fields;
+import cutline.control.AgentInfo;
+import cutline.control.LiveAgents;
+import cutline.job.Hold;
+import cutline.job.Site;
+import cutline.mongo.MemberSettings;
+import cutline.mongo.Server;
+import cutline.restore.files.StagedGroup.DataMember;
+import cutline.restore.files.StagedGroup.Membership;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.bson.BsonDocument;
+import org.bson.BsonValue;
+
+/** The members of a holder's own group, as its primary sees them. It waits out the elections that their restarts cause. */
+final class GroupMembers {
+    private static final Duration PROBE = Duration.ofSeconds(4);
+    private static final Duration WITHOUT_PRIMARY = Duration.ofMinutes(1);
+    private static final Duration RETRY_AFTER = Duration.ofMillis(50);
+
+    /** Every agent of the cluster is in one listing, and a heartbeat is slow anyway. */
+    private static final Duration AGENTS_EVERY = Duration.ofSeconds(5);
+
+    private final Site site;
+    private final Hold hold;
+    private final Clock clock;
+    private List<String> attended = List.of();
+    private Duration agentsDue;
+
+    GroupMembers(Site site, Hold hold) {
+        this.site = site;
+        this.hold = hold;
+        this.clock = site.clock();
+        this.agentsDue = clock.uptime();
+    }
+
+    Membership survey() {
+        Duration began = clock.uptime();
+        while (true) {
+            try {
+                return hold.waiting(this::surveyOnce);
+            } catch (MongoException e) {
+                if (clock.since(began).compareTo(WITHOUT_PRIMARY) > 0) {
+                    throw e;
+                }
+                hold.pause(RETRY_AFTER);
+            }
+        }
+    }
+
+    private Membership surveyOnce() {
+        Server primary = site.place().primary();
+        BsonDocument status = primary.run(Server.ADMIN, Server.command("replSetGetStatus"), PROBE);
+        Map<String, BsonDocument> states = new HashMap<>();
+        for (BsonValue member : status.getArray("members")) {
+            states.put(Fields.text(member.asDocument(), "name"), member.asDocument());
+        }
+        if (clock.uptime().compareTo(agentsDue) >= 0) {
+            attended = LiveAgents.of(site.control()).all().stream()
+                    .map(AgentInfo::host)
+                    .toList();
+            agentsDue = clock.uptime().plus(AGENTS_EVERY);
+        }
+        List<DataMember> members = MemberSettings.of(primary, PROBE).stream()
+                .filter(member -> !member.arbiter())
+                .map(member -> describe(member, states.getOrDefault(member.host(), new BsonDocument())))
+                .toList();
+        return new Membership(members, status.getNumber("writeMajorityCount").intValue());
+    }
+
+    private DataMember describe(MemberSettings member, BsonDocument state) {
+        return new DataMember(
+                member.host(),
+                member.votes(),
+                member.delaySeconds() > 0,
+                state.isString("stateStr") && Fields.text(state, "stateStr").equals("PRIMARY"),
+                Fields.flag(state, "health", false),
+                attended.contains(member.host()));
+    }
+}

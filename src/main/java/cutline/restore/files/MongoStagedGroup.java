@@ -1,0 +1,159 @@
+package cutline.restore.files;
+
+import com.mongodb.MongoException;
+import cutline.base.ClusterTime;
+import cutline.base.Failure;
+import cutline.base.Parallel;
+import cutline.bson.Fields;
+import cutline.filebuild.BuiltFiles;
+import cutline.mongo.ErrorCodes;
+import cutline.mongo.OpenTransactions;
+import cutline.mongo.Server;
+import cutline.restore.files.AdoptionOrder.Destination;
+import cutline.restore.load.StagingCopy;
+import cutline.restore.plan.Name;
+import cutline.restore.target.Assignment;
+import cutline.restore.target.Catalog;
+import cutline.restore.target.Endpoint;
+import cutline.restore.target.Hosts;
+import cutline.restore.target.Rejected;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.bson.BsonBinary;
+import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
+
+/** The real {@link StagedGroup}. */
+final class MongoStagedGroup implements StagedGroup {
+    private static final Set<Integer> DOCUMENT_TOO_LARGE = Set.of(10334, 17419);
+    private static final int STAY_DOWN_SECONDS = 20;
+
+    private final Assignment job;
+    private final Endpoint group;
+    private final GroupMembers members;
+    private final List<StagingCopy> copies;
+    private final Consumer<ClusterTime> onSwept;
+    private ClusterTime sweptTo;
+
+    /**
+     * @param copies those that take files here
+     * @param sweptTo how far earlier holders have searched the oplog, if at all; {@code onSwept} gets each later time
+     */
+    MongoStagedGroup(
+            Assignment job,
+            Endpoint group,
+            List<StagingCopy> copies,
+            @Nullable ClusterTime sweptTo,
+            Consumer<ClusterTime> onSwept) {
+        this.job = job;
+        this.group = group;
+        this.members = new GroupMembers(job.site(), job.hold());
+        this.copies = copies;
+        this.sweptTo = sweptTo == null ? ClusterTime.MIN : sweptTo;
+        this.onSwept = onSwept;
+    }
+
+    @Override
+    public Membership membership() {
+        return members.survey();
+    }
+
+    @Override
+    public AdoptionOrder layTripwire(BuiltFiles built) {
+        String election = group.election();
+        Parallel.forEach(Hosts.SIDE_BY_SIDE, copies, copy -> insertWitnesses(copy, built));
+        ClusterTime now = group.awaitMajority();
+        ClusterTime undecided =
+                OpenTransactions.oldestStart(group.server()).orElse(now).min(now);
+        Name tripwire = Tripwire.name(job.operation());
+        UUID uuid = create(tripwire);
+        BsonDocument insert = Fields.of(
+                "insert", tripwire.collection(), "documents", List.of(Tripwire.withBallast()), "collectionUUID", uuid);
+        group.change(tripwire.db(), insert, Set.of(ErrorCodes.DUPLICATE_KEY));
+        ClusterTime laidAt = group.awaitMajority();
+        if (!group.election().equals(election)) {
+            throw new MongoException("an election may have undone the witnesses");
+        }
+        new StagingWatch(job.hosts(), group, copies, undecided.previous()).requireNoneUncommitted();
+        List<Destination> destinations = new ArrayList<>(Parallel.map(
+                Hosts.SIDE_BY_SIDE,
+                copies,
+                copy -> destination(new FileChoice(copy.planned()).nameInBuild(), copy.name(), copy.uuid())));
+        destinations.add(destination(tripwire.toString(), tripwire, uuid));
+        destinations.forEach(destination -> requireBuiltFor(destination, built));
+        return new AdoptionOrder(job.operation(), built.digest(), laidAt, destinations);
+    }
+
+    @Override
+    public void requireUnchanged(AdoptionOrder order) {
+        StagingWatch watch = new StagingWatch(job.hosts(), group, copies, sweptTo.max(order.laidAt()));
+        watch.sweepBeforeArm(order);
+        sweptTo = watch.sweptTo();
+        onSwept.accept(sweptTo);
+    }
+
+    ClusterTime sweptTo() {
+        return sweptTo;
+    }
+
+    @Override
+    public Arming arm(AdoptionOrder order) {
+        Destination tripwire = order.tripwire();
+        BsonDocument fields = Tripwire.arming();
+        BsonDocument update = Fields.of("q", Tripwire.withoutBallast(), "u", Fields.of("$set", fields));
+        BsonDocument command = Fields.of(
+                "update", tripwire.name().collection(), "updates", List.of(update), "collectionUUID", tripwire.uuid());
+        try {
+            BsonDocument reply = group.change(tripwire.name().db(), command);
+            return reply.getNumber("n").intValue() == 1 ? Arming.ARMED : Arming.NOTHING_TO_ARM;
+        } catch (Rejected rejected) {
+            if (rejected.code() == ErrorCodes.UUID_MISMATCH) {
+                return Arming.NOTHING_TO_ARM;
+            }
+            if (DOCUMENT_TOO_LARGE.contains(rejected.code())) {
+                return Arming.PRIMARY_LACKS_FILES;
+            }
+            throw rejected;
+        }
+    }
+
+    @Override
+    public void stepDown() {
+        group.send(Server.ADMIN, Fields.of("replSetStepDown", STAY_DOWN_SECONDS));
+    }
+
+    /** They make the server record each index's multikey paths, which the files do not hold. */
+    private static void insertWitnesses(StagingCopy copy, BuiltFiles built) {
+        for (BsonBinary witness :
+                built.collection(new FileChoice(copy.planned()).nameInBuild()).witnesses()) {
+            copy.insert(List.of(witness.getData()), false);
+        }
+    }
+
+    private UUID create(Name tripwire) {
+        Rejected.unless(
+                () -> group.change(tripwire.db(), Fields.of("create", tripwire.collection())),
+                ErrorCodes.NAMESPACE_EXISTS);
+        return Catalog.uuid(group, tripwire).orElseThrow(() -> dropped(tripwire));
+    }
+
+    private Destination destination(String built, Name name, UUID uuid) {
+        BsonDocument options = Catalog.options(group, name, uuid).orElseThrow(() -> dropped(name));
+        return new Destination(
+                built, name, uuid, options, group.all(name.db(), Fields.of("listIndexes", name.collection())));
+    }
+
+    private static void requireBuiltFor(Destination destination, BuiltFiles built) {
+        BuiltIndexes indexes = new BuiltIndexes(built.collection(destination.built()));
+        if (!destination.indexes().stream().allMatch(indexes::covers)) {
+            throw new Failure("a client changed the indexes of " + destination.name());
+        }
+    }
+
+    private static Failure dropped(Name name) {
+        return new Failure("something else dropped or renamed " + name);
+    }
+}

@@ -1,0 +1,104 @@
+package cutline.restore.files;
+
+import cutline.base.Refused;
+import cutline.base.Units;
+import cutline.control.AgentInfo;
+import cutline.control.LiveAgents;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Refuses a restore by files that would stop a member without the operator's leave, or fill its disk. */
+public final class RestartConsent {
+    private record FileAccess(@Nullable String whyNot, long freeBytes) {}
+
+    private RestartConsent() {}
+
+    /** What the agents' heartbeats show. {@code shards} are those that would be restored to. */
+    public static void requireOfAgents(LiveAgents agents, List<String> shards) {
+        List<AgentInfo> unable = shards.stream()
+                .flatMap(shard -> onShard(agents, shard).all().stream())
+                .filter(agent -> whyNot(agent).isPresent())
+                .toList();
+        if (!unable.isEmpty()) {
+            throw cannot(unable.getFirst().host() + ": "
+                    + whyNot(unable.getFirst()).orElseThrow()
+                    + (unable.size() == 1 ? "" : "; see also " + Units.some(hosts(unable.subList(1, unable.size())))));
+        }
+    }
+
+    /**
+     * Arming stops a member that lacks the files, so each that is running needs an agent that has allowed it, even one
+     * that has died since.
+     */
+    static void requireOfMembers(List<StagedGroup.DataMember> members, List<AgentInfo> everSeen) {
+        List<String> allowed =
+                hosts(everSeen.stream().filter(agent -> whyNot(agent).isEmpty()).toList());
+        List<String> others = members.stream()
+                .filter(StagedGroup.DataMember::up)
+                .map(StagedGroup.DataMember::host)
+                .filter(host -> !allowed.contains(host))
+                .toList();
+        if (!others.isEmpty()) {
+            throw cannot("no agent may restart " + Units.some(others)
+                    + "; start one beside each member, with --supervised or --start-command");
+        }
+    }
+
+    /** Refuses what an operator may choose by name, but a default must not: a member that may be left behind. */
+    public static void requireHarmless(LiveAgents agents, List<String> members) {
+        for (AgentInfo agent : agents.all()) {
+            String setting =
+                    agent.abilities() == null ? null : agent.abilities().memberSetting();
+            if (setting != null && holdsData(agent)) {
+                throw new Refused("--method files would be faster, but see " + agent.host() + ": " + setting);
+            }
+        }
+        List<String> attended = hosts(agents.all());
+        List<String> absent =
+                members.stream().filter(member -> !attended.contains(member)).toList();
+        if (!absent.isEmpty()) {
+            throw new Refused("--method files would be faster, but no agent is running beside " + Units.some(absent));
+        }
+    }
+
+    /** Those whose members hold the data of {@code shard}. */
+    public static LiveAgents onShard(LiveAgents agents, String shard) {
+        return new LiveAgents(agents.all().stream()
+                .filter(agent -> agent.group().shard().equals(shard) && holdsData(agent))
+                .toList());
+    }
+
+    private static boolean holdsData(AgentInfo agent) {
+        return !agent.memberState().equals("ARBITER");
+    }
+
+    /** {@code agents} are those of one group. */
+    public static void requireDisk(LiveAgents agents, long needed) {
+        for (AgentInfo agent : agents.all()) {
+            long free = access(agent).map(FileAccess::freeBytes).orElse(Long.MAX_VALUE);
+            if (free < needed) {
+                throw cannot("it needs about " + Units.bytes(needed) + " beside the data of " + agent.host()
+                        + ", which has " + Units.bytes(free) + " free");
+            }
+        }
+    }
+
+    public static Refused cannot(String reason) {
+        return new Refused("a restore by files is not possible: " + reason);
+    }
+
+    private static Optional<String> whyNot(AgentInfo agent) {
+        return access(agent)
+                .map(access -> Optional.ofNullable(access.whyNot()))
+                .orElse(Optional.of("its agent has not said that it may restart it"));
+    }
+
+    private static Optional<FileAccess> access(AgentInfo agent) {
+        return Optional.of(agent).flatMap(_ -> Optional.empty());
+    }
+
+    private static List<String> hosts(List<AgentInfo> agents) {
+        return agents.stream().map(AgentInfo::host).toList();
+    }
+}

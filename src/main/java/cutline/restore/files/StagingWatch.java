@@ -1,0 +1,113 @@
+package cutline.restore.files;
+
+import cutline.base.ClusterTime;
+import cutline.base.Failure;
+import cutline.base.Parallel;
+import cutline.bson.Fields;
+import cutline.restore.load.StagingCopy;
+import cutline.restore.target.Endpoint;
+import cutline.restore.target.Hosts;
+import cutline.restore.target.StagingWrites;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import org.bson.BsonDocument;
+
+/**
+ * Follows one group's oplog from the moment that its tripwire was laid. A write to staging after that is kept by the
+ * members that have taken their files and lost on the rest, and no reading of one member shows it. So nothing can stand in
+ * for a stretch that the oplog has lost, and the restore then fails.
+ */
+final class StagingWatch {
+    private static final BsonDocument NO_ENTRY = Fields.of("op", "");
+
+    private final Hosts hosts;
+    private final Endpoint group;
+    private final Map<UUID, StagingCopy> copies = new HashMap<>();
+    private ClusterTime sweptTo;
+
+    StagingWatch(Hosts hosts, Endpoint group, List<StagingCopy> copies, ClusterTime sweptTo) {
+        this.hosts = hosts;
+        this.group = group;
+        this.sweptTo = sweptTo;
+        copies.forEach(copy -> this.copies.put(copy.uuid(), copy));
+    }
+
+    ClusterTime sweptTo() {
+        return sweptTo;
+    }
+
+    /** Until the arm, members differ. So a command fails the restore too, as does any other change to the tripwire. */
+    void sweepBeforeArm(AdoptionOrder order) {
+        Set<UUID> adopted = new HashSet<>();
+        order.collections().forEach(collection -> adopted.add(collection.uuid()));
+        StagingWrites oplog = new StagingWrites(hosts, group, adopted);
+        ClusterTime now =
+                requireNoWrite(oplog, Tripwire.armInOplog(order.tripwire().uuid()));
+        oplog.commanded(sweptTo).stream().findAny().ifPresent(uuid -> {
+            throw changed(uuid, "a command, while the members took their files");
+        });
+        sweptTo = now;
+    }
+
+    /** While the server builds indexes. Compare the definitions afterwards. */
+    void sweepDocuments() {
+        if (!copies.isEmpty()) {
+            sweptTo = requireNoWrite(oplog(), NO_ENTRY);
+        }
+    }
+
+    /** A stale holder's commands are logged even if they change nothing, so after one the definition is compared again. */
+    void sweep() {
+        if (copies.isEmpty()) {
+            return;
+        }
+        ClusterTime now = requireNoWrite(oplog(), NO_ENTRY);
+        Set<UUID> commanded = oplog().commanded(sweptTo);
+        requireDefinitions(commanded);
+        sweptTo = now;
+    }
+
+    void requireDefinitions() {
+        requireDefinitions(copies.keySet());
+    }
+
+    /** For a transaction that was prepared before the tripwire and commits after it. */
+    void requireNoneUncommitted() {
+        oplog().firstUncommitted(sweptTo).ifPresent(write -> {
+            throw changed(write.collection(), "a transaction at " + write.time());
+        });
+    }
+
+    private void requireDefinitions(Set<UUID> collections) {
+        Parallel.forEach(
+                Hosts.SIDE_BY_SIDE,
+                copies.values().stream()
+                        .filter(copy -> collections.contains(copy.uuid()))
+                        .toList(),
+                StagingCopy::requireDefinition);
+    }
+
+    /** Returns how far it has surely looked: no election can put an entry before a time that a majority holds. */
+    private ClusterTime requireNoWrite(StagingWrites oplog, BsonDocument expected) {
+        ClusterTime now = group.awaitMajority();
+        oplog.firstWrite(sweptTo, expected).ifPresent(write -> {
+            throw changed(write.collection(), "a write at " + write.time());
+        });
+        return now;
+    }
+
+    private StagingWrites oplog() {
+        return new StagingWrites(hosts, group, copies.keySet());
+    }
+
+    private Failure changed(UUID collection, String how) {
+        StagingCopy copy = copies.get(collection);
+        return copy == null
+                ? new Failure("a client changed one of the restore's own collections (" + how + ")")
+                : copy.changed(how);
+    }
+}

@@ -1,0 +1,43 @@
+package cutline.restore.rewind;
+
+import cutline.control.Control;
+import cutline.restore.RestoreMethod;
+import cutline.restore.Restores;
+import cutline.restore.plan.Blueprint;
+import cutline.restore.plan.Request;
+import cutline.restore.preview.Forecast;
+import cutline.restore.preview.Preview;
+import cutline.restore.steps.Route;
+import cutline.restore.target.Assignment;
+import cutline.restore.target.Hosts;
+import cutline.restore.target.MongoTarget;
+import java.util.function.Supplier;
+
+/** Takes back, in place, what has changed since. */
+public final class RewindMethod implements RestoreMethod {
+    @Override
+    public void check(Request request, Blueprint blueprint, Hosts hosts, Restores restores) {
+        Rewindable.check(request, restores.source(request.from()), blueprint);
+    }
+
+    @Override
+    public Forecast forecast(Preview preview) {
+        return preview.rewind();
+    }
+
+    @Override
+    public void requireRoom(Supplier<Preview> preview) {
+        preview.get().requireRoomToRewind();
+    }
+
+    /** The log catches up while the check runs. */
+    @Override
+    public void begin(String operation, Hosts hosts, Control control) {
+        control.operations().publishCut(operation, new MongoTarget(hosts).now());
+    }
+
+    @Override
+    public Route open(Assignment job) {
+        return new RewindRoute(job);
+    }
+}
