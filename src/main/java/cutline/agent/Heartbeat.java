@@ -42,7 +42,8 @@ final class Heartbeat {
                 fitness.trouble().orElse(null),
                 fitness.setting().orElse(null),
                 lapses.lasting(),
-                Readiness.temporaryBytes());
+                Readiness.temporaryBytes(),
+                null);
     }
 
     void sendIfDue() {

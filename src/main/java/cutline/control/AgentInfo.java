@@ -37,6 +37,7 @@ public record AgentInfo(
      * @param memberSetting the setting for which its member is never read, such as being delayed
      * @param warnings what it leaves undone although it works
      * @param temporaryBytes free in its temporary folder
+     * @param files null from an agent that knows no restore by files
      */
     public record Abilities(
             List<String> supports,
@@ -44,13 +45,22 @@ public record AgentInfo(
             @Nullable String memberTrouble,
             @Nullable String memberSetting,
             List<String> warnings,
-            long temporaryBytes) {
+            long temporaryBytes,
+            @Nullable FileAccess files) {
         public Optional<String> whyIdle() {
             return Stream.of(memberSetting, fault, memberTrouble)
                     .filter(Objects::nonNull)
                     .findFirst();
         }
     }
+
+    /**
+     * Whether the agent's member can take part in a restore by files.
+     *
+     * @param whyNot null if the agent may restart the member, can write its data folder and knows its table formats
+     * @param freeBytes on the data folder's filesystem
+     */
+    public record FileAccess(@Nullable String whyNot, long freeBytes) {}
 
     public boolean supports(String feature) {
         return abilities != null && abilities.supports().contains(feature);

@@ -30,7 +30,8 @@ public final class BigCluster {
     private static final int WEEK = 168 * HOUR;
     private static final long SHARD_BYTES = 750_000_000_000L;
 
-    private static final AgentInfo.Abilities ABLE = new AgentInfo.Abilities(List.of(), null, null, null, List.of(), 0);
+    private static final AgentInfo.Abilities ABLE =
+            new AgentInfo.Abilities(List.of(), null, null, null, List.of(), 0, null);
 
     private final List<GroupStatus> groups = new ArrayList<>();
     private List<Span> spans = List.of(new Span(ago(WEEK), ago(4)));

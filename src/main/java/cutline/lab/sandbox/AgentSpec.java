@@ -8,6 +8,7 @@ import java.util.Map;
 /** How one agent is started, beyond what every agent of a sandbox gets. */
 public record AgentSpec(String nodeUri, Map<String, String> environment, List<String> arguments) {
     static final String NODE_VARIABLE = "CUTLINE_NODE";
+    static final String START_VARIABLE = "CUTLINE_START_COMMAND";
 
     public static AgentSpec of(String nodeUri) {
         return new AgentSpec(nodeUri, Map.of(), List.of());
@@ -20,6 +21,11 @@ public record AgentSpec(String nodeUri, Map<String, String> environment, List<St
 
     public static AgentSpec beside(Node member) {
         return of(member.uri());
+    }
+
+    /** Otherwise the agent may stop and start its member. */
+    public AgentSpec withoutRestarts() {
+        return with(START_VARIABLE, "");
     }
 
     public AgentSpec with(String variable, String value) {

@@ -10,14 +10,18 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A program that can be killed, paused and started again. It ends with this JVM unless it is detached. */
 public final class Child {
     private static final int LOG_TAIL_CHARS = 2_000;
     private static final Set<Process> ATTACHED = ConcurrentHashMap.newKeySet();
+    private static final Set<StartScript> ATTACHED_SCRIPTS = ConcurrentHashMap.newKeySet();
     private static boolean exiting;
 
     static {
@@ -28,6 +32,7 @@ public final class Child {
     private final Path log;
     private final ProcessBuilder builder;
     private volatile @Nullable Process process;
+    private volatile @Nullable StartScript script;
 
     /** Every run's output is appended to {@code log}. */
     public Child(String name, List<String> command, Map<String, String> environment, Path log) {
@@ -64,32 +69,37 @@ public final class Child {
         List<String> command = new ArrayList<>(builder.command());
         command.set(0, program.toString());
         builder.command(command);
+        Optional.ofNullable(script).ifPresent(this::startableBy);
+    }
+
+    /** Lets another program start this one. Such a run is killed, paused and awaited like any other. */
+    synchronized void startableBy(StartScript other) {
+        other.write(builder.command(), log);
+        ATTACHED_SCRIPTS.add(other);
+        script = other;
     }
 
     public boolean isAlive() {
-        Process current = process;
-        return current != null && current.isAlive();
+        return !running().isEmpty();
     }
 
     public ProcessHandle handle() {
-        return started().toHandle();
+        return running().stream().findFirst().orElseGet(() -> started().toHandle());
     }
 
     /** SIGKILL, as in a crash. Returns once the process is gone. */
     public void kill() {
-        if (isAlive()) {
-            started().destroyForcibly();
-            awaitExit();
-        }
+        List<ProcessHandle> runs = running();
+        runs.forEach(ProcessHandle::destroyForcibly);
+        awaitEnd(runs);
     }
 
     /** SIGTERM. Returns once the process is gone. */
     public void stop() {
-        if (isAlive()) {
-            started().destroy();
-            resume();
-            Await.until(name + " to stop", () -> !isAlive());
-        }
+        List<ProcessHandle> runs = running();
+        runs.forEach(ProcessHandle::destroy);
+        resume();
+        awaitEnd(runs);
     }
 
     public void pause() {
@@ -100,7 +110,7 @@ public final class Child {
         signal("CONT");
     }
 
-    /** Returns the exit status. */
+    /** Returns the exit status of the last run that {@link #start} began. */
     public int awaitExit() {
         return started().onExit().join().exitValue();
     }
@@ -132,6 +142,7 @@ public final class Child {
     /** Lets the process outlive this JVM. */
     public void detach() {
         ATTACHED.remove(started());
+        Optional.ofNullable(script).ifPresent(ATTACHED_SCRIPTS::remove);
     }
 
     /** Starts a process that is killed when this JVM ends. */
@@ -158,17 +169,38 @@ public final class Child {
             ATTACHED.removeIf(old -> !old.isAlive());
             ATTACHED.forEach(Process::destroyForcibly);
             ATTACHED.forEach(process -> process.onExit().join());
+            ATTACHED_SCRIPTS.forEach(script -> script.running().forEach(ProcessHandle::destroyForcibly));
         }
     }
 
     private void signal(String signal) {
-        if (isAlive()) {
+        for (ProcessHandle run : running()) {
             // The shell's own kill, since small images have no kill program.
-            launch(new ProcessBuilder(
-                            "sh", "-c", "kill -" + signal + " " + started().pid()))
+            launch(new ProcessBuilder("sh", "-c", "kill -" + signal + " " + run.pid()))
                     .onExit()
                     .join();
         }
+    }
+
+    private List<ProcessHandle> running() {
+        return Stream.concat(
+                        Stream.ofNullable(process).filter(Process::isAlive).map(Process::toHandle),
+                        Stream.ofNullable(script).flatMap(other -> other.running().stream()))
+                .toList();
+    }
+
+    private void awaitEnd(List<ProcessHandle> runs) {
+        Process own = process;
+        if (own != null && runs.contains(own.toHandle())) {
+            own.onExit().orTimeout(Await.PATIENCE.toSeconds(), TimeUnit.SECONDS).join();
+        }
+        Await.until(name + " to stop", () -> runs.stream().noneMatch(Child::holdsItsFiles));
+    }
+
+    /** A dying process loses its command line before it lets go of its files, and an orphan may never be reaped. */
+    private static boolean holdsItsFiles(ProcessHandle run) {
+        String[] threads = new File("/proc/" + run.pid() + "/task").list();
+        return run.isAlive() && (run.info().command().isPresent() || (threads != null && threads.length > 1));
     }
 
     private Process started() {

@@ -48,8 +48,12 @@ public final class DetachedSandbox {
             return 0;
         }
         List<ProcessHandle> processes = running();
-        processes.forEach(ProcessHandle::destroyForcibly);
-        Await.until("the sandbox's processes to end", () -> running().isEmpty());
+        Await.until("the sandbox's processes to end", () -> {
+            // An agent may just have started its member.
+            List<ProcessHandle> left = running();
+            left.forEach(ProcessHandle::destroyForcibly);
+            return left.isEmpty();
+        });
         SUBFOLDERS.forEach(name -> Folders.delete(folder.resolve(name)));
         Folders.delete(record);
         return processes.size();
@@ -64,7 +68,9 @@ public final class DetachedSandbox {
     private List<ProcessHandle> running() {
         Stream<String> lines = Files.exists(record) ? Folders.read(record).lines() : Stream.empty();
         return lines.map(line -> line.split(" ", 3))
-                .flatMap(fields -> find(Long.parseLong(fields[0]), Instant.parse(fields[1])).stream())
+                .flatMap(fields -> Stream.concat(
+                        find(Long.parseLong(fields[0]), Instant.parse(fields[1])).stream(),
+                        new StartScript(folder.resolve("data").resolve(fields[2])).running().stream()))
                 .toList();
     }
 

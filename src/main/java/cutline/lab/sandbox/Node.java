@@ -52,6 +52,13 @@ public final class Node {
         return data;
     }
 
+    /** What its agent runs to start it. */
+    public String startCommand() {
+        StartScript script = new StartScript(data);
+        process.startableBy(script);
+        return script.command();
+    }
+
     public Child process() {
         return process;
     }

@@ -100,6 +100,7 @@ public final class Sandbox implements AutoCloseable {
         command.addAll(List.of("--state-dir", stateFolder(member).toString()));
         command.addAll(spec.arguments());
         Map<String, String> environment = new HashMap<>(LocalStore.CREDENTIALS);
+        environment.put(AgentSpec.START_VARIABLE, member.startCommand());
         environment.putAll(spec.environment());
         String name = "agent-" + member.name();
         Child agent = new Child(name, command, environment, logs().resolve(name + ".log"));
