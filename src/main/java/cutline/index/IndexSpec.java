@@ -1,6 +1,5 @@
 package cutline.index;
 
-import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import cutline.base.Lossless;
 import cutline.bson.Fields;
@@ -107,9 +106,6 @@ public record IndexSpec(
                 || steps.size() > LONGEST_PATH
                 || !Lossless.fieldName(path).equals(path)) {
             throw new NotWritable("its key has an empty, repeated or very long path");
-        }
-        if (steps.stream().skip(1).anyMatch(CharMatcher.inRange('0', '9')::matchesAllOf)) {
-            throw new NotWritable("its path " + path + " may name a position in an array");
         }
         return part;
     }

@@ -140,9 +140,11 @@ final class KeyMaker {
         if (array != MISSING && array != reached) {
             throw new NotWritable("two parallel arrays");
         }
-        // The server would take that element by position. Only an array with odd field names has one.
-        if (step < path.length && FieldFinder.find(bytes, Field.valueStartAt(bytes, reached), path[step]) != MISSING) {
-            throw new NotWritable("an array whose elements are named, not numbered");
+        int chosen =
+                step < path.length ? FieldFinder.find(bytes, Field.valueStartAt(bytes, reached), path[step]) : MISSING;
+        if (chosen != MISSING) {
+            fields[depth][part] = byPosition(bytes, reached, chosen, path, step);
+            return reached;
         }
         long bit = 1L << (step - 1);
         isWitness |= (arraySteps[part] & bit) == 0;
@@ -150,14 +152,31 @@ final class KeyMaker {
         return reached;
     }
 
+    /** The rest of a path whose {@code step} names an element of {@code array}, as in {@code a.0}. That is not multikey. */
+    private static int byPosition(byte[] bytes, int array, int chosen, byte[][] path, int step) {
+        for (int element = firstIn(bytes, array); bytes[element] != 0; element = after(bytes, element)) {
+            if (inside(bytes, element, path[step]) != MISSING) {
+                throw new NotWritable("a field that is named like a position in its array");
+            }
+        }
+        int reached = chosen;
+        for (int next = step + 1; reached != MISSING && next < path.length && bytes[reached] != ARRAY; next++) {
+            reached = inside(bytes, reached, path[next]);
+        }
+        if (reached != MISSING && bytes[reached] == ARRAY) {
+            throw new NotWritable("an array within an element that is indexed by its position");
+        }
+        return reached;
+    }
+
     private void expand(byte[] bytes, int depth, int array) {
-        int element = Field.valueStartAt(bytes, array) + Integer.BYTES;
+        int element = firstIn(bytes, array);
         if (bytes[element] == 0) {
             expandElement(bytes, depth, array, NO_ELEMENT);
         }
         while (bytes[element] != 0) {
             expandElement(bytes, depth, array, element);
-            element = Field.endAt(bytes, element, Field.valueStartAt(bytes, element));
+            element = after(bytes, element);
         }
     }
 
@@ -219,6 +238,14 @@ final class KeyMaker {
         } catch (UnknownFilter unknown) {
             throw new NotWritable("a value that leaves open " + unknown.what());
         }
+    }
+
+    private static int firstIn(byte[] bytes, int array) {
+        return Field.valueStartAt(bytes, array) + Integer.BYTES;
+    }
+
+    private static int after(byte[] bytes, int field) {
+        return Field.endAt(bytes, field, Field.valueStartAt(bytes, field));
     }
 
     private static int inside(byte[] bytes, int field, byte[] name) {

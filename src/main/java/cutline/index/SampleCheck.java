@@ -1,6 +1,8 @@
 package cutline.index;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
+import com.google.common.primitives.Ints;
 import cutline.bson.Field;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
@@ -9,6 +11,7 @@ import cutline.index.IndexSpec.Order;
 import cutline.index.IndexSpec.Part;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,6 +21,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;
@@ -57,9 +62,25 @@ public final class SampleCheck {
      */
     public Optional<String> whyNot(BsonDocument spec, List<byte[]> sample) {
         BsonDocument comparable = comparable(spec);
-        BsonDocument unfiltered = comparable.clone();
-        unfiltered.remove(IndexSpec.FILTER);
-        return onEdges(unfiltered).or(() -> onEdges(comparable)).or(() -> compare(comparable, sample));
+        return onEdges(shapeOf(comparable))
+                .or(() -> comparable.containsKey(IndexSpec.FILTER) ? onEdges(comparable) : Optional.empty())
+                .or(() -> compare(comparable, sample));
+    }
+
+    /** With no filter and with standard names, so that a thousand indexes need only a few trials of edge cases. */
+    private static BsonDocument shapeOf(BsonDocument comparable) {
+        Map<String, String> names = new HashMap<>();
+        UnaryOperator<String> standard = step -> step.equals("_id") || Ints.tryParse(step) != null
+                ? step
+                : names.computeIfAbsent(step, _ -> "f" + names.size());
+        BsonDocument key = new BsonDocument();
+        comparable
+                .getDocument("key")
+                .forEach((path, kind) -> key.put(
+                        Splitter.on('.').splitToStream(path).map(standard).collect(Collectors.joining(".")), kind));
+        BsonDocument shape = comparable.clone().append("key", key);
+        shape.remove(IndexSpec.FILTER);
+        return shape;
     }
 
     /** Only what decides the keys, and with every field ascending, as the server's expression demands. */

@@ -1,5 +1,6 @@
 package cutline.index;
 
+import cutline.bson.Fields;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -10,9 +11,21 @@ public final class Writable {
     /** Those whose files the tests compare with ours. */
     private static final List<String> SERVERS = List.of("7.0", "8.0", "8.3");
 
-    /** These change neither a record nor an index entry. Validators are not run on a restore. */
-    private static final Set<String> NOT_IN_FILES =
-            Set.of("validator", "validationLevel", "validationAction", "changeStreamPreAndPostImages", "uuid");
+    /** Validators are not run on a restore. */
+    private static final Set<String> KNOWN_OPTIONS = Set.of(
+            "validator",
+            "validationLevel",
+            "validationAction",
+            "changeStreamPreAndPostImages",
+            "uuid",
+            "clusteredIndex",
+            "timeseries",
+            "expireAfterSeconds",
+            "collation");
+
+    private static final String STORAGE = "storageEngine";
+    private static final List<String> COMPRESSORS = List.of("snappy", "zstd", "none");
+    private static final String TIME_SERIES_COMPRESSOR = "zstd";
 
     private Writable() {}
 
@@ -27,15 +40,22 @@ public final class Writable {
     /** A collection with a reason must be loaded. */
     public static Optional<String> whyNotCollection(BsonDocument options) {
         return options.keySet().stream()
-                .filter(option -> !NOT_IN_FILES.contains(option))
+                .filter(option -> !KNOWN_OPTIONS.contains(option))
+                .filter(option ->
+                        !option.equals(STORAGE) || chosenCompressor(options).isEmpty())
                 .findFirst()
                 .map(option -> switch (option) {
                     case "capped", "size", "max" -> "it is capped";
-                    case "collation" -> "it has a default collation";
-                    case "timeseries" -> "it is a time series";
-                    case "clusteredIndex" -> "it is clustered";
+                    case STORAGE ->
+                        "it has storage options other than a compressor of " + String.join(", ", COMPRESSORS);
                     default -> "it has the option " + option;
                 });
+    }
+
+    /** Empty if the collection takes its member's usual one. */
+    public static Optional<String> compressorOf(BsonDocument options) {
+        return chosenCompressor(options)
+                .or(() -> options.containsKey("timeseries") ? Optional.of(TIME_SERIES_COMPRESSOR) : Optional.empty());
     }
 
     /** An index with a reason must be built by the server. If it is the one on {@code _id}, load its collection. */
@@ -46,5 +66,19 @@ public final class Writable {
         } catch (NotWritable refused) {
             return Optional.of(refused.reason());
         }
+    }
+
+    /** For an index that is worth trying, but which a plan should not count on. */
+    public static Optional<String> whyUnlikely(BsonDocument spec) {
+        return IndexSpec.hasCollation(spec)
+                ? Optional.of("it has a collation, unless its keys turn out to hold no text")
+                : Optional.empty();
+    }
+
+    private static Optional<String> chosenCompressor(BsonDocument options) {
+        return COMPRESSORS.stream()
+                .filter(name -> Fields.of("wiredTiger", Fields.of("configString", "block_compressor=" + name))
+                        .equals(options.get(STORAGE)))
+                .findAny();
     }
 }

@@ -5,7 +5,10 @@ import cutline.filebuild.CollectionRequest;
 import cutline.filebuild.CollectionRequest.OwnedRanges;
 import cutline.filebuild.CollectionRequest.Range;
 import cutline.fold.CatalogEntry;
+import cutline.fold.Definitions;
+import cutline.index.IndexEntries;
 import cutline.index.Writable;
+import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Part;
 import cutline.restore.plan.Planned;
@@ -24,25 +27,27 @@ import org.bson.BsonDocument;
  * themselves can still rule out more.
  */
 public record FileChoice(Planned collection) {
-    private static final BsonDocument ID_INDEX =
-            Fields.of("v", 2, "key", Fields.of("_id", 1), "name", CatalogEntry.ID_INDEX);
+    private static final String COLLATION = "collation";
 
     /** Empty if its documents are written. */
-    public Optional<String> whyLoaded() {
+    public Optional<String> whyLoaded(ClusterAt past) {
         return Writable.whyNotCollection(options())
                 .or(() -> source().indexes().stream()
                         .filter(spec -> CatalogEntry.indexName(spec).equals(CatalogEntry.ID_INDEX))
                         .filter(spec -> !spec.containsKey("clustered"))
                         .flatMap(spec -> Writable.whyNotIndex(spec).stream())
                         .map(why -> "of its index on _id: " + why)
-                        .findAny());
+                        .findAny())
+                .or(() -> options().containsKey(COLLATION) ? whyNotFirstId(past) : Optional.empty());
     }
 
-    /** The indexes that are left to the server, by name, each with the reason. */
+    /** The indexes that are left to the server, or likely to be, by name, each with the reason. */
     public Map<String, String> serverBuilt() {
         Map<String, String> reasons = new LinkedHashMap<>();
         for (BsonDocument spec : Indexes.stagingSpecsOf(source())) {
-            whyNotWritten(spec).ifPresent(why -> reasons.put(CatalogEntry.indexName(spec), why));
+            whyNotWritten(spec)
+                    .or(() -> Writable.whyUnlikely(spec))
+                    .ifPresent(why -> reasons.put(CatalogEntry.indexName(spec), why));
         }
         return reasons;
     }
@@ -50,7 +55,7 @@ public record FileChoice(Planned collection) {
     /** What {@code shard} must build, given that it takes {@code parts}. */
     CollectionRequest request(String shard, List<Part> parts) {
         // Not the backup's own entry: staging gets the server's usual one, whatever that says.
-        Stream<BsonDocument> id = options().containsKey("clusteredIndex") ? Stream.empty() : Stream.of(ID_INDEX);
+        Stream<BsonDocument> id = isClustered() ? Stream.empty() : Stream.of(idIndex());
         Stream<BsonDocument> secondary = Indexes.stagingSpecsOf(source()).stream()
                 .filter(spec -> whyNotWritten(spec).isEmpty());
         return new CollectionRequest(
@@ -63,11 +68,27 @@ public record FileChoice(Planned collection) {
                 options(),
                 Stream.concat(id, secondary).toList(),
                 collection.isSharded() ? ownedBy(shard) : null,
-                null);
+                Writable.compressorOf(options()).orElse(null));
+    }
+
+    boolean isClustered() {
+        return options().containsKey("clusteredIndex") || source().isTimeSeries();
+    }
+
+    BsonDocument idIndex() {
+        BsonDocument spec = Fields.of("v", 2, "key", Fields.of("_id", 1), "name", CatalogEntry.ID_INDEX);
+        return options().containsKey(COLLATION) ? spec.append(COLLATION, Definitions.collation(options())) : spec;
     }
 
     String nameInBuild() {
         return collection.name().toString();
+    }
+
+    /** Under a collation only ids with no text can be written, and a collection's ids are usually all of one type. */
+    private Optional<String> whyNotFirstId(ClusterAt past) {
+        IndexEntries ids = new IndexEntries(List.of(idIndex()), (_, _) -> {});
+        SampledKeys.first(past, source(), source().parts(), 1).forEach(document -> ids.add(document, 0, 1));
+        return ids.givenUp(0);
     }
 
     /** An index that is being made unique may hold duplicates, and would refuse them among the witnesses. */

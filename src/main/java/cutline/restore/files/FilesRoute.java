@@ -66,8 +66,9 @@ public final class FilesRoute extends StagingRoute {
         load(
                 LOAD,
                 () -> all.stream()
-                        .filter(collection ->
-                                new FileChoice(collection).whyLoaded().isPresent())
+                        .filter(collection -> new FileChoice(collection)
+                                .whyLoaded(job.blueprint().past())
+                                .isPresent())
                         .map(collection -> collection.source().uuid())
                         .toList());
         if (!crew.hasStarted(ORDER)) {

@@ -34,9 +34,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -45,6 +47,7 @@ import org.bson.BsonDocument;
 /** One group's part in each of the tasks of {@link FilesRoute}, in their order. Each takes the collections to write. */
 final class GroupFiles {
     private static final Duration SWEEP_EVERY = Duration.ofSeconds(1);
+    private static final int SAMPLES_AT_ONCE = 4;
 
     /** The collections that this group must load after all, by their UUIDs in the backup. */
     public record Unwritten(List<UUID> collections) {}
@@ -108,9 +111,18 @@ final class GroupFiles {
         if (copies.isEmpty()) {
             return new Unwritten(List.of());
         }
+        Map<String, Map<String, String>> distrusted = checkSamples(copies);
         BuiltFiles built = adoption(new MongoStagedGroup(job, group, copies, null, _ -> {}))
                 .awaitBuilt();
-        return new Unwritten(Parallel.map(Hosts.SIDE_BY_SIDE, copies, copy -> fit(copy, built)).stream()
+        return new Unwritten(Parallel.map(
+                        Hosts.SIDE_BY_SIDE,
+                        copies,
+                        copy -> fit(
+                                copy,
+                                new BuiltIndexes(
+                                        built.collection(nameInBuild(copy)),
+                                        distrusted.getOrDefault(nameInBuild(copy), Map.of()))))
+                .stream()
                 .flatMap(Optional::stream)
                 .toList());
     }
@@ -153,9 +165,30 @@ final class GroupFiles {
         return request;
     }
 
+    /** For each collection, the indexes for which this group's server makes other keys than we do. */
+    private Map<String, Map<String, String>> checkSamples(List<StagingCopy> copies) {
+        Map<String, CollectionRequest> ordered = ordered();
+        SampledKeys samples = new SampledKeys(job.blueprint().past(), group, copies.size());
+        Map<String, Map<String, String>> distrusted = new ConcurrentHashMap<>();
+        Parallel.forEach(
+                SAMPLES_AT_ONCE,
+                copies,
+                copy -> distrusted.put(
+                        nameInBuild(copy),
+                        job.hold()
+                                .waiting(() -> samples.distrusted(
+                                        new FileChoice(copy.planned()),
+                                        job.blueprint().partsFor(copy.planned(), job.shard()),
+                                        Objects.requireNonNull(ordered.get(nameInBuild(copy)))))));
+        return distrusted;
+    }
+
     /** Drops the indexes that were not built as staging has them. The result is the collection, if that is not enough. */
-    private Optional<UUID> fit(StagingCopy copy, BuiltFiles built) {
-        BuiltIndexes files = new BuiltIndexes(built.collection(nameInBuild(copy)));
+    private Optional<UUID> fit(StagingCopy copy, BuiltIndexes files) {
+        files.reasons()
+                .forEach((index, why) -> job.hold()
+                        .post("cannot write the index " + index + " of "
+                                + copy.planned().name() + ": " + why));
         List<BsonDocument> listed = listIndexes(copy);
         if (!listed.stream().allMatch(files::covers)) {
             job.hold().renew(); // A stale holder would drop what the server has built since.
@@ -166,6 +199,7 @@ final class GroupFiles {
                 .filter(index -> !files.covers(index))
                 .map(index -> "its index " + CatalogEntry.indexName(index) + " could not be written")
                 .findAny()
+                .or(files::whyNoRecords)
                 .or(() -> Catalog.options(group, copy.name(), copy.uuid()).flatMap(Writable::whyNotCollection));
         whyNot.ifPresent(why -> job.hold().post("loading " + copy.planned().name() + ", as " + why));
         return whyNot.map(_ -> copy.planned().source().uuid());

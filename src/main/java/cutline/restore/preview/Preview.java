@@ -162,7 +162,7 @@ public final class Preview {
         Draft draft = draft();
         for (Planned collection : blueprint.collections()) {
             FileChoice choice = new FileChoice(collection);
-            choice.whyLoaded()
+            choice.whyLoaded(blueprint.past())
                     .ifPresentOrElse(
                             why -> draft.load(collection, why), () -> draft.write(collection, choice.serverBuilt()));
         }

@@ -1,0 +1,88 @@
+package cutline.index;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.Sets;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.bson.BsonDocument;
+
+/**
+ * Compares all the entries that a server has stored for a small collection with those that we make of its records. It
+ * holds them in memory. An index is known by its place in the list of specs.
+ */
+public final class StoredEntries {
+    private static final HexFormat HEX = HexFormat.of();
+    private static final int MOST_SHOWN = 200;
+
+    private final List<BsonDocument> specs;
+    private final RecordKey recordKey;
+    private final IndexEntries entries;
+    private final List<Set<String>> ours;
+    private final List<Set<String>> theirs;
+    private Optional<String> wrongRecordKey = Optional.empty();
+
+    public StoredEntries(BsonDocument collectionOptions, List<BsonDocument> specs) {
+        this.specs = specs;
+        recordKey = new RecordKey(collectionOptions);
+        ours = specs.stream().<Set<String>>map(_ -> new HashSet<>()).toList();
+        theirs = specs.stream().<Set<String>>map(_ -> new HashSet<>()).toList();
+        entries = new IndexEntries(specs, this::addOurs);
+    }
+
+    public void addRecord(long id, byte[] document) {
+        entries.add(document, 0, id);
+    }
+
+    public void addClusteredRecord(byte[] key, byte[] document) {
+        recordKey.of(document, 0);
+        byte[] own = Arrays.copyOf(recordKey.bytes(), recordKey.length());
+        if (!Arrays.equals(key, own)) {
+            wrongRecordKey = Optional.of("the server has the record key %s where Cutline makes %s"
+                    .formatted(shown(HEX.formatHex(key)), shown(HEX.formatHex(own))));
+        }
+        entries.addClustered(document, 0);
+    }
+
+    public void addStored(int index, byte[] key, byte[] value) {
+        theirs.get(index).add(HEX.formatHex(key) + "/" + HEX.formatHex(value));
+    }
+
+    /** The first difference, once everything has been added. */
+    public Optional<String> difference() {
+        return wrongRecordKey.or(() -> IntStream.range(0, specs.size())
+                .mapToObj(index -> differenceIn(index)
+                        .map(what ->
+                                "in the index " + IndexSpec.of(specs.get(index)).name() + ", " + what))
+                .flatMap(Optional::stream)
+                .findFirst());
+    }
+
+    private void addOurs(int index, IndexEntry entry) {
+        ours.get(index)
+                .add(HEX.formatHex(entry.bytes(), 0, entry.keyEnd()) + "/"
+                        + HEX.formatHex(entry.bytes(), entry.keyEnd(), entry.end()));
+    }
+
+    private Optional<String> differenceIn(int index) {
+        Set<String> own = ours.get(index);
+        Set<String> stored = theirs.get(index);
+        return entries.givenUp(index)
+                .or(() -> own.equals(stored)
+                        ? Optional.empty()
+                        : Optional.of("the server has %s where Cutline makes %s"
+                                .formatted(first(Sets.difference(stored, own)), first(Sets.difference(own, stored)))));
+    }
+
+    private static String first(Set<String> entries) {
+        return entries.stream().sorted().findFirst().map(StoredEntries::shown).orElse("nothing");
+    }
+
+    private static String shown(String hex) {
+        return Ascii.truncate(hex, MOST_SHOWN, "...");
+    }
+}
