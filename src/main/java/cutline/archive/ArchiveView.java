@@ -86,8 +86,20 @@ public final class ArchiveView {
 
     /** The withdrawals that cover a time which has not expired, each with its end as it stands now. */
     public List<Withdrawal> withdrawn() {
-        return withdrawals.get().stream()
-                .map(each -> Withdrawals.ended(each, this))
+        return inForce(Stream.concat(withdrawals.get().stream(), withheldBy(AwaitedBase.in(ledger))));
+    }
+
+    /** Whether it keeps a time that has not expired out of the window. */
+    public boolean isWithholding(AwaitedBase awaited) {
+        return !inForce(withheldBy(List.of(awaited))).isEmpty();
+    }
+
+    private static Stream<Withdrawal> withheldBy(List<AwaitedBase> awaited) {
+        return awaited.stream().flatMap(each -> each.withheld().stream());
+    }
+
+    private List<Withdrawal> inForce(Stream<Withdrawal> all) {
+        return all.map(each -> Withdrawals.ended(each, this))
                 .filter(each -> !each.isEmpty() && !each.through().isBefore(ledger.floor()))
                 .toList();
     }
@@ -145,7 +157,7 @@ public final class ArchiveView {
     }
 
     private void refuseIfWithdrawn(ClusterTime time) {
-        Optional<Withdrawal> withdrawal = withdrawn().stream()
+        Optional<Withdrawal> withdrawal = inForce(withdrawals.get().stream()).stream()
                 .filter(heeded)
                 .filter(each -> each.contains(time))
                 .findFirst();
@@ -194,6 +206,13 @@ public final class ArchiveView {
         if (ledger.dirty().stream().anyMatch(span -> span.contains(time))) {
             return "a restore was changing the cluster then";
         }
-        return time.isAfter(spans.getLast().to()) ? "the stored log does not reach it" : "it is in a gap in the log";
+        return inForce(withheldBy(AwaitedBase.in(ledger))).stream()
+                .filter(withheld -> withheld.contains(time))
+                .map(Withdrawal::reason)
+                .findAny()
+                .orElse(
+                        time.isAfter(spans.getLast().to())
+                                ? "the stored log does not reach it"
+                                : "it is in a gap in the log");
     }
 }

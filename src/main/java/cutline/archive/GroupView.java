@@ -115,7 +115,15 @@ public final class GroupView {
                 logRuns(base.from(), time),
                 time,
                 logRuns(lastCopyThrough(base), base.from()),
-                isCompacted(base) ? originOf(base) : null);
+                isCompacted(base) ? originOf(base) : null,
+                this::originOf);
+    }
+
+    private Archive originOf(Fill fill) {
+        if (fill.from() != null) {
+            throw Sources.outOfReach(fill);
+        }
+        return archive;
     }
 
     private Sources.Compacted originOf(Base base) {

@@ -84,18 +84,31 @@ public final class Ledger {
 
     /** Keeps everything that {@code time} and later times need. Take the view to read from afterwards. */
     public void pin(String operation, ClusterTime time) {
+        pin(List.of(operation), time);
+    }
+
+    public void pin(List<String> names, ClusterTime time) {
         update(state -> {
             if (time.isBefore(state.floor())) {
                 throw new Refused(time.describe() + " has expired; nothing is kept from before "
                         + state.floor().describe());
             }
-            return state.withPins(plus(state.pins(), new Pin(operation, time)));
+            return state.withPins(Stream.concat(
+                            state.pins().stream(), names.stream().map(name -> new Pin(name, time)))
+                    .distinct()
+                    .toList());
         });
     }
 
     public void unpin(String operation) {
         update(state ->
                 state.withPins(without(state.pins(), pin -> pin.operation().equals(operation))));
+    }
+
+    /** For a restore by files that ended before it could make a filled collection visible. */
+    public void unpinSources(String operation) {
+        update(state ->
+                state.withPins(without(state.pins(), pin -> pin.operation().startsWith(operation + "/"))));
     }
 
     /** Drops the pins of operations that are over: one that could not reach the store, or a paused one that pinned late. */

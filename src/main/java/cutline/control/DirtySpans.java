@@ -19,7 +19,7 @@ import java.util.function.UnaryOperator;
 public final class DirtySpans {
     public static final String ROW = "restore/dirty-spans";
 
-    private static final int MOST_KEPT = 200;
+    private static final int MOST_KEPT = 1000;
 
     private final Rows<Spans> rows;
 
@@ -46,6 +46,14 @@ public final class DirtySpans {
     public void abandon(String operation, ClusterTime after) {
         update(spans -> {
             spans.put(operation, new DirtySpan(operation, after, after.next()));
+            return spans;
+        });
+    }
+
+    /** Adds an empty span under each name. See {@link cutline.archive.AwaitedBase} for what that says. */
+    public void mark(List<String> names, ClusterTime after) {
+        update(spans -> {
+            names.forEach(name -> spans.putIfAbsent(name, new DirtySpan(name, after, after.next())));
             return spans;
         });
     }

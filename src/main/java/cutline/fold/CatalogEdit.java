@@ -10,6 +10,9 @@ import org.bson.BsonValue;
 
 /** Applies a logged command, the body of a DDL version, to a {@link CatalogEntry}. */
 public final class CatalogEdit {
+    /** Says where a collection's documents came from, and changes nothing in its entry. No server logs it. */
+    public static final String FILL = "filledFromFiles";
+
     private CatalogEdit() {}
 
     public static byte[] apply(byte[] entry, byte[] command) {
@@ -36,6 +39,7 @@ public final class CatalogEdit {
                         entry,
                         without(entry.indexes(), command.getString("index").getValue()));
             case "collMod" -> CatalogCollMod.apply(entry, command);
+            case FILL -> entry;
             default -> throw new Failure("cannot apply " + command.toJson() + " to " + entry.namespace());
         };
     }

@@ -25,6 +25,7 @@ import org.bson.BsonValue;
 final class Changes {
     private static final byte[] NO_BODY = {};
     private static final int DIFF_FORMAT = 2;
+    private static final String TRIPWIRE = "admin." + Namespaces.TRIPWIRE_PREFIX;
 
     /** These change neither documents nor finished indexes. A dropped database's collections are logged one by one. */
     private static final Set<String> WITHOUT_EFFECT = Set.of(
@@ -52,9 +53,28 @@ final class Changes {
             case "i", "u", "d" -> {
                 if (Namespaces.isBackedUp(entry.namespace())) {
                     addWrite(entry);
+                } else if (entry.op().equals("u") && entry.namespace().startsWith(TRIPWIRE)) {
+                    addFills(entry.object());
                 }
             }
             default -> throw new IllegalArgumentException("unknown op '" + entry.op() + "' on " + entry.namespace());
+        }
+    }
+
+    /** The arm of a restore by files lists the collections that it filled, whose documents are in no oplog entry. */
+    private void addFills(RawDocument update) {
+        Field diff = update.find("diff");
+        Field inserted = diff == null ? null : diff.document().find("i");
+        Field fills = inserted == null ? null : inserted.document().find(Namespaces.FILLS_FIELD);
+        if (fills == null) {
+            return;
+        }
+        for (Field each : fills.document()) {
+            BsonDocument fill = each.document().decode();
+            Preconditions.checkArgument(
+                    fill.isBinary("collection") && fill.getFirstKey().equals(CatalogEdit.FILL), "an unknown fill");
+            Key entry = Key.ofCatalogEntry(fill.getBinary("collection").asUuid());
+            emit(entry, Kind.DDL, each.document().copy());
         }
     }
 

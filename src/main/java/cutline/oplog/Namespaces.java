@@ -8,6 +8,12 @@ public final class Namespaces {
     /** Starts the name of a collection that a restore fills before it takes its real name. */
     public static final String STAGING_PREFIX = "cutline.staging.";
 
+    /** Starts the name of the collection in {@code admin} by which a restore by files arms a group. */
+    public static final String TRIPWIRE_PREFIX = "cutline.tripwire.";
+
+    /** The update that arms a tripwire sets this field, which is the only thing in it that the log keeps. */
+    public static final String FILLS_FIELD = "fills";
+
     /** Starts the name of the collection that holds a time series. */
     public static final String BUCKETS_PREFIX = "system.buckets.";
 

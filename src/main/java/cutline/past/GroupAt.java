@@ -1,6 +1,8 @@
 package cutline.past;
 
 import com.google.common.base.Suppliers;
+import cutline.archive.Archive;
+import cutline.archive.Fill;
 import cutline.archive.RunSet;
 import cutline.archive.Sources;
 import cutline.base.ClusterTime;
@@ -26,8 +28,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What one group held at one time, from the store alone. Orphans are included: who owned a document is a question for
@@ -41,14 +45,18 @@ public final class GroupAt {
     private final RunSet earlierLog;
     private final Fold fold;
     private final IdRepair repair;
+    private final Function<Fill, Archive> origins;
     private final Supplier<Catalog> catalog = Suppliers.memoize(this::readCatalog);
     private final Supplier<Set<UUID>> capped = Suppliers.memoize(() -> catalog().stream()
             .filter(CatalogEntry::isCapped)
             .map(CatalogEntry::uuid)
             .collect(Collectors.toSet()));
 
-    /** @param lastDrops a collection can leave a shard and come back under the same UUID, without its old documents */
-    private record Catalog(Map<UUID, CatalogEntry> entries, Map<Key, ClusterTime> lastDrops) {}
+    /**
+     * @param lastDrops a collection can leave a shard and come back under the same UUID, without its old documents; a fill
+     *     replaces them too
+     */
+    private record Catalog(Map<UUID, CatalogEntry> entries, Map<Key, ClusterTime> lastDrops, Fills fills) {}
 
     public GroupAt(ObjectStore store, Sources sources) {
         this(new RunReader(store), sources);
@@ -59,6 +67,7 @@ public final class GroupAt {
         this.runs = sources.runs();
         this.earlierLog = sources.earlierLog();
         this.fold = new Fold(sources.from(), sources.time(), this::describe);
+        this.origins = sources.origins();
         this.repair = new IdRepair(reader, sources);
     }
 
@@ -75,10 +84,14 @@ public final class GroupAt {
         return Optional.ofNullable(catalog.get().entries().get(uuid));
     }
 
+    /** What restores by files put into those collections since the base, and is still read from its source. */
+    public List<Fill.Logged> fills() {
+        return catalog.get().fills().all();
+    }
+
     /** In key order. A range that covers {@link Key#CATALOG} yields the catalog's entries as documents too. */
     public Cursor<Folded> documents(KeyRange range) {
-        Cursor<Folded> folded = fold.documents(existing(() -> reader.scan(runs.in(range), range)))
-                .map(this::checked);
+        Cursor<Folded> folded = fold.documents(versions(range)).map(this::checked);
         EarlierInserts inserts = new EarlierInserts(reader, earlierLog, range);
         Cursor<Folded> placed = folded.map(document ->
                 document.position().lacksOrdinal() && isCapped(document.key()) ? inserts.complete(document) : document);
@@ -97,8 +110,7 @@ public final class GroupAt {
 
     /** Those of {@code sortedKeys} that existed. */
     public Cursor<Folded> lookup(List<Key> sortedKeys) {
-        return fold.documents(existing(() -> reader.lookup(runs.around(sortedKeys), sortedKeys)))
-                .map(this::checked);
+        return fold.documents(versions(sortedKeys)).map(this::checked);
     }
 
     /** The first part of a {@link #lookup}, which needs no catalog and is remembered. */
@@ -108,27 +120,63 @@ public final class GroupAt {
 
     /** The states that the documents went through since the base, in collections that still existed. */
     public Cursor<Fold.State> states(List<Key> sortedKeys) {
-        return fold.states(existing(() -> reader.lookup(runs.around(sortedKeys), sortedKeys)));
+        return fold.states(versions(sortedKeys));
     }
 
     /** About how many bytes of base and log the range holds. The documents come to no more, give or take a few blocks. */
     public long estimateBytes(KeyRange range) {
-        return reader.estimateBytes(runs.in(range), range);
+        return reader.estimateBytes(runs.in(range), range)
+                + shares(range)
+                        .mapToLong(share -> share.source().estimateBytes(share.inSource(range)))
+                        .sum();
+    }
+
+    /** The runs that reading {@code range} may open, with those of its fills' sources, whose keys differ. */
+    public List<RunRef> runsFor(KeyRange range) {
+        return Stream.concat(
+                        runs.in(range).stream(),
+                        shares(range).flatMap(share -> share.source().runsFor(share.inSource(range)).stream()))
+                .toList();
     }
 
     /** It may also be true because of a neighbour in the same run. */
     public boolean hasLargeDocuments(KeyRange range) {
-        return LargeDocuments.areIn(runs.in(range));
+        return LargeDocuments.areIn(runsFor(range));
     }
 
     /** The same for a {@link #lookup}. */
     public boolean hasLargeDocuments(List<Key> sortedKeys) {
-        return LargeDocuments.areIn(runs.around(sortedKeys));
+        return LargeDocuments.areIn(runs.around(sortedKeys))
+                || catalog.get().fills().around(sortedKeys).stream()
+                        .anyMatch(share -> share.source().hasLargeDocuments(share.inSource(sortedKeys)));
     }
 
     /** Keys that cut {@code range} into pieces of about {@code pieceBytes}. The same sources give the same keys. */
     public List<Key> splitPoints(KeyRange range, long pieceBytes) {
-        return reader.splitPoints(runs.in(range), range, pieceBytes);
+        Stream<Key> ofSources = shares(range)
+                .flatMap(share -> Stream.concat(
+                        Stream.of(Key.first(share.logged().fill().collection())),
+                        share.source().splitPoints(share.inSource(range), pieceBytes).stream()
+                                .map(share::inFilled)))
+                .filter(point -> point.compareTo(range.from()) > 0);
+        return Stream.concat(reader.splitPoints(runs.in(range), range, pieceBytes).stream(), ofSources)
+                .sorted()
+                .distinct()
+                .toList();
+    }
+
+    private Stream<Fills.Share> shares(KeyRange range) {
+        return catalog.get().fills().in(range).stream();
+    }
+
+    private Cursor<Version> versions(KeyRange range) {
+        return catalog.get().fills().mergedInto(existing(() -> reader.scan(runs.in(range), range)), range);
+    }
+
+    private Cursor<Version> versions(List<Key> sortedKeys) {
+        return catalog.get()
+                .fills()
+                .mergedInto(existing(() -> reader.lookup(runs.around(sortedKeys), sortedKeys)), sortedKeys);
     }
 
     /** Left to pass, such a document would be taken for an orphan, or be given a new id by the server. */
@@ -166,22 +214,29 @@ public final class GroupAt {
     }
 
     private Catalog readCatalog() {
-        Catalog read = new Catalog(new LinkedHashMap<>(), new HashMap<>());
+        Map<UUID, CatalogEntry> entries = new LinkedHashMap<>();
+        Map<Key, ClusterTime> lastDrops = new HashMap<>();
+        Map<Key, Fill.Logged> fills = new LinkedHashMap<>();
         KeyRange range = KeyRange.of(Key.CATALOG);
         Cursor<Version> versions = reader.scan(runs.in(range), range).map(version -> {
             if (version.kind() == Version.Kind.DELETE && !version.time().isAfter(time())) {
-                read.lastDrops().put(version.key(), version.time());
+                lastDrops.put(version.key(), version.time());
+                fills.remove(version.key());
+            } else if (version.time().isAfter(fold.from()) && !version.time().isAfter(time())) {
+                Fill.Logged.of(version).ifPresent(fill -> {
+                    lastDrops.put(version.key(), version.time());
+                    fills.put(version.key(), fill);
+                });
             }
             return version;
         });
-        try (Cursor<CatalogEntry> entries =
+        try (Cursor<CatalogEntry> folded =
                 fold.documents(versions).map(entry -> CatalogEntry.fromBytes(entry.bytes()))) {
-            entries.forEachRemaining(entry -> read.entries().put(entry.uuid(), entry));
+            folded.forEachRemaining(entry -> entries.put(entry.uuid(), entry));
         }
-        read.lastDrops()
-                .keySet()
-                .retainAll(
-                        read.entries().values().stream().map(CatalogEntry::key).collect(Collectors.toSet()));
-        return read;
+        Set<Key> existing = entries.values().stream().map(CatalogEntry::key).collect(Collectors.toSet());
+        lastDrops.keySet().retainAll(existing);
+        fills.keySet().retainAll(existing);
+        return new Catalog(entries, lastDrops, new Fills(fills.values(), origins, reader));
     }
 }

@@ -35,6 +35,11 @@ public interface Cursor<T> extends Iterator<T>, AutoCloseable {
         };
     }
 
+    /** The cursors of {@code parts}, one after another. Only one is open at a time. */
+    static <P, T> Cursor<T> concat(List<P> parts, Function<P, Cursor<T>> open) {
+        return new Pieces<>(parts, open);
+    }
+
     default Cursor<T> filter(Predicate<T> keep) {
         return of(Iterators.filter(this, keep::test), this::close);
     }

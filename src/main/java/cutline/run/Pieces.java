@@ -6,19 +6,19 @@ import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Reads consecutive key ranges as one stream, with only one of them open at a time. */
-final class Pieces extends AbstractIterator<Version> implements Cursor<Version> {
-    private final Iterator<KeyRange> unopened;
-    private final Function<KeyRange, Cursor<Version>> open;
-    private Cursor<Version> current = Cursor.of(List.of());
+/** Reads consecutive parts as one stream, with only one of them open at a time. */
+final class Pieces<P, T> extends AbstractIterator<T> implements Cursor<T> {
+    private final Iterator<P> unopened;
+    private final Function<P, Cursor<T>> open;
+    private Cursor<T> current = Cursor.of(List.of());
 
-    Pieces(List<KeyRange> ranges, Function<KeyRange, Cursor<Version>> open) {
-        this.unopened = ranges.iterator();
+    Pieces(List<P> parts, Function<P, Cursor<T>> open) {
+        this.unopened = parts.iterator();
         this.open = open;
     }
 
     @Override
-    protected @Nullable Version computeNext() {
+    protected @Nullable T computeNext() {
         while (!current.hasNext()) {
             if (!unopened.hasNext()) {
                 return endOfData();

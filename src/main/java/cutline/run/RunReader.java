@@ -53,7 +53,7 @@ public final class RunReader {
         List<Key> points = fit(lanes) ? List.of() : splitPoints(runs, range, bytes);
         return points.isEmpty()
                 ? mergeInPasses(lanes, selection)
-                : new Pieces(range.cutAt(points), piece -> read(runs, new Selection.Range(piece)));
+                : Cursor.concat(range.cutAt(points), piece -> read(runs, new Selection.Range(piece)));
     }
 
     /** Every version of the given keys, in order and without exact duplicates. */

@@ -129,6 +129,9 @@ public record History(Control control, Optional<Archive> archive, Clock clock) {
             if (cleanAt != null) {
                 own.ledger().endDirty(cleanAt);
             }
+            if (state.frozen() == null) {
+                own.ledger().unpinSources(state.operation());
+            }
             own.ledger().unpin(state.operation());
         });
     }

@@ -1,0 +1,76 @@
+package cutline.archive;
+
+import com.google.common.collect.Streams;
+import cutline.base.ClusterTime;
+import cutline.base.Records;
+import cutline.bson.RawDocument;
+import cutline.fold.CatalogEdit;
+import cutline.oplog.Namespaces;
+import cutline.run.Cursor;
+import cutline.run.Key;
+import cutline.run.KeyRange;
+import cutline.run.RunReader;
+import cutline.run.Version;
+import cutline.store.StoreAddress;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import org.bson.BsonArray;
+import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says that a collection came to hold exactly what some shards owned of another at an earlier time. A restore by files
+ * puts documents into a collection without the oplog, so this is all that the log has of them. It is the body of a DDL
+ * version of that collection's catalog entry, and takes effect at that version's time.
+ *
+ * @param filledFromFiles comes first, so that it is the command's name; a release that does not know it prints it
+ * @param from the store that has the source; null for this one
+ * @param owners the groups whose documents of {@code source} at {@code time} were taken
+ * @param sharding null if the source had one owner, and so no orphans that count
+ */
+public record Fill(
+        String filledFromFiles,
+        String operation,
+        UUID collection,
+        @Nullable StoreAddress from,
+        ClusterTime time,
+        UUID source,
+        List<Group> owners,
+        @Nullable Sharding sharding) {
+    /** The field of a restore's tripwire in which the arm lists its fills. */
+    public static final String ARM_FIELD = Namespaces.FILLS_FIELD;
+
+    public static final String ADVICE = "upgrade Cutline to read this time";
+
+    /** @param config the source's document in {@code config.collections}, whose chunks {@code leader} has */
+    public record Sharding(Group leader, BsonDocument config) {}
+
+    /** A fill, and when it took effect. */
+    public record Logged(Fill fill, ClusterTime at) {
+        public static Optional<Logged> of(Version version) {
+            boolean isFill = version.kind() == Version.Kind.DDL
+                    && RawDocument.of(version.body()).first().name().equals(CatalogEdit.FILL);
+            return isFill
+                    ? Optional.of(new Logged(Records.fromBytes(version.body(), Fill.class), version.time()))
+                    : Optional.empty();
+        }
+
+        /** Those of one restore that a group's log has after {@code after}. */
+        public static List<Logged> in(GroupView group, String operation, ClusterTime after, RunReader reader) {
+            KeyRange catalog = KeyRange.of(Key.CATALOG);
+            try (Cursor<Version> versions =
+                    reader.scan(group.logRuns(after, group.log().settled()).in(catalog), catalog)) {
+                return Streams.stream(versions)
+                        .flatMap(version -> of(version).stream())
+                        .filter(logged -> logged.fill().operation().equals(operation))
+                        .toList();
+            }
+        }
+    }
+
+    /** The value for {@link #ARM_FIELD}. */
+    public static BsonArray toArray(List<Fill> fills) {
+        return new BsonArray(fills.stream().map(Records::toDocument).toList());
+    }
+}

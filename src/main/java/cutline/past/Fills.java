@@ -1,0 +1,177 @@
+package cutline.past;
+
+import com.google.common.base.Suppliers;
+import cutline.archive.Archive;
+import cutline.archive.Fill;
+import cutline.archive.Group;
+import cutline.archive.LedgerState;
+import cutline.fold.Folded;
+import cutline.run.Cursor;
+import cutline.run.Key;
+import cutline.run.KeyRange;
+import cutline.run.Merge;
+import cutline.run.RunReader;
+import cutline.run.Version;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The documents that restores by files put into one group's collections since its base. They are read from their sources,
+ * and given as images at the time of the {@link Fill}, for the group's own later changes to be folded onto.
+ */
+final class Fills {
+    private final Map<UUID, Filled> filled = new LinkedHashMap<>();
+
+    /** One source group's share of a filled collection. */
+    record Share(Fill.Logged logged, GroupAt source, Predicate<Folded> isOwned) {
+        /** The part of {@code range} that lies in the filled collection, in the source's keys. */
+        KeyRange inSource(KeyRange range) {
+            KeyRange own = KeyRange.of(logged.fill().collection());
+            KeyRange whole = KeyRange.of(logged.fill().source());
+            Key to = range.to();
+            return new KeyRange(
+                    own.contains(range.from()) ? inSource(range.from()) : whole.from(),
+                    to != null && own.contains(to) ? inSource(to) : whole.to());
+        }
+
+        List<Key> inSource(List<Key> sortedKeys) {
+            return sortedKeys.stream()
+                    .filter(key -> key.collection().equals(logged.fill().collection()))
+                    .map(this::inSource)
+                    .toList();
+        }
+
+        private Key inSource(Key key) {
+            return Key.of(logged.fill().source(), key.id());
+        }
+
+        Key inFilled(Key key) {
+            return Key.of(logged.fill().collection(), key.id());
+        }
+
+        private Cursor<Version> images(Cursor<Folded> documents) {
+            return documents
+                    .filter(isOwned)
+                    .map(document -> new Version(
+                            inFilled(document.key()), logged.at(), 0, Version.Kind.IMAGE, document.bytes()));
+        }
+    }
+
+    private record Filled(Fill.Logged logged, Supplier<List<Share>> shares) {}
+
+    /** Nothing is read until documents are asked for. */
+    Fills(Collection<Fill.Logged> fills, Function<Fill, Archive> origins, RunReader reader) {
+        Map<String, List<Fill>> byRestore =
+                fills.stream().map(Fill.Logged::fill).collect(Collectors.groupingBy(Fill::operation));
+        Map<String, Supplier<GroupsAt>> sources = new HashMap<>();
+        byRestore.forEach(
+                (operation, its) -> sources.put(operation, Suppliers.memoize(() -> open(its, origins, reader))));
+        for (Fill.Logged logged : fills) {
+            Supplier<GroupsAt> source =
+                    Objects.requireNonNull(sources.get(logged.fill().operation()));
+            filled.put(logged.fill().collection(), new Filled(logged, Suppliers.memoize(() -> shares(logged, source))));
+        }
+    }
+
+    List<Fill.Logged> all() {
+        return filled.values().stream().map(Filled::logged).toList();
+    }
+
+    boolean overlap(KeyRange range) {
+        return filled.keySet().stream().anyMatch(collection -> overlaps(collection, range));
+    }
+
+    List<Share> in(KeyRange range) {
+        return sharesOf(collection -> overlaps(collection, range));
+    }
+
+    List<Share> around(List<Key> keys) {
+        return filled.isEmpty()
+                ? List.of()
+                : sharesOf(keys.stream().map(Key::collection).collect(Collectors.toSet())::contains);
+    }
+
+    /** {@code own} with the images in {@code range} merged in. It has one collection's sources open at a time. */
+    Cursor<Version> mergedInto(Cursor<Version> own, KeyRange range) {
+        if (!overlap(range)) {
+            return own;
+        }
+        List<UUID> collections = filled.keySet().stream()
+                .filter(collection -> overlaps(collection, range))
+                .sorted(Comparator.comparing(Key::first))
+                .toList();
+        return new Merge(List.of(own, Cursor.concat(collections, collection -> images(collection, range))));
+    }
+
+    Cursor<Version> mergedInto(Cursor<Version> own, List<Key> sortedKeys) {
+        List<Cursor<Version>> all = new ArrayList<>(List.of(own));
+        for (Share share : around(sortedKeys)) {
+            all.add(share.images(share.source().lookup(share.inSource(sortedKeys))));
+        }
+        return all.size() == 1 ? own : new Merge(all);
+    }
+
+    private Cursor<Version> images(UUID collection, KeyRange range) {
+        return new Merge(in(KeyRange.of(collection)).stream()
+                .map(share -> share.images(share.source().documents(share.inSource(range))))
+                .toList());
+    }
+
+    private List<Share> sharesOf(Predicate<UUID> wanted) {
+        return filled.entrySet().stream()
+                .filter(each -> wanted.test(each.getKey()))
+                .flatMap(each -> each.getValue().shares().get().stream())
+                .toList();
+    }
+
+    private static boolean overlaps(UUID collection, KeyRange range) {
+        return range.contains(Key.first(collection))
+                || range.from().collection().equals(collection);
+    }
+
+    /** The restore has checked the time. Withdrawing it later does not change what the cluster was given. */
+    private static GroupsAt open(List<Fill> fills, Function<Fill, Archive> origins, RunReader own) {
+        Fill any = fills.getFirst();
+        Archive archive = origins.apply(any);
+        LedgerState ledger = archive.contents();
+        RunReader reader = any.from() == null ? own : new RunReader(archive.store());
+        List<Group> groups = Stream.concat(
+                        fills.stream()
+                                .flatMap(fill -> Stream.ofNullable(fill.sharding()))
+                                .map(Fill.Sharding::leader),
+                        fills.stream().flatMap(fill -> fill.owners().stream()))
+                .distinct()
+                .toList();
+        return new GroupsAt(
+                any.time(),
+                groups,
+                group -> new GroupAt(reader, archive.group(group, ledger).sourcesAt(any.time())));
+    }
+
+    private static List<Share> shares(Fill.Logged logged, Supplier<GroupsAt> source) {
+        Optional<Ownership> ownership = Optional.ofNullable(logged.fill().sharding())
+                .map(Fill.Sharding::config)
+                .map(config -> new Ownership(
+                        new CollectionAt.Sharding(config, source.get().routing().chunks(config), List.of())));
+        return logged.fill().owners().stream()
+                .map(owner -> new Share(
+                        logged,
+                        source.get().state(owner.shard()),
+                        document -> ownership.isEmpty()
+                                || ownership.get().shardOf(document.bytes()).equals(owner.shard())))
+                .toList();
+    }
+}

@@ -1,0 +1,132 @@
+package cutline.restore.files;
+
+import com.google.common.base.Preconditions;
+import cutline.archive.Archive;
+import cutline.archive.AwaitedBase;
+import cutline.archive.Fill;
+import cutline.archive.Group;
+import cutline.archive.GroupView;
+import cutline.archive.LedgerState;
+import cutline.base.ClusterTime;
+import cutline.base.Failure;
+import cutline.control.DirtySpans;
+import cutline.job.Hold;
+import cutline.job.Patience;
+import cutline.past.CollectionAt;
+import cutline.restore.plan.Blueprint;
+import cutline.restore.plan.Planned;
+import cutline.restore.plan.Request;
+import cutline.restore.steps.History;
+import cutline.restore.steps.State;
+import cutline.run.RunReader;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+
+/**
+ * Keeps the target's own history whole across a restore by files, whose documents are in no oplog. The arm lists a {@link
+ * Fill} for each collection, the log keeps those, and each group's compaction later writes the {@link AwaitedBase}. Every
+ * step may be repeated. Groups are given by their ids.
+ */
+public record FillHistory(History history, State state) {
+    private static final Duration LOG_PATIENCE = Duration.ofMinutes(2);
+
+    /** What the arm of the target's {@code shard} says of one collection that it got by files. */
+    public static Fill fill(
+            String operation, Request request, Blueprint blueprint, Planned collection, String shard, UUID staging) {
+        CollectionAt source = collection.source();
+        Preconditions.checkArgument(!source.keepsInsertionOrder(), "a fill has no order for %s", source.namespace());
+        List<Group> groups = blueprint.past().groups();
+        List<String> owners = blueprint.partsFor(collection, shard).stream()
+                .map(CollectionAt.Part::shard)
+                .toList();
+        CollectionAt.Sharding sharding = source.sharding();
+        return new Fill(
+                Fill.ADVICE,
+                operation,
+                staging,
+                request.from(),
+                request.time(),
+                source.uuid(),
+                groups.stream().filter(group -> owners.contains(group.shard())).toList(),
+                sharding == null || source.parts().size() == 1
+                        ? null
+                        : new Fill.Sharding(groups.getFirst(), sharding.config()));
+    }
+
+    /**
+     * Once every group is armed, and before writes are blocked. It fails unless each log has its fills, and keeps their
+     * source from expiring. A restore from another store waits for nothing, as {@link #beforeSwitch} covers it.
+     */
+    public void keep(Set<String> filledGroups, ClusterTime armedBy, Hold hold) {
+        if (state.request().from() != null || filledGroups.isEmpty()) {
+            return;
+        }
+        Archive own = history.archive().orElseThrow();
+        history.control().operations().publishCut(state.operation(), armedBy);
+        LedgerState ledger = hold.waiting(own::contents);
+        List<Group> groups = ledger.groups().stream()
+                .filter(group -> filledGroups.contains(group.id()))
+                .toList();
+        awaitLogs(own, groups, armedBy, hold);
+        hold.waiting(() -> {
+            RunReader reader = new RunReader(own.store());
+            own.store().each(groups, group -> requireLogged(own.group(group, ledger), armedBy, reader));
+            List<String> pins = groups.stream()
+                    .map(group -> awaited(
+                                    AwaitedBase.Kind.SOURCE,
+                                    group.id(),
+                                    state.request().time())
+                            .name())
+                    .toList();
+            own.ledger().pin(pins, state.request().time());
+            return pins;
+        });
+    }
+
+    /**
+     * After a restore from another store, later times are not offered until this one has the documents. The note is made
+     * in the cluster, so it holds even if the store is away, full or another's just now.
+     */
+    public void beforeSwitch(Set<String> filledGroups, ClusterTime blockedAt) {
+        if (state.request().from() != null) {
+            new DirtySpans(history.control())
+                    .mark(
+                            filledGroups.stream()
+                                    .map(group -> awaited(AwaitedBase.Kind.IMPORT, group, blockedAt)
+                                            .name())
+                                    .toList(),
+                            blockedAt);
+        }
+    }
+
+    private AwaitedBase awaited(AwaitedBase.Kind kind, String group, ClusterTime time) {
+        return new AwaitedBase(state.operation(), kind, group, time);
+    }
+
+    private void awaitLogs(Archive own, List<Group> groups, ClusterTime time, Hold hold) {
+        Duration start = history.clock().uptime();
+        Patience patience = new Patience(hold, history.clock());
+        for (Group group : groups) {
+            while (hold.waiting(() -> own.log(group.id()).tail().state().isBehind(time))) {
+                if (history.clock().since(start).compareTo(LOG_PATIENCE) > 0) {
+                    throw new Failure("the log of " + group.name() + " has not reached the present in "
+                            + LOG_PATIENCE.toSeconds() + " s; see 'cutline status', or pass --method load --no-undo");
+                }
+                patience.pause("waiting for the log of " + group.name());
+            }
+        }
+    }
+
+    /** A group whose log has no image to build on needs no fill: its next image is copied from the members. */
+    private Group requireLogged(GroupView group, ClusterTime armedBy, RunReader reader) {
+        if (group.coverage().baseFor(armedBy).isPresent()
+                && Fill.Logged.in(group, state.operation(), state.request().time(), reader)
+                        .isEmpty()) {
+            throw new Failure("the log of " + group.group().name() + " does not say where the restored documents came"
+                    + " from, so later backups would lack them; upgrade its agents, or pass --method load");
+        }
+        return group.group();
+    }
+}
