@@ -34,7 +34,9 @@ public record Sources(
     }
 
     public Sources(RunSet base, ClusterTime from, RunSet log, ClusterTime time, RunSet earlierLog) {
-        this(base, from, log, time, earlierLog, null, fill -> { throw outOfReach(fill); });
+        this(base, from, log, time, earlierLog, null, fill -> {
+            throw outOfReach(fill);
+        });
     }
 
     public RunSet runs() {
