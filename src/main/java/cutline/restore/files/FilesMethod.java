@@ -15,7 +15,8 @@ import cutline.restore.target.Hosts;
 public final class FilesMethod implements RestoreMethod {
     @Override
     public void check(Request request, Blueprint blueprint, Hosts hosts, Restores restores) {
-        RestartConsent.requireOfAgents(
+        FilesReadiness.requireKnownVersion(hosts.leading());
+        FilesReadiness.requireOfAgents(
                 LiveAgents.of(restores.cluster().control()),
                 blueprint.placement().targets());
     }

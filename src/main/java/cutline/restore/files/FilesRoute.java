@@ -3,6 +3,7 @@ package cutline.restore.files;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import cutline.archive.Group;
+import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.restore.files.FilesProgress.Step;
@@ -88,6 +89,7 @@ public final class FilesRoute extends StagingRoute {
         Parallel.forEach(
                 Hosts.SIDE_BY_SIDE, written(), new StagingLayout(job.hosts(), job.operation())::requireAsPlanned);
         guard.keepUpDuring(crew, loadedBy(LOAD, LOAD_LATE), () -> take(crew));
+        history(crew).keep(filledGroups(crew), job.target().now(), job.hold());
     }
 
     @Override
@@ -142,6 +144,12 @@ public final class FilesRoute extends StagingRoute {
                         .sweep());
         guard.requireShardKeys(written);
         guard.requireIntact(crew, loadedBy(LOAD, LOAD_LATE));
+    }
+
+    @Override
+    public void change(Crew crew, ClusterTime blockedAt) {
+        history(crew).beforeSwitch(filledGroups(crew), blockedAt);
+        super.change(crew, blockedAt);
     }
 
     @Override
@@ -250,6 +258,14 @@ public final class FilesRoute extends StagingRoute {
                         .value()
                         .ifPresent(order -> adoptions.put(progress.group(), order)));
         return adoptions;
+    }
+
+    private Set<String> filledGroups(Crew crew) {
+        return adoptions(crew).keySet().stream().map(Group::id).collect(Collectors.toSet());
+    }
+
+    private FillHistory history(Crew crew) {
+        return new FillHistory(job.history(), crew.state());
     }
 
     private List<FilesProgress> onTargets(Crew crew) {

@@ -14,7 +14,6 @@ import cutline.filebuild.DiskNeed;
 import cutline.fold.CatalogEntry;
 import cutline.index.Writable;
 import cutline.job.Site;
-import cutline.mongo.Server;
 import cutline.restore.files.FilesProgress.Step;
 import cutline.restore.files.StagedGroup.DataMember;
 import cutline.restore.load.StagingCopy;
@@ -152,15 +151,12 @@ final class GroupFiles {
     }
 
     private BuildRequest checked(BuildRequest request) {
-        String version = Fields.text(group.run(Server.ADMIN, Server.command("buildInfo")), "version");
-        Writable.whyNotServer(version).ifPresent(why -> {
-            throw RestartConsent.cannot(why);
-        });
-        RestartConsent.requireOfMembers(
+        FilesReadiness.requireKnownVersion(group);
+        FilesReadiness.requireOfMembers(
                 new GroupMembers(site, job.hold()).survey().members(),
                 site.control().agents().list().stream().map(Row::value).toList());
-        RestartConsent.requireDisk(
-                RestartConsent.onShard(LiveAgents.of(site.control()), job.shard()),
+        FilesReadiness.requireDisk(
+                FilesReadiness.onShard(LiveAgents.of(site.control()), job.shard()),
                 job.hold().waiting(() -> DiskNeed.estimate(job.blueprint().past(), request)));
         return request;
     }

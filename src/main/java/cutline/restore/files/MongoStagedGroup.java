@@ -1,6 +1,8 @@
 package cutline.restore.files;
 
+import com.google.common.collect.Lists;
 import com.mongodb.MongoException;
+import cutline.archive.Fill;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Parallel;
@@ -103,6 +105,7 @@ final class MongoStagedGroup implements StagedGroup {
     public Arming arm(AdoptionOrder order) {
         Destination tripwire = order.tripwire();
         BsonDocument fields = Tripwire.arming();
+        fields.append(Fill.ARM_FIELD, Fill.toArray(Lists.transform(copies, this::fill)));
         BsonDocument update = Fields.of("q", Tripwire.withoutBallast(), "u", Fields.of("$set", fields));
         BsonDocument command = Fields.of(
                 "update", tripwire.name().collection(), "updates", List.of(update), "collectionUUID", tripwire.uuid());
@@ -123,6 +126,11 @@ final class MongoStagedGroup implements StagedGroup {
     @Override
     public void stepDown() {
         group.send(Server.ADMIN, Fields.of("replSetStepDown", STAY_DOWN_SECONDS));
+    }
+
+    private Fill fill(StagingCopy copy) {
+        return FillHistory.fill(
+                job.operation(), job.request(), job.blueprint(), copy.planned(), job.shard(), copy.uuid());
     }
 
     /** They make the server record each index's multikey paths, which the files do not hold. */

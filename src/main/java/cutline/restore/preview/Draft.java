@@ -8,7 +8,7 @@ import cutline.fold.Definitions;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Part;
 import cutline.past.CollectionAt.Sharding;
-import cutline.restore.files.RestartConsent;
+import cutline.restore.files.FilesReadiness;
 import cutline.restore.plan.Blueprint;
 import cutline.restore.plan.Name;
 import cutline.restore.plan.Planned;
@@ -83,14 +83,14 @@ final class Draft {
         boolean together = live.collections().keySet().stream().noneMatch(Name::ordinary)
                 && blueprint.scope().whole();
         for (String shard : written.keySet()) {
-            List<AgentInfo> members = RestartConsent.onShard(agents, shard).all();
+            List<AgentInfo> members = FilesReadiness.onShard(agents, shard).all();
             workload.restart(shard, together ? 1 : members.size());
             members.forEach(member -> restarted.add(member.host()));
         }
     }
 
     void requireDisk(LiveAgents agents) {
-        written.forEach((shard, bytes) -> RestartConsent.requireDisk(RestartConsent.onShard(agents, shard), bytes));
+        written.forEach((shard, bytes) -> FilesReadiness.requireDisk(FilesReadiness.onShard(agents, shard), bytes));
     }
 
     void rewind(Kept collection, Map<String, ChangeCount> changes) {

@@ -9,7 +9,7 @@ import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.control.LiveAgents;
 import cutline.restore.files.FileChoice;
-import cutline.restore.files.RestartConsent;
+import cutline.restore.files.FilesReadiness;
 import cutline.restore.plan.Blueprint;
 import cutline.restore.plan.Planned;
 import cutline.restore.plan.Request;
@@ -132,7 +132,7 @@ public final class Preview {
         }
         try {
             check.accept(Method.FILES);
-            RestartConsent.requireHarmless(agents, dataMembers.get());
+            FilesReadiness.requireHarmless(agents, dataMembers.get());
             return files().because("a load would take " + against(load, files));
         } catch (Refused refused) {
             return load.because(String.valueOf(refused.getMessage()));

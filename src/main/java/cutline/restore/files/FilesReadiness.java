@@ -2,17 +2,19 @@ package cutline.restore.files;
 
 import cutline.base.Refused;
 import cutline.base.Units;
+import cutline.bson.Fields;
 import cutline.control.AgentInfo;
+import cutline.control.AgentInfo.FileAccess;
 import cutline.control.LiveAgents;
+import cutline.index.Writable;
+import cutline.mongo.Server;
+import cutline.restore.target.Endpoint;
 import java.util.List;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
-/** Refuses a restore by files that would stop a member without the operator's leave, or fill its disk. */
-public final class RestartConsent {
-    private record FileAccess(@Nullable String whyNot, long freeBytes) {}
-
-    private RestartConsent() {}
+/** Refuses a restore by files that would stop a member without the operator's leave, fill its disk, or not suit its version. */
+public final class FilesReadiness {
+    private FilesReadiness() {}
 
     /** What the agents' heartbeats show. {@code shards} are those that would be restored to. */
     public static void requireOfAgents(LiveAgents agents, List<String> shards) {
@@ -43,6 +45,14 @@ public final class RestartConsent {
             throw cannot("no agent may restart " + Units.some(others)
                     + "; start one beside each member, with --supervised or --start-command");
         }
+    }
+
+    /** Refuses a release of MongoDB whose files are not known. */
+    static void requireKnownVersion(Endpoint server) {
+        String version = Fields.text(server.run(Server.ADMIN, Server.command("buildInfo")), "version");
+        Writable.whyNotServer(version).ifPresent(why -> {
+            throw cannot(why);
+        });
     }
 
     /** Refuses what an operator may choose by name, but a default must not: a member that may be left behind. */
@@ -95,7 +105,7 @@ public final class RestartConsent {
     }
 
     private static Optional<FileAccess> access(AgentInfo agent) {
-        return Optional.of(agent).flatMap(_ -> Optional.empty());
+        return Optional.ofNullable(agent.abilities()).map(AgentInfo.Abilities::files);
     }
 
     private static List<String> hosts(List<AgentInfo> agents) {
