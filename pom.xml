@@ -58,6 +58,11 @@
       <version>1.5.7-28</version>
     </dependency>
     <dependency>
+      <groupId>org.xerial.snappy</groupId>
+      <artifactId>snappy-java</artifactId>
+      <version>1.1.10.12</version>
+    </dependency>
+    <dependency>
       <groupId>com.google.guava</groupId>
       <artifactId>guava</artifactId>
       <version>33.8.0-jre</version>
@@ -205,7 +210,7 @@
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
             </configuration>
           </execution>
-          <!-- bin/cutline loads it from here. Otherwise it is unpacked at each start, into a folder that may be noexec. -->
+          <!-- bin/cutline loads them from here. Otherwise they are unpacked at each start, into a folder that may be noexec. -->
           <execution>
             <id>native-libraries</id>
             <phase>package</phase>
@@ -213,8 +218,8 @@
               <goal>unpack-dependencies</goal>
             </goals>
             <configuration>
-              <includeArtifactIds>zstd-jni</includeArtifactIds>
-              <includes>linux/amd64/*,linux/aarch64/*</includes>
+              <includeArtifactIds>zstd-jni,snappy-java</includeArtifactIds>
+              <includes>linux/amd64/*,linux/aarch64/*,**/Linux/x86_64/*,**/Linux/aarch64/*</includes>
               <outputDirectory>${project.build.directory}/lib</outputDirectory>
               <markersDirectory>${project.build.directory}/lib/linux</markersDirectory>
             </configuration>

@@ -20,6 +20,7 @@ class LayersTest {
             "bson",
             "filter",
             "index",
+            "wiredtiger",
             "store",
             "run",
             "fold",

@@ -1,0 +1,17 @@
+package cutline.wiredtiger;
+
+/**
+ * How a table's leaves are laid out.
+ *
+ * @param sharesPrefixes whether a key leaves out the bytes that it shares with the one before it
+ * @param leafBytes a leaf's size before compression. One entry may make a larger leaf by itself
+ */
+public record TableFormat(Compressor compressor, boolean sharesPrefixes, int leafBytes) {
+    /** Short of four units, so that the server can add an entry without splitting the leaf. */
+    public static final TableFormat INDEX = new TableFormat(Compressor.NONE, true, 16 * 1024 - 256);
+
+    /** Compressed, these leaves come to about the size of the server's own. */
+    public static TableFormat records(Compressor compressor) {
+        return new TableFormat(compressor, false, (compressor == Compressor.NONE ? 32 : 48) * 1024);
+    }
+}
