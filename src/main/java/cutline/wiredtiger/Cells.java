@@ -38,6 +38,8 @@ final class Cells {
     private static final int LONG_VALUE = 0x80;
     private static final int OVERFLOW_VALUE = 0xa0;
 
+    private static final int TYPE_BITS = 0xf0;
+    private static final int HAS_REPEAT_COUNT = 0x04;
     private static final int HAS_TIMES = 0x08;
     /** Each of these bits of the byte after the first announces one packed time or transaction id. */
     private static final int TIME_FIELDS = 0x7e;
@@ -128,7 +130,7 @@ final class Cells {
     }
 
     private void readLong(int first) {
-        int type = first & ~HAS_TIMES;
+        int type = first & TYPE_BITS;
         kind = switch (type) {
             case LONG_KEY, LONG_PREFIXED_KEY -> Kind.KEY;
             case LONG_VALUE -> Kind.VALUE;
@@ -139,7 +141,7 @@ final class Cells {
             default -> throw new Malformed("a cell has the unknown type " + first);
         };
         prefix = type == LONG_PREFIXED_KEY ? in.nextByte() : 0;
-        boolean hasTimes = type != first;
+        boolean hasTimes = (first & HAS_TIMES) != 0;
         if (hasTimes) {
             int fields = in.nextByte();
             if (fields > Byte.MAX_VALUE) {
@@ -150,6 +152,9 @@ final class Cells {
         }
         if (kind == Kind.TRUNCATED_CHILD && (Blocks.flags(in.bytes) & Blocks.HAS_TRUNCATION_TIMES) != 0) {
             skip(TRUNCATION_FIELDS);
+        }
+        if ((first & HAS_REPEAT_COUNT) != 0 && in.next() > 1) {
+            throw new Malformed("a cell repeats, as only a column store's do");
         }
         // A cell that could have been short is known to be longer, and stores only by how much.
         boolean couldBeShort = kind == Kind.KEY || (kind == Kind.VALUE && !hasTimes);

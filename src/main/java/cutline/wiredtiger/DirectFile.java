@@ -33,8 +33,8 @@ final class DirectFile implements AutoCloseable {
         }
         try {
             if (Blocks.UNIT % Files.getFileStore(path).getBlockSize() == 0) {
-                return new DirectFile(FileChannel.open(
-                        path, StandardOpenOption.READ, StandardOpenOption.WRITE, directOption()));
+                return new DirectFile(
+                        FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE, directOption()));
             }
         } catch (IOException | UnsupportedOperationException _) {
             // The filesystem has no direct I/O. Any other fault comes again below.
@@ -45,7 +45,9 @@ final class DirectFile implements AutoCloseable {
     /** Its module exports it, yet naming it in code draws a compiler warning that cannot be suppressed. */
     private static OpenOption directOption() {
         try {
-            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                    .getField("DIRECT")
+                    .get(null);
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("this Java lacks the module jdk.unsupported", e);
         }

@@ -46,10 +46,10 @@ final class PackedInts {
     long next() {
         int first = nextByte();
         if (first >= ONE_BYTE_MARK && first < TWO_BYTE_MARK) {
-            return first - ONE_BYTE_MARK;
+            return (long) first - ONE_BYTE_MARK;
         }
         if (first >= TWO_BYTE_MARK && first < LONG_MARK) {
-            return TWO_BYTES_FROM + ((first - TWO_BYTE_MARK) << 8 | nextByte());
+            return (long) TWO_BYTES_FROM + ((first - TWO_BYTE_MARK) << 8 | nextByte());
         }
         if (first < LONG_MARK || first > LONG_MARK + Long.BYTES) {
             throw new Malformed("a packed integer begins with byte " + first);
