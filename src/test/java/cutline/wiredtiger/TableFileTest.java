@@ -212,7 +212,8 @@ class TableFileTest {
     }
 
     private static TableFormat randomFormat(Random random) {
-        return new TableFormat(List.of(Compressor.values()).get(random.nextInt(3)), random.nextBoolean(), 64 << random.nextInt(11));
+        return new TableFormat(
+                List.of(Compressor.values()).get(random.nextInt(3)), random.nextBoolean(), 64 << random.nextInt(11));
     }
 
     /** Keys share prefixes of every length, and lengths fall on both sides of each limit of the cells. */
