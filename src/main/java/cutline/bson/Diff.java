@@ -2,15 +2,10 @@ package cutline.bson;
 
 import static java.util.Objects.requireNonNull;
 
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Iterator;
-import java.util.Map;
-import java.util.Set;
+import cutline.bson.FieldChanges.Change;
+import java.util.ArrayList;
+import java.util.List;
 import org.bson.BsonType;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the {@code diff} of a {@code $v:2} oplog update, giving the very bytes that the server stored.
@@ -23,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * of a missing field, and makes a value of the wrong type null.
  *
  * <p>Members differ on a document that repeats a name or misnumbers an array. This follows the primary.
+ *
+ * <p>One thread may reuse an instance, which then allocates nothing. Fields are places in the two arrays.
  */
 public final class Diff {
     private static final char DELETE = 'd';
@@ -33,271 +30,366 @@ public final class Diff {
     private static final char ARRAY = 'a';
     private static final char LENGTH = 'l';
 
-    private final Output out;
-    private final boolean renumbering;
-    private boolean sawWrongIndex;
+    private static final byte DOCUMENT_TYPE = (byte) BsonType.DOCUMENT.getValue();
+    private static final byte ARRAY_TYPE = (byte) BsonType.ARRAY.getValue();
+    private static final byte NULL_TYPE = (byte) BsonType.NULL.getValue();
+    private static final byte[] NOTHING = {};
+    /** In place of a field that the document lacks. */
+    private static final int ABSENT = -1;
+
+    private final Splice out = new Splice();
+    private final List<FieldChanges> levels = new ArrayList<>();
+    private byte[] old = NOTHING;
+    private int oldOffset;
+    private byte[] diff = NOTHING;
+    private boolean renumbering;
+    private boolean mayHaveWrongIndex;
     /** Whether every change so far has put a value in the place of one of the same size. */
-    private boolean inPlace = true;
-
-    /** What a diff does to one name. */
-    private static final class Change {
-        private final char kind;
-        private final Field field;
-        private int met;
-
-        Change(char kind, Field field) {
-            this.kind = kind;
-            this.field = field;
-        }
-    }
-
-    private Diff(byte[] document, byte[] diff, boolean renumbering) {
-        this.out = new Output(document.length + diff.length);
-        this.renumbering = renumbering;
-        patchDocument(RawDocument.of(document), RawDocument.of(diff));
-    }
+    private boolean inPlace;
 
     /** This leaves {@code _id} where the diff puts it, which the server does not. */
     public static byte[] apply(byte[] document, byte[] diff) {
-        Diff patched = new Diff(document, diff, false);
-        // Unless it can change the document in place, the server writes anew each array that it passes through.
-        return (patched.sawWrongIndex && !patched.inPlace ? new Diff(document, diff, true) : patched).out.toBytes();
+        Diff patch = new Diff();
+        byte[] patched = new byte[patch.prepare(document, 0, diff, 0)];
+        patch.writeTo(patched);
+        return patched;
     }
 
-    private void patchDocument(RawDocument document, RawDocument diff) {
-        Map<Name, Change> changes = changesByName(diff);
-        Set<Name> repeated = repeatedAmongDeleted(document, diff, changes);
-        int start = out.startDocument();
-        for (Field old : document) {
-            Change change = changes.get(Name.of(old));
-            if (change == null) {
-                copy(old);
-            } else if (change.met++ == 0) {
-                patchField(old, change, repeated);
-            } else if (change.kind != DELETE && change.kind != INSERT) {
-                copy(old);
+    /** Works out the new document, and returns its length. {@link #writeTo} comes next. */
+    public int prepare(byte[] document, int documentOffset, byte[] changes, int changesOffset) {
+        old = document;
+        oldOffset = documentOffset;
+        diff = changes;
+        patch(changesOffset, false);
+        // Unless it can change the document in place, the server writes anew each array that it passes through.
+        if (mayHaveWrongIndex && !inPlace) {
+            patch(changesOffset, true);
+        }
+        diff = NOTHING;
+        return out.size();
+    }
+
+    /** Whether the new document starts with the same field as the old, which must have one. */
+    public boolean keepsFirstField() {
+        int first = oldOffset + Integer.BYTES;
+        return out.startsWith(first, Field.endAt(old, first, Field.valueStartAt(old, first)), Integer.BYTES);
+    }
+
+    /** Writes the new document to the start of {@code target}. That may be the old one's array, which is far cheaper. */
+    public void writeTo(byte[] target) {
+        out.writeTo(old, target);
+        out.clear();
+        old = NOTHING;
+    }
+
+    private void patch(int changes, boolean renumber) {
+        renumbering = renumber;
+        mayHaveWrongIndex = false;
+        inPlace = true;
+        out.clear();
+        patchDocument(oldOffset, changes, 0);
+    }
+
+    private void patchDocument(int document, int changes, int depth) {
+        if (depth == levels.size()) {
+            levels.add(new FieldChanges());
+        }
+        FieldChanges byName = levels.get(depth);
+        boolean removes = readChanges(changes, byName);
+        int last = lastByte(old, document);
+        if (byName.count() > 0 && kindAt(changes + Integer.BYTES) == DELETE) {
+            countOccurrences(document, byName);
+        }
+        int start = out.size();
+        int length = out.addInt32(0);
+        int unchanged = document + Integer.BYTES;
+        int unmet = byName.count();
+        for (int at = unchanged, end; at < last && (unmet > 0 || removes); at = end) {
+            int value = Field.valueStartAt(old, at);
+            end = endOf(old, at, value, last);
+            Change change = byName.find(diff, old, at + 1, value);
+            if (change != null && (!change.met || change.kind == DELETE || change.kind == INSERT)) {
+                out.keep(unchanged, at);
+                unchanged = end;
+                if (!change.met) {
+                    change.met = true;
+                    unmet--;
+                    patchField(at, value, end, change, depth);
+                }
             }
         }
-        appendNewFields(diff, changes);
-        out.endDocument(start);
+        out.keep(unchanged, last);
+        if (unmet > 0 || removes) {
+            appendNewFields(changes, byName);
+        }
+        out.add(0);
+        out.setInt32(length, out.size() - start);
     }
 
-    private static Map<Name, Change> changesByName(RawDocument diff) {
-        Map<Name, Change> changes = new HashMap<>();
-        for (Field section : diff) {
-            char kind = kind(section);
+    /** Returns whether it deletes or inserts, which affects each field of a name and not only the first. */
+    private boolean readChanges(int changes, FieldChanges byName) {
+        byName.clear();
+        boolean removes = false;
+        int last = lastByte(diff, changes);
+        for (int section = changes + Integer.BYTES, end; section < last; section = end) {
+            int value = Field.valueStartAt(diff, section);
+            end = endOf(diff, section, value, last);
+            char kind = kindAt(section);
             switch (kind) {
-                case NESTED -> changes.put(Name.afterKind(section), new Change(kind, section));
+                case NESTED -> byName.put(diff, kind, section, section + 2, value, end);
                 case DELETE, UPDATE, INSERT, BINARY -> {
-                    for (Field field : section.document()) {
-                        changes.put(Name.of(field), new Change(kind, field));
+                    requireContainer(section);
+                    removes |= kind == DELETE || kind == INSERT;
+                    for (int at = value + Integer.BYTES, next; at < end - 1; at = next) {
+                        int fieldValue = Field.valueStartAt(diff, at);
+                        next = endOf(diff, at, fieldValue, end - 1);
+                        byName.put(diff, kind, at, at + 1, fieldValue, next);
                     }
                 }
-                default -> throw unknown(section);
+                default -> throw unknown(kind);
             }
         }
-        return changes;
+        return removes;
     }
 
     /**
      * A pipeline that rebuilds a document keeps the first value of a repeated name, and logs a delete for the others. An
      * {@code $unset} logs the same and drops only the first. The value that queries found is the one to keep.
      */
-    private static Set<Name> repeatedAmongDeleted(RawDocument document, RawDocument diff, Map<Name, Change> changes) {
-        if (changes.isEmpty() || kind(diff.first()) != DELETE) {
-            return Set.of();
-        }
-        Set<Name> seen = new HashSet<>();
-        Set<Name> repeated = new HashSet<>();
-        for (Field field : document) {
-            Name name = Name.of(field);
-            if (changes.containsKey(name) && !seen.add(name)) {
-                repeated.add(name);
+    private void countOccurrences(int document, FieldChanges byName) {
+        int last = lastByte(old, document);
+        for (int at = document + Integer.BYTES; at < last; ) {
+            int value = Field.valueStartAt(old, at);
+            Change change = byName.find(diff, old, at + 1, value);
+            if (change != null) {
+                change.occurrences++;
             }
+            at = endOf(old, at, value, last);
         }
-        return repeated;
     }
 
-    private void patchField(Field old, Change change, Set<Name> repeated) {
+    private void patchField(int at, int value, int end, Change change, int depth) {
         switch (change.kind) {
             case UPDATE -> {
-                copy(change.field);
-                inPlace &= valueBytes(change.field) == valueBytes(old);
+                out.add(diff, change.start, change.end);
+                inPlace &= change.end - change.valueStart == end - value;
             }
             case NESTED -> {
-                out.put(typeAfter(old, change.field));
-                out.put(old.bytes(), old.start() + 1, old.valueStart());
-                patchValue(old, change.field);
+                byte type = typeAfter(at, change.start, change.valueStart);
+                out.add(type);
+                out.keep(at + 1, value);
+                patchValue(type, value, change.valueStart, depth);
             }
-            case BINARY -> patchBinary(old, change.field);
+            case BINARY ->
+                patchBinary(new Field(old, at, value, end), new Field(diff, change.start, change.valueStart, change.end));
             default -> { // Deleted, or moved to the end by an insert.
                 inPlace = false;
-                if (change.kind == DELETE && repeated.contains(Name.of(old))) {
-                    copy(old);
+                if (change.kind == DELETE && change.occurrences > 1) {
+                    out.keep(at, end);
                 }
             }
         }
     }
 
     /** Updates of fields that were missing come first, as their section does. */
-    private void appendNewFields(RawDocument diff, Map<Name, Change> changes) {
-        for (Field section : diff) {
-            char kind = kind(section);
-            if (kind == INSERT || kind == UPDATE) {
-                for (Field field : section.document()) {
-                    if (kind == INSERT || requireNonNull(changes.get(Name.of(field))).met == 0) {
-                        copy(field);
-                        inPlace = false;
-                    }
+    private void appendNewFields(int changes, FieldChanges byName) {
+        int last = lastByte(diff, changes);
+        for (int section = changes + Integer.BYTES, end; section < last; section = end) {
+            int value = Field.valueStartAt(diff, section);
+            end = Field.endAt(diff, section, value);
+            char kind = kindAt(section);
+            for (int at = value + Integer.BYTES, next; (kind == INSERT || kind == UPDATE) && at < end - 1; at = next) {
+                int fieldValue = Field.valueStartAt(diff, at);
+                next = Field.endAt(diff, at, fieldValue);
+                if (kind == INSERT || !requireNonNull(byName.find(diff, diff, at + 1, fieldValue)).met) {
+                    out.add(diff, at, next);
+                    inPlace = false;
                 }
             }
         }
     }
 
-    /** Null where {@code nested} does not fit. */
-    private static int typeAfter(@Nullable Field old, Field nested) {
-        RawDocument diff = nested.document();
-        boolean ofArray = diff.iterator().hasNext() && kind(diff.first()) == ARRAY;
-        BsonType wanted = ofArray ? BsonType.ARRAY : BsonType.DOCUMENT;
-        return (old != null && old.type() == wanted ? wanted : BsonType.NULL).getValue();
+    /** Null where the nested diff does not fit. */
+    private byte typeAfter(int field, int nested, int nestedValue) {
+        requireContainer(nested);
+        int first = nestedValue + Integer.BYTES;
+        byte wanted = diff[first] != 0 && kindAt(first) == ARRAY ? ARRAY_TYPE : DOCUMENT_TYPE;
+        return field != ABSENT && old[field] == wanted ? wanted : NULL_TYPE;
     }
 
-    private void patchValue(@Nullable Field old, Field nested) {
-        if (old == null || typeAfter(old, nested) == BsonType.NULL.getValue()) {
+    private void patchValue(byte typeAfter, int value, int changes, int depth) {
+        if (typeAfter == NULL_TYPE) {
             inPlace = false;
-        } else if (old.type() == BsonType.ARRAY) {
-            patchArray(old.document(), nested.document());
+        } else if (typeAfter == ARRAY_TYPE) {
+            patchArray(value, changes, depth);
         } else {
-            patchDocument(old.document(), nested.document());
+            patchDocument(value, changes, depth + 1);
         }
     }
 
-    private void patchArray(RawDocument array, RawDocument diff) {
-        int start = out.startDocument();
-        Iterator<Field> elements = array.iterator();
+    private void patchArray(int array, int changes, int depth) {
+        int start = out.size();
+        int lengthMark = out.addInt32(0);
+        int last = lastByte(old, array);
+        int lastOfDiff = lastByte(diff, changes);
+        int element = array + Integer.BYTES;
         int index = 0;
         long length = -1;
-        for (Field change : diff) {
-            switch (kind(change)) {
+        for (int change = changes + Integer.BYTES, end; change < lastOfDiff; change = end) {
+            int value = Field.valueStartAt(diff, change);
+            end = endOf(diff, change, value, lastOfDiff);
+            switch (kindAt(change)) {
                 case ARRAY -> {}
-                case LENGTH -> length = change.longValue();
+                case LENGTH -> length = new Field(diff, change, value, end).longValue();
                 case UPDATE, NESTED -> {
-                    for (int target = Name.afterKind(change).asIndex(); index < target; index++) {
-                        keepOrPad(elements, index);
+                    for (int target = indexAt(change + 2, value - 1); index < target; index++) {
+                        element = keepOrPad(element, last, index);
                     }
-                    patchElement(elements.hasNext() ? elements.next() : null, change, index++);
+                    element = patchElement(element, last, index++, change, depth);
                 }
-                default -> throw unknown(change);
+                default -> throw unknown(kindAt(change));
             }
         }
-        for (; length < 0 ? elements.hasNext() : index < length; index++) {
-            keepOrPad(elements, index);
+        if (length < 0 && inPlace && !renumbering) {
+            // The rest is walked only if a later change makes its names matter.
+            mayHaveWrongIndex |= element < last;
+            out.keep(element, last);
+        } else {
+            for (; length < 0 ? element < last : index < length; index++) {
+                element = keepOrPad(element, last, index);
+            }
         }
         inPlace &= length < 0;
-        out.endDocument(start);
+        out.add(0);
+        out.setInt32(lengthMark, out.size() - start);
     }
 
-    private void patchElement(@Nullable Field old, Field change, int index) {
-        if (kind(change) == UPDATE) {
-            startElement(change.bytes()[change.start()], old, index);
-            out.put(change.bytes(), change.valueStart(), change.end());
-            inPlace &= old != null && valueBytes(old) == valueBytes(change);
+    /** Returns where the next element starts. */
+    private int patchElement(int element, int last, int index, int change, int depth) {
+        int field = element < last ? element : ABSENT;
+        int value = field == ABSENT ? last : Field.valueStartAt(old, element);
+        int end = field == ABSENT ? last : endOf(old, element, value, last);
+        int changeValue = Field.valueStartAt(diff, change);
+        if (kindAt(change) == UPDATE) {
+            int changeEnd = Field.endAt(diff, change, changeValue);
+            out.add(diff[change]);
+            nameElement(field, value, index);
+            out.add(diff, changeValue, changeEnd);
+            inPlace &= field != ABSENT && end - value == changeEnd - changeValue;
         } else {
-            startElement(typeAfter(old, change), old, index);
-            patchValue(old, change);
+            byte type = typeAfter(field, change, changeValue);
+            out.add(type);
+            nameElement(field, value, index);
+            patchValue(type, value, changeValue, depth);
+        }
+        return end;
+    }
+
+    /** Returns where the next element starts. */
+    private int keepOrPad(int element, int last, int index) {
+        if (element == last) {
+            out.add(NULL_TYPE);
+            nameElement(ABSENT, last, index);
+            return last;
+        }
+        int value = Field.valueStartAt(old, element);
+        int end = endOf(old, element, value, last);
+        if (isIndex(element + 1, value - 1, index)) {
+            out.keep(element, end);
+        } else {
+            out.keep(element, element + 1);
+            nameElement(element, value, index);
+            out.keep(value, end);
+        }
+        return end;
+    }
+
+    private void nameElement(int element, int value, int index) {
+        if (element == ABSENT || renumbering) {
+            addDigits(index);
+            out.add(0);
+        } else {
+            mayHaveWrongIndex |= !isIndex(element + 1, value - 1, index);
+            out.keep(element + 1, value);
         }
     }
 
-    private void keepOrPad(Iterator<Field> elements, int index) {
-        if (elements.hasNext()) {
-            Field kept = elements.next();
-            startElement(kept.bytes()[kept.start()], kept, index);
-            out.put(kept.bytes(), kept.valueStart(), kept.end());
-        } else {
-            startElement(BsonType.NULL.getValue(), null, index);
+    private void addDigits(int number) {
+        if (number >= 10) {
+            addDigits(number / 10);
         }
-    }
-
-    private void startElement(int type, @Nullable Field old, int index) {
-        out.put(type);
-        if (old == null || renumbering) {
-            byte[] name = Integer.toString(index).getBytes(StandardCharsets.US_ASCII);
-            out.put(name, 0, name.length);
-            out.put(0);
-        } else {
-            sawWrongIndex |= !Name.of(old).isIndex(index);
-            out.put(old.bytes(), old.start() + 1, old.valueStart());
-        }
+        out.add('0' + number % 10);
     }
 
     /** Keeps the old bytes before offset {@code o}, then writes {@code d}. The old tail is dropped. */
-    private void patchBinary(Field old, Field change) {
+    private void patchBinary(Field field, Field change) {
         int kept = (int) change.document().require("o").longValue();
         Field tail = change.document().require("d");
-        if (old.type() != BsonType.BINARY || kept > old.binaryLength()) {
-            copy(old);
+        if (kept < 0 || tail.type() != BsonType.BINARY) {
+            throw new IllegalArgumentException("a diff of a binary value is malformed");
+        }
+        if (field.type() != BsonType.BINARY || kept > field.binaryLength()) {
+            out.keep(field.start(), field.end());
             return;
         }
-        out.put(old.bytes(), old.start(), old.valueStart());
-        out.putLittleEndian(kept + tail.binaryLength(), Integer.BYTES);
-        out.put(old.bytes(), old.valueStart() + Integer.BYTES, old.valueStart() + Field.BINARY_HEADER + kept);
-        out.put(tail.bytes(), tail.valueStart() + Field.BINARY_HEADER, tail.end());
+        out.keep(field.start(), field.valueStart());
+        out.addInt32(kept + tail.binaryLength());
+        out.keep(field.valueStart() + Integer.BYTES, field.valueStart() + Field.BINARY_HEADER + kept);
+        out.add(diff, tail.valueStart() + Field.BINARY_HEADER, tail.end());
     }
 
-    private void copy(Field field) {
-        out.put(field.bytes(), field.start(), field.end());
-    }
-
-    private static char kind(Field section) {
-        return (char) section.bytes()[section.start() + 1];
-    }
-
-    private static int valueBytes(Field field) {
-        return field.end() - field.valueStart();
-    }
-
-    private static IllegalArgumentException unknown(Field section) {
-        return new IllegalArgumentException("a diff has a section of the unknown kind '" + kind(section) + "'");
-    }
-
-    /** A field's name where it lies, as a map key. */
-    private record Name(byte[] bytes, int from, int to) {
-        static Name of(Field field) {
-            return new Name(field.bytes(), field.start() + 1, field.valueStart() - 1);
-        }
-
-        static Name afterKind(Field change) {
-            return new Name(change.bytes(), change.start() + 2, change.valueStart() - 1);
-        }
-
-        boolean isIndex(int index) {
-            int at = to;
-            int rest = index;
-            do {
-                if (at == from || bytes[--at] != '0' + rest % 10) {
-                    return false;
-                }
-                rest /= 10;
-            } while (rest > 0);
-            return at == from;
-        }
-
-        int asIndex() {
-            return Integer.parseInt(new String(bytes, from, to - from, StandardCharsets.US_ASCII));
-        }
-
-        @Override
-        public boolean equals(Object other) {
-            return other instanceof Name name && Arrays.equals(bytes, from, to, name.bytes, name.from, name.to);
-        }
-
-        @Override
-        public int hashCode() {
-            int hash = 0;
-            for (int i = from; i < to; i++) {
-                hash = 31 * hash + bytes[i];
+    private boolean isIndex(int name, int nameEnd, int index) {
+        int at = nameEnd;
+        int rest = index;
+        do {
+            if (at == name || old[--at] != '0' + rest % 10) {
+                return false;
             }
-            return hash;
+            rest /= 10;
+        } while (rest > 0);
+        return at == name;
+    }
+
+    private int indexAt(int digits, int end) {
+        long index = digits < end ? 0 : -1;
+        for (int at = digits; at < end && index >= 0; at++) {
+            int digit = diff[at] - '0';
+            index = digit < 0 || digit > 9 || index * 10 + digit > Integer.MAX_VALUE ? -1 : index * 10 + digit;
         }
+        if (index < 0) {
+            throw new IllegalArgumentException("an array's diff names no index");
+        }
+        return (int) index;
+    }
+
+    private char kindAt(int section) {
+        return (char) diff[section + 1];
+    }
+
+    private void requireContainer(int section) {
+        if (diff[section] != DOCUMENT_TYPE && diff[section] != ARRAY_TYPE) {
+            throw new IllegalArgumentException("a diff's section '" + kindAt(section) + "' is not a document");
+        }
+    }
+
+    private static int lastByte(byte[] bytes, int document) {
+        int length = RawDocument.int32(bytes, document);
+        if (length <= Integer.BYTES) {
+            throw new IllegalArgumentException("a document has an impossible length");
+        }
+        return document + length - 1;
+    }
+
+    /** Other documents share the array, so a wrong length would read them and not fail. */
+    private static int endOf(byte[] bytes, int field, int value, int last) {
+        int end = Field.endAt(bytes, field, value);
+        if (end < value || end > last) {
+            throw new IllegalArgumentException("a field runs past the end of its document");
+        }
+        return end;
+    }
+
+    private static IllegalArgumentException unknown(char kind) {
+        return new IllegalArgumentException("a diff has a section of the unknown kind '" + kind + "'");
     }
 }

@@ -29,8 +29,16 @@ public final class Ids {
 
     /** Inserts and updates put it there. Only {@code applyOps} can store a document that has it elsewhere. */
     public static boolean isFirst(byte[] document) {
-        RawDocument raw = RawDocument.of(document);
-        return raw.iterator().hasNext() && raw.first().isNamed(ID_BYTES);
+        return isFirst(document, 0);
+    }
+
+    public static boolean isFirst(byte[] bytes, int offset) {
+        int name = offset + Integer.BYTES + 1;
+        return bytes[name - 1] != 0
+                && bytes[name] == '_'
+                && bytes[name + 1] == 'i'
+                && bytes[name + 2] == 'd'
+                && bytes[name + 3] == 0;
     }
 
     /** {@code document} with its {@code _id} in front, or else that of {@code otherwise}. Unchanged if neither has one. */

@@ -30,9 +30,13 @@ public final class ShardKey {
     }
 
     public byte[] ofDocument(byte[] document) {
+        return ofDocument(RawDocument.of(document));
+    }
+
+    public byte[] ofDocument(RawDocument document) {
         Output out = new Output(USUAL_KEY_BYTES);
         for (Part part : parts) {
-            Field value = valueAt(RawDocument.of(document), part.path(), 0);
+            Field value = valueAt(document, part.path(), 0);
             if (part.hashed()) {
                 out.put(NUMBER_RANK);
                 NumberKey.write(HashedKey.of(value), out);

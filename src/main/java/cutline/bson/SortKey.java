@@ -62,6 +62,19 @@ public final class SortKey {
                 .map(found -> RawDocument.of(new BsonDocument("_id", found)).copy());
     }
 
+    /** Writes the key of the {@code _id} of the document at {@code offset}. False if it has none. */
+    public static boolean writeId(byte[] bytes, int offset, Output out) {
+        if (Ids.isFirst(bytes, offset)) {
+            write(Field.at(bytes, offset + Integer.BYTES), out);
+            return true;
+        }
+        Field id = new RawDocument(bytes, offset).find(ID);
+        if (id != null) {
+            write(id, out);
+        }
+        return id != null;
+    }
+
     static void write(Field field, Output out) {
         out.put(field.rank() + RANK_OFFSET);
         writeValue(field, out);

@@ -21,10 +21,6 @@ public record Position(long place, long ordinal) implements Comparable<Position>
     private static final Comparator<Position> ORDER =
             Comparator.comparing(Position::place, Long::compareUnsigned).thenComparingLong(Position::ordinal);
 
-    public static Position ofInsert(Version insert) {
-        return new Position(insert.time().value(), insert.ordinal());
-    }
-
     /** An image has room for the place only. */
     public static Position ofImage(long place) {
         return new Position(place, NO_ORDINAL);

@@ -8,7 +8,6 @@ import cutline.bson.SortKey;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
-import cutline.run.Merge;
 import cutline.run.RunRef;
 import cutline.run.Sorter;
 import cutline.run.Version;
@@ -35,7 +34,7 @@ record Missing(Copying copying, Source source) {
         for (List<RunRef> share : Lists.partition(runs, Math.ceilDiv(runs.size(), RUN_READERS))) {
             feeds.add(sorter -> share.forEach(run -> addCopiedKeys(run, sorter)));
         }
-        try (Cursor<Version> keys = new Merge(Parallel.map(feeds.size(), feeds, this::sorted))) {
+        try (Cursor<Version> keys = Cursor.merge(Parallel.map(feeds.size(), feeds, this::sorted))) {
             Key copied = null;
             while (keys.hasNext()) {
                 Version next = keys.next();

@@ -9,6 +9,8 @@ import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
+import cutline.bson.RawDocument;
+import java.util.function.Predicate;
 import cutline.fold.Folded;
 import cutline.past.CollectionAt.Part;
 import cutline.past.CollectionAt.Sharding;
@@ -207,12 +209,17 @@ public final class ClusterAt {
 
     /** Drops from {@code documents}, which are {@code part}'s, those that another shard owned. */
     public Cursor<Folded> owned(CollectionAt collection, Part part, Cursor<Folded> documents) {
+        Predicate<RawDocument> isOwned = isOwnedBy(collection, part);
+        return documents.filter(document -> isOwned.test(RawDocument.of(document.bytes())));
+    }
+
+    Predicate<RawDocument> isOwnedBy(CollectionAt collection, Part part) {
         Sharding sharding = collection.sharding();
         if (sharding == null || collection.parts().size() == 1) {
-            return documents; // The only owner owns every key.
+            return _ -> true; // The only owner owns every key.
         }
         Ownership ownership = ownerships.asMap().computeIfAbsent(sharding, Ownership::new);
-        return documents.filter(document -> ownership.shardOf(document.bytes()).equals(part.shard()));
+        return document -> ownership.shardOf(document).equals(part.shard());
     }
 
     /** About how many bytes reading {@code part} decodes, orphans and superseded versions included. */

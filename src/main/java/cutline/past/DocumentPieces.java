@@ -1,101 +1,163 @@
 package cutline.past;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Comparators;
 import cutline.base.Budget;
-import cutline.fold.Folded;
+import cutline.bson.RawDocument;
+import cutline.fold.FoldedDocuments;
 import cutline.past.CollectionAt.Part;
-import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
+import cutline.run.RunPiece;
+import cutline.run.RunPieces;
+import cutline.run.RunReader;
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.Deque;
+import java.util.function.Supplier;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Some collections' documents on one shard, handed out in pieces to any number of threads. Pieces come in key order, which
- * is by collection UUID first, and each collection has at least one. The same stored runs give the same pieces.
+ * is by collection UUID first, and each collection has at least one. The same stored runs give the same pieces, also to a
+ * reader that starts where one of them ends.
  */
 public final class DocumentPieces implements AutoCloseable {
-    public static final long PIECE_BYTES = 32 << 20;
+    public static final long PIECE_BYTES = RunReader.PIECE_BYTES;
 
-    private final Deque<DocumentPiece> pieces = new ArrayDeque<>();
+    private final ClusterAt cluster;
+    private final String shard;
+    private final Map<UUID, CollectionAt> collections = new HashMap<>();
+    /** One range for each collection that is still to be finished. */
+    private final Deque<KeyRange> unfinished;
+    /** Of the collections whose documents are all in the group's own runs, which is nearly always all of them. */
+    private final @Nullable RunPieces front;
+    /** What is left of a collection that a restore by files filled. Each such piece reads its sources for itself. */
+    private final Deque<KeyRange> filledPieces = new ArrayDeque<>();
 
-    /** Whether the reader can do without key order, which is dear for an image of random ids. */
-    public enum Order {
-        BY_KEY,
-        ANY
-    }
+    private final long pieceBytes;
+    private int taken;
 
     /**
      * @param from skips the keys before it; {@code KeyRange.ALL.from()} skips none
      * @param budget for the requests that are held and read ahead, and for the buffers of that many threads
      */
-    public record Options(Key from, Order order, long pieceBytes, Budget budget) {
-        public static Options of(Order order, Budget budget) {
-            return new Options(KeyRange.ALL.from(), order, PIECE_BYTES, budget);
+    public record Options(Key from, long pieceBytes, Budget budget) {
+        public static Options of(Budget budget) {
+            return new Options(KeyRange.ALL.from(), PIECE_BYTES, budget);
         }
 
         public Options startingAt(Key key) {
-            return new Options(key, order, pieceBytes, budget);
+            return new Options(key, pieceBytes, budget);
         }
     }
 
-    /** Those of {@code collections} that have no part on {@code shard} are left out. */
-    public DocumentPieces(ClusterAt cluster, String shard, List<CollectionAt> collections, Options options) {
-        List<CollectionAt> sorted = collections.stream()
-                .sorted(Comparator.comparing(collection -> Key.first(collection.uuid())))
+    /** Those of {@code wanted} that have no part on {@code shard} are left out. */
+    public DocumentPieces(ClusterAt cluster, String shard, List<CollectionAt> wanted, Options options) {
+        this.cluster = cluster;
+        this.shard = shard;
+        wanted.stream()
+                .filter(collection -> collection.parts().contains(new Part(shard, collection.uuid())))
+                .forEach(collection -> collections.put(collection.uuid(), collection));
+        List<KeyRange> ranges = collections.keySet().stream()
+                .map(KeyRange::of)
+                .filter(range -> range.to() == null || range.to().compareTo(options.from()) > 0)
+                .map(range -> new KeyRange(Comparators.max(range.from(), options.from()), range.to()))
+                .sorted(Comparator.comparing(KeyRange::from))
                 .toList();
-        for (CollectionAt collection : sorted) {
-            Part part = new Part(shard, collection.uuid());
-            KeyRange whole = KeyRange.of(part.uuid());
-            if (collection.parts().contains(part)
-                    && (whole.to() == null || whole.to().compareTo(options.from()) > 0)) {
-                KeyRange left = whole.contains(options.from()) ? new KeyRange(options.from(), whole.to()) : whole;
-                for (KeyRange range : left.cutAt(cluster.group(shard).splitPoints(left, options.pieceBytes()))) {
-                    pieces.add(new Scan(pieces.size(), cluster, collection, part, range));
-                }
-            }
-        }
+        this.unfinished = new ArrayDeque<>(ranges);
+        this.pieceBytes = options.pieceBytes();
+        List<KeyRange> own = ranges.stream().filter(range -> !cluster.group(shard).isFilled(range)).toList();
+        this.front = own.isEmpty() ? null : cluster.group(shard).pieces(own, pieceBytes, options.budget());
     }
 
     /** Null when there are no more. */
     public synchronized @Nullable DocumentPiece take() {
-        return pieces.poll();
+        if (unfinished.isEmpty()) {
+            return null;
+        }
+        GroupAt group = cluster.group(shard);
+        DocumentPiece piece = group.isFilled(unfinished.element()) ? takeFilled(group) : takeOwn(group);
+        if (piece.isLast()) {
+            unfinished.remove();
+        }
+        return piece;
     }
 
     @Override
-    public synchronized void close() {
-        pieces.clear();
+    public void close() {
+        if (front != null) {
+            front.close();
+        }
     }
 
-    private record Scan(int number, ClusterAt cluster, CollectionAt whole, Part part, KeyRange range)
-            implements DocumentPiece {
-        @Override
-        public UUID collection() {
-            return part.uuid();
+    private DocumentPiece takeOwn(GroupAt group) {
+        RunPiece piece = requireNonNull(requireNonNull(front).take());
+        return new Taken(piece.range(), piece.rawBytes(), () -> group.read(piece));
+    }
+
+    private DocumentPiece takeFilled(GroupAt group) {
+        if (filledPieces.isEmpty()) {
+            filledPieces.addAll(unfinished.element().cutAt(group.splitPoints(unfinished.element(), pieceBytes)));
+        }
+        KeyRange range = filledPieces.remove();
+        return new Taken(range, group.estimateBytes(range), () -> group.read(range));
+    }
+
+    private final class Taken implements DocumentPiece {
+        private final int number = taken++;
+        private final KeyRange range;
+        private final long bytes;
+        private final Supplier<FoldedDocuments> reading;
+
+        Taken(KeyRange range, long bytes, Supplier<FoldedDocuments> reading) {
+            this.range = range;
+            this.bytes = bytes;
+            this.reading = reading;
         }
 
         @Override
-        public boolean isOrdered() {
-            return true;
+        public int number() {
+            return number;
+        }
+
+        @Override
+        public UUID collection() {
+            return range().from().collection();
+        }
+
+        @Override
+        public KeyRange range() {
+            return range;
         }
 
         @Override
         public boolean isLast() {
-            return range.to() == null || !range.to().sameCollection(range.from());
+            Key end = range().to();
+            return end == null || !end.sameCollection(range().from());
         }
 
         @Override
         public long estimatedBytes() {
-            return cluster.group(part.shard()).estimateBytes(range);
+            return bytes;
         }
 
         @Override
         public void fold(DocumentSink sink) {
-            try (Cursor<Folded> documents = cluster.documents(whole, part, range)) {
-                documents.forEachRemaining(document -> sink.accept(document.bytes(), 0, document.bytes().length));
+            Predicate<RawDocument> isOwned =
+                    cluster.isOwnedBy(requireNonNull(collections.get(collection())), new Part(shard, collection()));
+            try (FoldedDocuments documents = reading.get()) {
+                while (documents.nextChecked()) {
+                    if (isOwned.test(new RawDocument(documents.bytes(), documents.offset()))) {
+                        sink.accept(documents.bytes(), documents.offset(), documents.length());
+                    }
+                }
             }
         }
     }

@@ -9,7 +9,6 @@ import cutline.fold.Folded;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
-import cutline.run.Merge;
 import cutline.run.RunReader;
 import cutline.run.Version;
 import java.util.ArrayList;
@@ -113,7 +112,7 @@ final class Fills {
                 .filter(collection -> overlaps(collection, range))
                 .sorted(Comparator.comparing(Key::first))
                 .toList();
-        return new Merge(List.of(own, Cursor.concat(collections, collection -> images(collection, range))));
+        return Cursor.merge(List.of(own, Cursor.concat(collections, collection -> images(collection, range))));
     }
 
     Cursor<Version> mergedInto(Cursor<Version> own, List<Key> sortedKeys) {
@@ -121,11 +120,11 @@ final class Fills {
         for (Share share : around(sortedKeys)) {
             all.add(share.images(share.source().lookup(share.inSource(sortedKeys))));
         }
-        return all.size() == 1 ? own : new Merge(all);
+        return all.size() == 1 ? own : Cursor.merge(all);
     }
 
     private Cursor<Version> images(UUID collection, KeyRange range) {
-        return new Merge(in(KeyRange.of(collection)).stream()
+        return Cursor.merge(in(KeyRange.of(collection)).stream()
                 .map(share -> share.images(share.source().documents(share.inSource(range))))
                 .toList());
     }

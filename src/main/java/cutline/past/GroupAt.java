@@ -11,6 +11,11 @@ import cutline.bson.RawDocument;
 import cutline.bson.SortKey;
 import cutline.fold.CatalogEntry;
 import cutline.fold.Fold;
+import cutline.fold.Corrections;
+import cutline.fold.FoldedDocuments;
+import cutline.base.Budget;
+import cutline.run.RunPieces;
+import cutline.run.RunPiece;
 import cutline.fold.Folded;
 import cutline.run.Cursor;
 import cutline.run.Key;
@@ -30,6 +35,8 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import cutline.run.MergedVersions;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -38,8 +45,6 @@ import java.util.stream.Stream;
  * the whole cluster. Any number of threads may share it.
  */
 public final class GroupAt {
-    private static final byte[] ID = "_id".getBytes(StandardCharsets.UTF_8);
-
     private final RunReader reader;
     private final RunSet runs;
     private final RunSet earlierLog;
@@ -91,7 +96,7 @@ public final class GroupAt {
 
     /** In key order. A range that covers {@link Key#CATALOG} yields the catalog's entries as documents too. */
     public Cursor<Folded> documents(KeyRange range) {
-        Cursor<Folded> folded = fold.documents(versions(range)).map(this::checked);
+        Cursor<Folded> folded = copies(read(range));
         EarlierInserts inserts = new EarlierInserts(reader, earlierLog, range);
         Cursor<Folded> placed = folded.map(document ->
                 document.position().lacksOrdinal() && isCapped(document.key()) ? inserts.complete(document) : document);
@@ -110,7 +115,7 @@ public final class GroupAt {
 
     /** Those of {@code sortedKeys} that existed. */
     public Cursor<Folded> lookup(List<Key> sortedKeys) {
-        return fold.documents(versions(sortedKeys)).map(this::checked);
+        return copies(read(sortedKeys));
     }
 
     /** The first part of a {@link #lookup}, which needs no catalog and is remembered. */
@@ -120,7 +125,7 @@ public final class GroupAt {
 
     /** The states that the documents went through since the base, in collections that still existed. */
     public Cursor<Fold.State> states(List<Key> sortedKeys) {
-        return fold.states(versions(sortedKeys));
+        return read(sortedKeys).states();
     }
 
     /** About how many bytes of base and log the range holds. The documents come to no more, give or take a few blocks. */
@@ -169,25 +174,48 @@ public final class GroupAt {
         return catalog.get().fills().in(range).stream();
     }
 
-    private Cursor<Version> versions(KeyRange range) {
-        return catalog.get().fills().mergedInto(existing(() -> reader.scan(runs.in(range), range)), range);
+    /** Whether a restore by files put documents there that are still read from its source. */
+    boolean isFilled(KeyRange range) {
+        return catalog.get().fills().overlap(range);
     }
 
-    private Cursor<Version> versions(List<Key> sortedKeys) {
-        return catalog.get()
-                .fills()
-                .mergedInto(existing(() -> reader.lookup(runs.around(sortedKeys), sortedKeys)), sortedKeys);
+    /** Cuts ranges that are not {@linkplain #isFilled filled} into pieces for {@link #read(RunPiece)}. */
+    RunPieces pieces(List<KeyRange> sortedRanges, long pieceBytes, Budget budget) {
+        KeyRange span = new KeyRange(
+                sortedRanges.getFirst().from(), sortedRanges.getLast().to());
+        return reader.pieces(runs.in(span), sortedRanges, pieceBytes, budget);
     }
 
-    /** Left to pass, such a document would be taken for an orphan, or be given a new id by the server. */
-    private Folded checked(Folded document) {
-        Key key = document.key();
-        Field id = RawDocument.of(document.bytes()).find(ID);
-        if ((id != null && key.hasId(SortKey.of(id))) || key.collection().equals(Key.CATALOG)) {
-            return document;
-        }
-        String problem = id == null ? "the store has lost its _id" : "its _id is not the one that it is stored under";
-        throw fold.unfoldable(key, problem);
+    FoldedDocuments read(RunPiece piece) {
+        return fold.read(piece.versions().get(), corrections());
+    }
+
+    FoldedDocuments read(KeyRange range) {
+        Fills fills = catalog.get().fills();
+        MergedVersions own = reader.read(runs.in(range), range);
+        return fills.overlap(range) ? readWith(own, versions -> fills.mergedInto(versions, range)) : fold.read(own, corrections());
+    }
+
+    private FoldedDocuments read(List<Key> sortedKeys) {
+        Fills fills = catalog.get().fills();
+        boolean filled = !fills.around(sortedKeys).isEmpty();
+        MergedVersions own = reader.read(runs.around(sortedKeys), sortedKeys);
+        return filled ? readWith(own, versions -> fills.mergedInto(versions, sortedKeys)) : fold.read(own, corrections());
+    }
+
+    /** The corrections are for the group's own versions alone, so here they are made before the others join them. */
+    private FoldedDocuments readWith(MergedVersions own, UnaryOperator<Cursor<Version>> addFills) {
+        Corrections known = corrections();
+        Cursor<Version> corrected = own.toCursor()
+                .filter(version -> known.startOf(version.key().collection())
+                        .filter(start -> !version.time().isBefore(start))
+                        .isPresent())
+                .map(repair::apply);
+        return fold.read(MergedVersions.of(List.of(addFills.apply(corrected))), Corrections.NONE);
+    }
+
+    private static Cursor<Folded> copies(FoldedDocuments documents) {
+        return Cursor.until(() -> documents.nextChecked() ? documents.copy() : null, documents::close);
     }
 
     private String describe(UUID collection) {
@@ -196,21 +224,23 @@ public final class GroupAt {
                 : collection(collection).map(CatalogEntry::namespace).orElse("collection " + collection);
     }
 
-    /** Leaves out the versions of collections that were dropped, which may well have no base. */
-    private Cursor<Version> existing(Supplier<Cursor<Version>> versions) {
+    private Corrections corrections() {
         Catalog known = catalog.get();
-        return versions.get()
-                .filter(version -> {
-                    UUID collection = version.key().collection();
-                    if (!known.entries().containsKey(collection)) {
-                        return collection.equals(Key.CATALOG);
-                    }
-                    ClusterTime dropped = known.lastDrops().isEmpty()
-                            ? null
-                            : known.lastDrops().get(Key.ofCatalogEntry(collection));
-                    return dropped == null || version.time().isAfter(dropped);
-                })
-                .map(repair::apply);
+        return new Corrections() {
+            @Override
+            public Optional<ClusterTime> startOf(UUID collection) {
+                if (!known.entries().containsKey(collection) && !collection.equals(Key.CATALOG)) {
+                    return Optional.empty();
+                }
+                ClusterTime dropped = known.lastDrops().get(Key.ofCatalogEntry(collection));
+                return Optional.of(dropped == null ? ClusterTime.MIN : dropped.next());
+            }
+
+            @Override
+            public byte[] mended(Version image) {
+                return repair.apply(image).body();
+            }
+        };
     }
 
     private Catalog readCatalog() {

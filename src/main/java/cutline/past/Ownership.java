@@ -1,5 +1,6 @@
 package cutline.past;
 
+import cutline.bson.RawDocument;
 import cutline.bson.ShardKey;
 import cutline.past.CollectionAt.Chunk;
 import cutline.past.CollectionAt.Sharding;
@@ -26,6 +27,10 @@ public final class Ownership {
 
     /** Only lower bounds are compared, since the last chunk also takes a key that is all MaxKey. */
     public String shardOf(byte[] document) {
+        return shardOf(RawDocument.of(document));
+    }
+
+    public String shardOf(RawDocument document) {
         Map.Entry<byte[], String> chunk = shardFrom.floorEntry(key.ofDocument(document));
         return Objects.requireNonNull(chunk).getValue();
     }

@@ -25,8 +25,13 @@ record Block(long offset, int storedBytes, int rawBytes, int checksum) {
     /** Decodes this block from {@code bytes}, which start at {@code bytesOffset} in the run. */
     Iterator<Version> read(String object, byte[] bytes, long bytesOffset) {
         check(object, bytes, bytesOffset);
-        int start = (int) (offset - bytesOffset);
-        return new BlockReader(object, Compression.decompress(object, bytes, start, storedBytes, rawBytes));
+        return decompress(object, bytes, bytesOffset, new byte[rawBytes]).versions();
+    }
+
+    /** The same into {@code buffer}, of bytes that have passed the {@link #check}. */
+    BlockReader decompress(String object, byte[] bytes, long bytesOffset, byte[] buffer) {
+        Compression.decompress(object, bytes, (int) (offset - bytesOffset), storedBytes, buffer, rawBytes);
+        return new BlockReader(object, buffer, rawBytes);
     }
 
     void check(String object, byte[] bytes, long bytesOffset) {

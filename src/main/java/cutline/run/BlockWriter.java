@@ -49,7 +49,7 @@ final class BlockWriter {
         }
         byte[] block = raw.array();
         int length = raw.size();
-        if (length > RunReader.MAX_REQUEST_BYTES) {
+        if (length > LargeDocuments.BYTES / 2) {
             // First, so that a large block can be collected before its frame is copied.
             raw = new Output(USUAL_BYTES);
         }

@@ -42,14 +42,12 @@ final class Compression {
         }
     }
 
-    static byte[] decompress(String object, byte[] stored, int offset, int length, int rawLength) {
+    static void decompress(String object, byte[] stored, int offset, int length, byte[] raw, int rawLength) {
         ZstdDecompressCtx context = Objects.requireNonNullElseGet(DECOMPRESSORS.poll(), ZstdDecompressCtx::new);
         try {
-            byte[] raw = new byte[rawLength];
             if (context.decompressByteArray(raw, 0, rawLength, stored, offset, length) != rawLength) {
                 throw new Damaged(object, "a block is shorter than its index says");
             }
-            return raw;
         } catch (ZstdException e) {
             throw new Damaged(object, "a block cannot be decompressed", e);
         } finally {

@@ -6,8 +6,11 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import com.google.common.collect.AbstractIterator;
 
-/** An iterator that holds buffers, requests or temporary files until it is closed. For one thread at a time. */
+/** An iterator that holds buffers, requests or temporary files until it is closed, which may be done twice. For one thread at a time. */
 public interface Cursor<T> extends Iterator<T>, AutoCloseable {
     @Override
     void close();
@@ -37,7 +40,24 @@ public interface Cursor<T> extends Iterator<T>, AutoCloseable {
 
     /** The cursors of {@code parts}, one after another. Only one is open at a time. */
     static <P, T> Cursor<T> concat(List<P> parts, Function<P, Cursor<T>> open) {
-        return new Pieces<>(parts, open);
+        return new Concatenation<>(parts, open);
+    }
+
+    /** What {@code next} gives, until it gives null. */
+    static <T> Cursor<T> until(Supplier<@Nullable T> next, Runnable onClose) {
+        Iterator<T> items = new AbstractIterator<>() {
+            @Override
+            protected @Nullable T computeNext() {
+                T item = next.get();
+                return item == null ? endOfData() : item;
+            }
+        };
+        return of(items, onClose);
+    }
+
+    /** Sorted cursors as one, without exact duplicates. Closing it closes them all. */
+    static Cursor<Version> merge(List<? extends Cursor<Version>> sorted) {
+        return MergedVersions.of(sorted).toCursor();
     }
 
     default Cursor<T> filter(Predicate<T> keep) {

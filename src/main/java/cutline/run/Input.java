@@ -23,11 +23,13 @@ final class Input {
         return end - position;
     }
 
-    /** Lets go of the bytes once all are read, as a block may be as large as the largest document. */
-    void releaseIfRead() {
-        if (position == end) {
-            bytes = NOTHING;
-        }
+    byte[] array() {
+        return bytes;
+    }
+
+    /** Call it only once all the bytes are read. */
+    void release() {
+        bytes = NOTHING;
     }
 
     long varint() {
@@ -48,36 +50,27 @@ final class Input {
         return (int) value;
     }
 
-    byte[] string() {
-        return stringAfter(NOTHING, 0);
+    /** Passes over {@code length} bytes, and returns where they start. */
+    int skip(int length) {
+        require(length <= remaining(), "a value runs past the end");
+        position += length;
+        return position - length;
     }
 
-    /** A key that starts with the first {@code shared} bytes of {@code previous}. */
-    Key key(byte[] previous, int shared) {
-        byte[] key = stringAfter(previous, shared);
-        require(key.length >= Key.UUID_BYTES, "a key is too short");
-        return new Key(key);
+    byte[] string() {
+        int start = skip(atMost(Integer.MAX_VALUE));
+        return Arrays.copyOfRange(bytes, start, position);
     }
 
     Key key() {
-        return key(NOTHING, 0);
+        byte[] key = string();
+        require(key.length >= Key.UUID_BYTES, "a key is too short");
+        return new Key(key);
     }
 
     void require(boolean holds, String problem) {
         if (!holds) {
             throw new Damaged(object, problem);
         }
-    }
-
-    private byte[] stringAfter(byte[] prefix, int shared) {
-        int length = atMost(Integer.MAX_VALUE);
-        require(length <= remaining(), "a value runs past the end");
-        position += length;
-        if (shared == 0) {
-            return Arrays.copyOfRange(bytes, position - length, position);
-        }
-        byte[] string = Arrays.copyOf(prefix, shared + length);
-        System.arraycopy(bytes, position - length, string, shared, length);
-        return string;
     }
 }

@@ -2,6 +2,7 @@ package cutline.run;
 
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.ImmutableLongArray;
+import java.util.OptionalLong;
 
 /** A Bloom filter over a run's keys and collections. About one in a hundred absent keys passes it. */
 record KeyFilter(byte[] bits) {
@@ -19,8 +20,26 @@ record KeyFilter(byte[] bits) {
         return filter;
     }
 
+    /** Empty for a range that is in several collections. */
+    static OptionalLong hashOfCollection(KeyRange range) {
+        return range.onlyCollection().stream()
+                .mapToLong(collection -> hash(Key.first(collection)))
+                .findAny();
+    }
+
+    boolean mayHaveCollectionOf(KeyRange range) {
+        return mayContain(hashOfCollection(range));
+    }
+
     boolean mayContain(Key key) {
-        long hash = hash(key);
+        return mayContain(hash(key));
+    }
+
+    boolean mayContain(OptionalLong hash) {
+        return hash.isEmpty() || mayContain(hash.getAsLong());
+    }
+
+    private boolean mayContain(long hash) {
         for (int probe = 0; probe < PROBES; probe++) {
             int bit = bit(hash, probe);
             if ((bits[bit >>> 3] & 1 << (bit & 7)) == 0) {

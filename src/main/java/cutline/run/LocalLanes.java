@@ -59,7 +59,7 @@ final class LocalLanes {
             lane.runs().forEach(run -> runs.add(new Wanted(run, copies)));
         }
         Lists.partition(runs, RUNS_AT_ONCE).forEach(this::copy);
-        return Cursor.of(new Merge(copiesOfLanes.stream().map(this::read).toList()), file::close);
+        return Cursor.of(Cursor.merge(copiesOfLanes.stream().map(this::read).toList()), file::close);
     }
 
     private void copy(List<Wanted> runs) {

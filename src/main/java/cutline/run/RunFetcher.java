@@ -2,6 +2,7 @@ package cutline.run;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import cutline.base.Budget;
 import cutline.base.Damaged;
 import cutline.store.ObjectStore;
 import java.time.Duration;
@@ -15,8 +16,13 @@ final class RunFetcher {
     /** A run this small is fetched whole, with its index, and a read this small is kept for its neighbours. */
     static final int SMALL_READ_BYTES = 64 << 10;
 
-    private static final long INDEX_CACHE_BYTES = 24 << 20;
-    private static final long READ_CACHE_BYTES = 8 << 20;
+    /** Larger requests gain nothing, even from a store that is 100 ms away. */
+    static final int MOST_REQUEST_BYTES = 2 << 20;
+    /** With a store 20 ms away, this is about the 5,500 requests a second that S3 allows. */
+    static final int REQUESTS_AT_ONCE = 128;
+
+    private static final long INDEX_CACHE_BYTES = Budget.ofProcess().memoryBytes() / 12;
+    private static final long READ_CACHE_BYTES = Budget.ofProcess().memoryBytes() / 36;
     /** So that a reader which comes back now and then, as the self-check does, leaves an idle agent small. */
     private static final Duration FORGET_AFTER = Duration.ofSeconds(30);
 
@@ -39,10 +45,15 @@ final class RunFetcher {
 
     private final ObjectStore store;
     private final Object identity = new Object();
-    private final Semaphore requests = new Semaphore(ObjectStore.SIDE_BY_SIDE_CALLS);
+    private final Semaphore requests = new Semaphore(REQUESTS_AT_ONCE, true);
 
     RunFetcher(ObjectStore store) {
         this.store = store;
+    }
+
+    /** What {@link #index} fetches. */
+    static long bytesToOpen(RunRef run) {
+        return isSmall(run) ? run.storedBytes() : run.storedBytes() - run.indexOffset();
     }
 
     RunIndex index(RunRef run) {

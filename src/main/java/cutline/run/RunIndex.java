@@ -4,6 +4,7 @@ import cutline.base.ClusterTime;
 import cutline.base.Damaged;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -95,7 +96,28 @@ record RunIndex(RunRef run, List<Block> blocks, List<Key> lastKeys, KeyFilter fi
 
     /** The first block that may hold {@code key} or a later one; the number of blocks if there is none. */
     int firstBlockReaching(Key key) {
-        return Selection.firstNotBefore(lastKeys, key);
+        int low = 0;
+        int high = lastKeys.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (lastKeys.get(middle).compareTo(key) < 0) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    /** No key of the block is before this. A ceiling is above its key only in its last byte. */
+    Key lowestKeyOf(int block) {
+        if (block == 0) {
+            return run.firstKey();
+        }
+        Key before = lastKeys.get(block - 1);
+        return shortened
+                ? new Key(Arrays.copyOf(before.bytes(), Math.max(Key.UUID_BYTES, before.bytes().length - 1)))
+                : before;
     }
 
     /** The number of blocks that may hold a key before {@code end}. Long keys that start alike can fill many. */

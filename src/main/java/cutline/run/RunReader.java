@@ -3,65 +3,107 @@ package cutline.run;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Comparators;
-import cutline.run.RunCursor.ReadAhead;
+import com.google.common.collect.Iterators;
+import cutline.base.Budget;
 import cutline.store.ObjectStore;
-import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
-import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads sets of stored runs as one sorted stream. Any number of threads may share a reader, and should, as it caches
- * indexes. An open cursor holds at most about 20 MB, however many runs it covers, unless documents are larger than
- * that allows. Reading throws {@link cutline.base.Damaged} or {@link cutline.store.MissingObject} rather than skip.
+ * Reads sets of stored runs as one sorted stream, without exact duplicates. Any number of threads may share a reader, and
+ * should, as it caches indexes. A stream keeps to a small share of the process's {@link Budget}, however many runs it
+ * covers, unless documents are larger than that allows. Reading throws {@link cutline.base.Damaged} or
+ * {@link cutline.store.MissingObject} rather than skip.
  */
 public final class RunReader {
-    private static final int MIN_REQUEST_BYTES = Block.TARGET_BYTES;
-    static final int MAX_REQUEST_BYTES = 1 << 20;
-    private static final int REQUESTS_AHEAD = 3;
-    /** Shared between the lanes of a merge by their size. */
-    private static final int REQUEST_BYTES_OF_ALL_LANES = 2 << 20;
+    /** A piece decodes one block of each lane that its neighbour does too, which at this size is a few percent. */
+    public static final long PIECE_BYTES = 32 << 20;
 
-    /** Of lanes that are too many to read from the store, the largest still are, within this much memory. */
-    private static final long DIRECT_BYTES = 512 << 10;
-    /** Beside the files of earlier passes, the last may take this much. */
-    private static final long LAST_PASS_BYTES = Spills.MERGE_BYTES + Spills.MERGE_BYTES / 8;
+    /** A restore or a rewind has about eight streams open, beside the log and compaction. */
+    private static final int STREAMS_IN_A_PROCESS = 24;
     /** A scan that needs local files is made in pieces of about this size, so that the files stay small. */
     private static final long SPILLED_PIECE_BYTES = 1L << 30;
-    /** Each piece opens every run that overlaps it, so it has to take a fair amount from each. */
+    /** Each such piece opens every run that overlaps it, so it has to take a fair amount from each. */
     private static final int PIECE_SHARES = 512;
 
-    private final long pieceBytes;
     private final ObjectStore store;
     private final RunFetcher fetcher;
+    private final long pieceBytes;
+    private final long spilledPieceBytes;
+    private final Budget streamBudget;
 
     public RunReader(ObjectStore store) {
-        this(store, SPILLED_PIECE_BYTES);
+        this(store, PIECE_BYTES, SPILLED_PIECE_BYTES, Budget.ofProcess().memoryBytes() / STREAMS_IN_A_PROCESS);
     }
 
-    RunReader(ObjectStore store, long pieceBytes) {
-        this.pieceBytes = pieceBytes;
+    RunReader(ObjectStore store, long pieceBytes, long spilledPieceBytes, long streamBytes) {
         this.store = store;
-        fetcher = new RunFetcher(store);
+        this.fetcher = new RunFetcher(store);
+        this.pieceBytes = pieceBytes;
+        this.spilledPieceBytes = spilledPieceBytes;
+        this.streamBudget = new Budget(streamBytes, 1);
     }
 
-    /** Every version in {@code range}, in order and without exact duplicates. */
-    public Cursor<Version> scan(List<RunRef> runs, KeyRange range) {
-        Selection selection = new Selection.Range(range);
+    /** Every version in {@code range}. */
+    public MergedVersions read(List<RunRef> runs, KeyRange range) {
+        Selection selection = Selection.ofRanges(List.of(range));
         List<Lane> lanes = lanes(runs, selection);
-        long bytes = Math.max(pieceBytes, pieceBytes / PIECE_SHARES * lanes.size());
-        List<Key> points = fit(lanes) ? List.of() : splitPoints(runs, range, bytes);
-        return points.isEmpty()
-                ? mergeInPasses(lanes, selection)
-                : Cursor.concat(range.cutAt(points), piece -> read(runs, new Selection.Range(piece)));
+        if (fit(lanes, streamBudget)) {
+            return front(lanes, selection).versions();
+        }
+        Iterator<KeyRange> pieces = spilledPieces(runs, range).iterator();
+        return new MergedVersions(() -> pieces.hasNext() ? inputs(runs, pieces.next()) : null, () -> {});
     }
 
-    /** Every version of the given keys, in order and without exact duplicates. */
-    public Cursor<Version> lookup(List<RunRef> runs, List<Key> sortedKeys) {
+    /** Every version of the given keys. */
+    public MergedVersions read(List<RunRef> runs, List<Key> sortedKeys) {
         checkArgument(Comparators.isInOrder(sortedKeys, Comparator.naturalOrder()), "keys are out of order");
-        Selection selection = new Selection.Keys(List.copyOf(sortedKeys));
+        Selection selection = Selection.ofKeys(sortedKeys);
+        List<Lane> all = lanes(runs, selection);
+        List<Lane> lanes = fit(all, streamBudget) ? all : lanes(passingFilters(runs, selection), selection);
+        return fit(lanes, streamBudget)
+                ? front(lanes, selection).versions()
+                : new MergedVersions(inputs(lanes, selection));
+    }
+
+    /** As {@link #read(List, KeyRange)}, with a copy of each version. */
+    public Cursor<Version> scan(List<RunRef> runs, KeyRange range) {
+        return read(runs, range).toCursor();
+    }
+
+    /** As {@link #read(List, List)}, with a copy of each version. */
+    public Cursor<Version> lookup(List<RunRef> runs, List<Key> sortedKeys) {
+        return read(runs, sortedKeys).toCursor();
+    }
+
+    /**
+     * Cuts each of {@code sortedRanges} into at least one piece, for the budget's threads. Runs that overlap too much for
+     * its memory give far larger pieces, which each go through local files.
+     */
+    public RunPieces pieces(List<RunRef> runs, List<KeyRange> sortedRanges, long bytesEach, Budget budget) {
+        Selection selection = Selection.ofRanges(sortedRanges);
         List<Lane> lanes = lanes(runs, selection);
-        return mergeInPasses(fit(lanes) ? lanes : lanes(passingFilters(runs, selection), selection), selection);
+        if (fit(lanes, budget)) {
+            long requestBytes = Math.max(budget.memoryBytes() / 2, budget.memoryBytes() - blockBytes(lanes, budget));
+            return new Front(fetcher, lanes, selection, bytesEach, requestBytes);
+        }
+        Iterator<KeyRange> ranges = Iterators.concat(Iterators.transform(
+                sortedRanges.iterator(), range -> spilledPieces(runs, range).iterator()));
+        return new RunPieces() {
+            @Override
+            public synchronized @Nullable RunPiece take() {
+                if (!ranges.hasNext()) {
+                    return null;
+                }
+                KeyRange range = ranges.next();
+                return new RunPiece(range, estimateBytes(runs, range), () -> new MergedVersions(inputs(runs, range)));
+            }
+
+            @Override
+            public void close() {}
+        };
     }
 
     /** About how many uncompressed bytes a scan of {@code range} would decode. It errs by up to two blocks a run. */
@@ -69,9 +111,9 @@ public final class RunReader {
         return new Sizing(fetcher, runs, range).bytes();
     }
 
-    /** Ascending keys that cut {@code range} into pieces of about {@code pieceBytes}; see {@link KeyRange#cutAt}. */
-    public List<Key> splitPoints(List<RunRef> runs, KeyRange range, long pieceBytes) {
-        return new Sizing(fetcher, runs, range).splitPoints(pieceBytes);
+    /** Ascending keys that cut {@code range} into pieces of about {@code bytesEach}; see {@link KeyRange#cutAt}. */
+    public List<Key> splitPoints(List<RunRef> runs, KeyRange range, long bytesEach) {
+        return new Sizing(fetcher, runs, range).splitPoints(bytesEach);
     }
 
     /** Reads the whole run afresh, and throws unless every byte of it is sound and it is what {@code run} describes. */
@@ -84,6 +126,16 @@ public final class RunReader {
 
     private static List<Lane> lanes(List<RunRef> runs, Selection selection) {
         return Lane.arrange(runs.stream().filter(selection::overlaps).toList());
+    }
+
+    private Front front(List<Lane> lanes, Selection selection) {
+        return new Front(fetcher, lanes, selection, pieceBytes, streamBudget.memoryBytes());
+    }
+
+    private List<KeyRange> spilledPieces(List<RunRef> runs, KeyRange range) {
+        int lanes = lanes(runs, Selection.ofRanges(List.of(range))).size();
+        long bytes = Math.max(spilledPieceBytes, spilledPieceBytes / PIECE_SHARES * lanes);
+        return range.cutAt(splitPoints(runs, range, bytes));
     }
 
     /** Of hundreds of layers, a few keys are in few, and those can then be merged in one pass. */
@@ -100,66 +152,35 @@ public final class RunReader {
                 .toList();
     }
 
-    private Cursor<Version> read(List<RunRef> runs, Selection selection) {
-        return mergeInPasses(lanes(runs, selection), selection);
+    private List<MergeInput> inputs(List<RunRef> runs, KeyRange range) {
+        Selection selection = Selection.ofRanges(List.of(range));
+        return inputs(lanes(runs, selection), selection);
     }
 
-    private Cursor<Version> mergeInPasses(List<Lane> lanes, Selection selection) {
-        if (fit(lanes)) {
-            return merge(lanes, selection);
-        }
-        List<Lane> largest = passes(lanes, Lane::memory, DIRECT_BYTES).getFirst();
-        Cursor<Version> others = mergeLocally(lanes.subList(largest.size(), lanes.size()), selection);
-        return new Merge(List.of(others, merge(largest, selection)));
+    private List<MergeInput> inputs(List<Lane> lanes, Selection selection) {
+        int direct = fit(lanes, streamBudget) ? lanes.size() : LocalMerge.directLanes(lanes);
+        MergeInput fromStore = new MergeInput.OfCursor(
+                front(lanes.subList(0, direct), selection).versions().toCursor());
+        return direct == lanes.size()
+                ? List.of(fromStore)
+                : List.of(
+                        new MergeInput.OfCursor(LocalMerge.of(fetcher, lanes.subList(direct, lanes.size()), selection)),
+                        fromStore);
     }
 
-    private Cursor<Version> mergeLocally(List<Lane> lanes, Selection selection) {
-        List<List<Lane>> passes = passes(lanes, Lane::memoryWhenLocal, Spills.MERGE_BYTES);
-        try (Spills spills = new Spills()) {
-            for (List<Lane> pass : passes.subList(1, passes.size())) {
-                spills.add(LocalLanes.merge(fetcher, pass, selection));
-            }
-            List<Lane> last = passes.getFirst();
-            Cursor<Version> merged = LocalLanes.merge(fetcher, last, selection);
-            if (spills.memory() + last.stream().mapToLong(Lane::memoryWhenLocal).sum() <= LAST_PASS_BYTES) {
-                return new Merge(List.of(spills.merged(), merged));
-            }
-            spills.add(merged);
-            return spills.merged();
-        }
+    /**
+     * Whether these can all be read straight from the store. Past a hundred or so lanes that is worth it only with
+     * requests of several blocks.
+     */
+    private static boolean fit(List<Lane> lanes, Budget budget) {
+        long least = lanes.stream().mapToLong(Lane::memory).sum();
+        return lanes.size() <= 2
+                || least <= Spills.MERGE_BYTES
+                || 4 * least + blockBytes(lanes, budget) <= budget.memoryBytes();
     }
 
-    /** Whether these can all be read straight from the store. */
-    private static boolean fit(List<Lane> lanes) {
-        return lanes.size() <= 2 || lanes.stream().mapToLong(Lane::memory).sum() <= Spills.MERGE_BYTES;
-    }
-
-    /** Groups lanes so that each group is within the budget, or is one lane. */
-    private static List<List<Lane>> passes(List<Lane> lanes, ToLongFunction<Lane> memory, long budget) {
-        List<List<Lane>> passes = new ArrayList<>();
-        long room = -1;
-        for (Lane lane : lanes) {
-            long needed = memory.applyAsLong(lane);
-            if (needed > room) {
-                passes.add(new ArrayList<>());
-                room = budget;
-            }
-            passes.getLast().add(lane);
-            room -= needed;
-        }
-        return passes;
-    }
-
-    private Cursor<Version> merge(List<Lane> lanes, Selection selection) {
-        double storedBytes =
-                (double) lanes.stream().mapToLong(Lane::storedBytes).sum();
-        List<LaneCursor> cursors = new ArrayList<>();
-        for (Lane lane : lanes) {
-            long share = (long) (REQUEST_BYTES_OF_ALL_LANES * (lane.storedBytes() / storedBytes));
-            int request = Math.clamp(share, MIN_REQUEST_BYTES, MAX_REQUEST_BYTES);
-            int ahead = Math.clamp(REQUESTS_AHEAD * share, request, REQUESTS_AHEAD * request);
-            cursors.add(new LaneCursor(fetcher, lane, selection, new ReadAhead(request, ahead)));
-        }
-        return new Merge(cursors);
+    /** Each thread has a block of each lane. */
+    private static long blockBytes(List<Lane> lanes, Budget budget) {
+        return budget.processors() * lanes.stream().mapToLong(Lane::largestBlock).sum();
     }
 }

@@ -2,23 +2,45 @@ package cutline.run;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** The keys that a read wants, and so the runs and blocks that it needs. */
-sealed interface Selection {
-    boolean overlaps(RunRef run);
+final class Selection {
+    /** In order, and apart from each other. */
+    private final List<KeyRange> ranges;
+    /** For each range, what a run's filter has if the run has any of it. Hashed once, for all the runs. */
+    private final List<OptionalLong> hashes;
 
-    /** In order. */
-    List<Block> blocks(RunIndex index);
+    private final boolean ofRanges;
 
-    boolean contains(Key key);
+    private Selection(List<KeyRange> ranges, List<OptionalLong> hashes, boolean ofRanges) {
+        this.ranges = ranges;
+        this.hashes = hashes;
+        this.ofRanges = ofRanges;
+    }
 
-    /** The place of the first key that is not before {@code key}. Keys may repeat. */
-    static int firstNotBefore(List<Key> sorted, Key key) {
+    static Selection ofRanges(List<KeyRange> sorted) {
+        return new Selection(
+                sorted, sorted.stream().map(KeyFilter::hashOfCollection).toList(), true);
+    }
+
+    /** Keys may repeat. */
+    static Selection ofKeys(List<Key> sorted) {
+        List<Key> keys = sorted.stream().distinct().toList();
+        return new Selection(
+                keys.stream().map(key -> new KeyRange(key, key.next())).toList(),
+                keys.stream().map(key -> OptionalLong.of(KeyFilter.hash(key))).toList(),
+                false);
+    }
+
+    /** The place of the first of {@code sorted} that ends after {@code key}. */
+    static int firstReaching(List<KeyRange> sorted, Key key) {
         int low = 0;
         int high = sorted.size();
         while (low < high) {
             int middle = (low + high) >>> 1;
-            if (sorted.get(middle).compareTo(key) < 0) {
+            Key end = sorted.get(middle).to();
+            if (end != null && end.compareTo(key) <= 0) {
                 low = middle + 1;
             } else {
                 high = middle;
@@ -27,62 +49,60 @@ sealed interface Selection {
         return low;
     }
 
-    record Range(KeyRange range) implements Selection {
-        @Override
-        public boolean overlaps(RunRef run) {
-            return range.overlaps(run.firstKey(), run.lastKey());
-        }
-
-        @Override
-        public List<Block> blocks(RunIndex index) {
-            if (range.onlyCollection()
-                    .filter(collection -> !index.filter().mayContain(Key.first(collection)))
-                    .isPresent()) {
-                return List.of();
-            }
-            int count = index.blocks().size();
-            int end = range.to() == null ? count : index.blocksBefore(range.to());
-            return index.blocks().subList(Math.min(end, index.firstBlockReaching(range.from())), end);
-        }
-
-        @Override
-        public boolean contains(Key key) {
-            return range.contains(key);
-        }
+    boolean isOfRanges() {
+        return ofRanges;
     }
 
-    record Keys(List<Key> sorted) implements Selection {
-        @Override
-        public boolean overlaps(RunRef run) {
-            return !within(run).isEmpty();
-        }
+    /** The ranges that are cut into pieces, each on its own. Single keys share theirs. */
+    List<KeyRange> spans() {
+        return ofRanges || ranges.isEmpty()
+                ? ranges
+                : List.of(new KeyRange(ranges.getFirst().from(), ranges.getLast().to()));
+    }
 
-        @Override
-        public List<Block> blocks(RunIndex index) {
-            List<Block> blocks = new ArrayList<>();
-            int taken = 0;
-            for (Key key : within(index.run())) {
-                if (index.filter().mayContain(key)) {
-                    // A block that ends with the key may be followed by more of its versions.
-                    int end = index.blocksBefore(key.next());
-                    for (taken = Math.max(taken, index.firstBlockReaching(key)); taken < end; taken++) {
-                        blocks.add(index.blocks().get(taken));
-                    }
+    /** What is wanted of a piece of one of the {@link #spans}. */
+    List<KeyRange> within(KeyRange piece) {
+        if (ofRanges) {
+            return List.of(piece);
+        }
+        Key end = piece.to();
+        return ranges.subList(
+                firstReaching(ranges, piece.from()), end == null ? ranges.size() : firstReaching(ranges, end));
+    }
+
+    boolean overlaps(RunRef run) {
+        return overlaps(run.firstKey(), run.lastKey());
+    }
+
+    boolean contains(Key key) {
+        return overlaps(key, key);
+    }
+
+    /** In order. */
+    List<Block> blocks(RunIndex index) {
+        return blockNumbers(index).stream().map(index.blocks()::get).toList();
+    }
+
+    List<Integer> blockNumbers(RunIndex index) {
+        List<Integer> numbers = new ArrayList<>();
+        int taken = 0;
+        Key last = index.run().lastKey();
+        for (int i = firstReaching(ranges, index.run().firstKey());
+                i < ranges.size() && ranges.get(i).from().compareTo(last) <= 0;
+                i++) {
+            if (index.filter().mayContain(hashes.get(i))) {
+                Key to = ranges.get(i).to();
+                int end = to == null ? index.blocks().size() : index.blocksBefore(to);
+                for (taken = Math.max(taken, index.firstBlockReaching(ranges.get(i).from())); taken < end; taken++) {
+                    numbers.add(taken);
                 }
             }
-            return blocks;
         }
+        return numbers;
+    }
 
-        @Override
-        public boolean contains(Key key) {
-            int place = firstNotBefore(sorted, key);
-            return place < sorted.size() && sorted.get(place).equals(key);
-        }
-
-        private List<Key> within(RunRef run) {
-            return sorted.subList(
-                    firstNotBefore(sorted, run.firstKey()),
-                    firstNotBefore(sorted, run.lastKey().next()));
-        }
+    private boolean overlaps(Key first, Key last) {
+        int place = firstReaching(ranges, first);
+        return place < ranges.size() && ranges.get(place).from().compareTo(last) <= 0;
     }
 }

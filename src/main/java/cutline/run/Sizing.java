@@ -22,7 +22,7 @@ final class Sizing {
     Sizing(RunFetcher fetcher, List<RunRef> runs, KeyRange range) {
         this.fetcher = fetcher;
         this.range = range;
-        this.selection = new Selection.Range(range);
+        this.selection = Selection.ofRanges(List.of(range));
         this.runs = runs.stream().filter(selection::overlaps).toList();
     }
 

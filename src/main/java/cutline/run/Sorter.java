@@ -28,7 +28,7 @@ public final class Sorter implements AutoCloseable {
 
     /** Everything added so far, without exact duplicates. The sorter is then empty, and can be used again. */
     public Cursor<Version> sorted() {
-        return new Merge(List.of(spills.merged(), takeHeld()));
+        return Cursor.merge(List.of(spills.merged(), takeHeld()));
     }
 
     private Cursor<Version> takeHeld() {

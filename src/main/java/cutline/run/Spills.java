@@ -23,7 +23,7 @@ final class Spills implements AutoCloseable {
         }
         List<Spill> all = all();
         levels.clear();
-        return new Merge(all);
+        return Cursor.merge(all);
     }
 
     /** What merging the files would hold in memory. */
@@ -44,7 +44,7 @@ final class Spills implements AutoCloseable {
     private void promote(int level) {
         List<Spill> files = levels.set(level, new ArrayList<>());
         if (!files.isEmpty()) {
-            add(level + 1, files.size() == 1 ? files.getFirst() : Spill.of(new Merge(files)));
+            add(level + 1, files.size() == 1 ? files.getFirst() : Spill.of(Cursor.merge(files)));
         }
     }
 

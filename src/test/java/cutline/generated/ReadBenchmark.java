@@ -11,7 +11,6 @@ import cutline.past.ClusterAt;
 import cutline.past.DocumentPiece;
 import cutline.past.DocumentPieces;
 import cutline.past.DocumentPieces.Options;
-import cutline.past.DocumentPieces.Order;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
@@ -78,8 +77,7 @@ public final class ReadBenchmark {
     private void run(String step, int seed, byte[] expected) {
         Budget budget = Budget.ofProcess().memoryDividedBy(3);
         switch (step) {
-            case "pieces" -> time(step, expected, cluster -> foldInPieces(cluster, Options.of(Order.BY_KEY, budget)));
-            case "unordered" -> time(step, expected, cluster -> foldInPieces(cluster, Options.of(Order.ANY, budget)));
+            case "pieces" -> time(step, expected, cluster -> foldInPieces(cluster, Options.of(budget)));
             case "cursor" ->
                 time(
                         step,

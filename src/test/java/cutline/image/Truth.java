@@ -25,7 +25,6 @@ import cutline.oplog.OplogDecoder;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
-import cutline.run.Merge;
 import cutline.run.RunReader;
 import cutline.run.RunRef;
 import cutline.run.Sorter;
@@ -111,7 +110,7 @@ final class Truth {
                 .allMatch(run ->
                         !run.oldest().isBefore(base.from()) && !run.newest().isAfter(base.time()));
         Fold fold = new Fold(base.from(), time);
-        try (Cursor<Version> all = new Merge(List.of(new RunReader(store).scan(runs, KeyRange.ALL), logged))) {
+        try (Cursor<Version> all = Cursor.merge(List.of(new RunReader(store).scan(runs, KeyRange.ALL), logged))) {
             PeekingIterator<Version> versions = Iterators.peekingIterator(all);
             fold.documents(within(versions, Key.CATALOG)).forEachRemaining(visitor);
             Set<UUID> alive = catalog.stream().map(CatalogEntry::uuid).collect(Collectors.toSet());

@@ -72,8 +72,10 @@ class DamagedRunTest {
         VERSIONS.subList(0, 50).forEach(writer::add);
         int rawBytes = writer.rawBytes();
         byte[] frame = writer.take();
-        byte[] raw = damage(Compression.decompress("run", frame, 0, frame.length, rawBytes), random);
-        assertSoundOrDamaged(() -> new BlockReader("run", raw).forEachRemaining(version -> {}));
+        byte[] sound = new byte[rawBytes];
+        Compression.decompress("run", frame, 0, frame.length, sound, rawBytes);
+        byte[] raw = damage(sound, random);
+        assertSoundOrDamaged(() -> new BlockReader("run", raw, raw.length).versions().forEachRemaining(version -> {}));
         byte[] stored = damage(frame, random);
         Block block = new Block(0, stored.length, rawBytes, Block.checksum(stored, 0, stored.length));
         assertSoundOrDamaged(() -> block.read("run", stored, 0).forEachRemaining(version -> {}));

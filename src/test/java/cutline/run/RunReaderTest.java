@@ -28,8 +28,11 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class RunReaderTest {
+    /** What a stream gets of the smallest agent's heap. */
+    private static final long SMALLEST_STREAM_BYTES = 12 << 20;
+
     private final MemoryStore memory = new MemoryStore();
-    private final RunReader reader = new RunReader(memory);
+    private final RunReader reader = new RunReader(memory, RunReader.PIECE_BYTES, 1L << 30, SMALLEST_STREAM_BYTES);
 
     @Property(tries = 60, seed = "1")
     void scansAndLookupsAgreeWithASortedSet(@ForAll long seed) {
@@ -46,7 +49,7 @@ class RunReaderTest {
                 runs.add(put(store, "run" + runs.size(), part));
             }
         }
-        RunReader subject = new RunReader(store, 1L << random.nextInt(14, 24));
+        RunReader subject = new RunReader(store, 1L << random.nextInt(10, 24), 1L << random.nextInt(14, 24), 1L << random.nextInt(16, 27));
         runs.forEach(subject::check);
         TreeSet<Version> model = new TreeSet<>(versions);
         Key from = key(random.nextInt(2), random.nextInt(ids));
@@ -84,7 +87,7 @@ class RunReaderTest {
             model.addAll(versions);
             runs.add(put(store, "run" + run, versions));
         }
-        RunReader subject = new RunReader(store);
+        RunReader subject = new RunReader(store, 1L << random.nextInt(10, 24), 1L << 30, SMALLEST_STREAM_BYTES);
         runs.forEach(subject::check);
         List<Key> keys = model.stream().map(Version::key).toList();
         List<Key> points = subject.splitPoints(runs, KeyRange.ALL, 50_000);
@@ -147,7 +150,7 @@ class RunReaderTest {
                         List.of(image(key(0, first), 40_000), image(key(0, first + 500), 40_000))));
             }
         }
-        RunReader subject = new RunReader(memory, 8 << 20);
+        RunReader subject = new RunReader(memory, RunReader.PIECE_BYTES, 8 << 20, SMALLEST_STREAM_BYTES);
         assertThat(subject.scan(runs, KeyRange.ALL).map(Version::key).toList())
                 .hasSize(2 * runs.size())
                 .isSorted();

@@ -11,7 +11,6 @@ import cutline.fold.PostImage;
 import cutline.restore.rewind.Change.Left;
 import cutline.run.Cursor;
 import cutline.run.Key;
-import cutline.run.Merge;
 import cutline.run.Sorter;
 import cutline.run.Version;
 import cutline.run.Version.Kind;
@@ -54,7 +53,7 @@ final class Changes implements AutoCloseable {
 
     /** In key order. A shard's own change sorts before another's, and stands for both. */
     Cursor<Change> take() {
-        Cursor<Version> packed = new Merge(
+        Cursor<Version> packed = Cursor.merge(
                 Stream.concat(own.stream(), Stream.of(foreign.sorted())).toList());
         own.clear();
         PeekingIterator<Version> versions = Iterators.peekingIterator(packed);

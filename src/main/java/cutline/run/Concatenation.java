@@ -7,12 +7,12 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads consecutive parts as one stream, with only one of them open at a time. */
-final class Pieces<P, T> extends AbstractIterator<T> implements Cursor<T> {
+final class Concatenation<P, T> extends AbstractIterator<T> implements Cursor<T> {
     private final Iterator<P> unopened;
     private final Function<P, Cursor<T>> open;
     private Cursor<T> current = Cursor.of(List.of());
 
-    Pieces(List<P> parts, Function<P, Cursor<T>> open) {
+    Concatenation(List<P> parts, Function<P, Cursor<T>> open) {
         this.unopened = parts.iterator();
         this.open = open;
     }

@@ -1,0 +1,102 @@
+package cutline.bson;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** What one level of a diff does to each name: a hash table of places in the diff, which is used again and again. */
+final class FieldChanges {
+    private static final int USUAL_SLOTS = 32;
+
+    private Change[] slots = new Change[USUAL_SLOTS];
+    private Change[] changes = new Change[USUAL_SLOTS / 4];
+    private int count;
+
+    /** One field of the diff, whose name starts at {@code name}. */
+    static final class Change {
+        char kind;
+        int start;
+        int name;
+        int valueStart;
+        int end;
+        /** Whether the document's walk has met the name. */
+        boolean met;
+        /** How often the document has the name, if that was counted. */
+        int occurrences;
+
+        private int slot;
+        private int hash;
+    }
+
+    int count() {
+        return count;
+    }
+
+    void clear() {
+        for (int i = 0; i < count; i++) {
+            slots[changes[i].slot] = null;
+        }
+        count = 0;
+    }
+
+    /** It takes the place of an earlier change to the same name. */
+    void put(byte[] diff, char kind, int start, int name, int valueStart, int end) {
+        Change change = find(diff, diff, name, valueStart);
+        if (change == null) {
+            change = add(hash(diff, name, valueStart));
+        }
+        change.kind = kind;
+        change.start = start;
+        change.name = name;
+        change.valueStart = valueStart;
+        change.end = end;
+        change.met = false;
+        change.occurrences = 0;
+    }
+
+    /** The change to the name that lies in {@code bytes} from {@code name} up to its value. */
+    @Nullable
+    Change find(byte[] diff, byte[] bytes, int name, int valueStart) {
+        int hash = hash(bytes, name, valueStart);
+        for (int slot = hash & (slots.length - 1); slots[slot] != null; slot = (slot + 1) & (slots.length - 1)) {
+            Change change = slots[slot];
+            if (change.hash == hash && Arrays.equals(diff, change.name, change.valueStart, bytes, name, valueStart)) {
+                return change;
+            }
+        }
+        return null;
+    }
+
+    private Change add(int hash) {
+        if (count == changes.length) {
+            changes = Arrays.copyOf(changes, 2 * count);
+            slots = new Change[2 * slots.length];
+            for (int i = 0; i < count; i++) {
+                place(changes[i]);
+            }
+        }
+        if (changes[count] == null) {
+            changes[count] = new Change();
+        }
+        Change change = changes[count++];
+        change.hash = hash;
+        place(change);
+        return change;
+    }
+
+    private void place(Change change) {
+        change.slot = change.hash & (slots.length - 1);
+        while (slots[change.slot] != null) {
+            change.slot = (change.slot + 1) & (slots.length - 1);
+        }
+        slots[change.slot] = change;
+    }
+
+    private static int hash(byte[] bytes, int from, int to) {
+        int hash = 0;
+        for (int i = from; i < to; i++) {
+            hash = 31 * hash + bytes[i];
+        }
+        hash *= 0x9E37_79B9;
+        return hash ^ (hash >>> 16);
+    }
+}

@@ -1,0 +1,160 @@
+package cutline.run;
+
+import cutline.base.Parallel;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a front's requests in the order in which they will be needed, as far ahead as its memory allows, whichever runs
+ * they are for. One that is needed now is sent regardless, so no reader waits for another. Thread-safe.
+ */
+final class ReadAhead implements AutoCloseable {
+    /** It starts small and grows with what is used, as many readers want only their first few versions. */
+    private static final long FIRST_BYTES = 4 << 20;
+
+    private static final int GROWTH = 4;
+
+    private final RunFetcher fetcher;
+    private final long mostBytes;
+    private final Deque<Request> queue = new ArrayDeque<>();
+    private final Set<Request> held = new HashSet<>();
+    private long heldBytes;
+    private long allowedBytes;
+    private boolean closed;
+
+    ReadAhead(RunFetcher fetcher, long mostBytes) {
+        this.fetcher = fetcher;
+        this.mostBytes = mostBytes;
+        this.allowedBytes = Math.min(FIRST_BYTES, mostBytes);
+    }
+
+    /** It starts with one hold for each block. */
+    Request request(RunRef run, Extent extent) {
+        return new Request(run, extent, () -> fetcher.read(run, extent));
+    }
+
+    /** Stands for the blocks of a run that could not be opened. */
+    Request failed(RunRef run, Extent extent, RuntimeException failure) {
+        return new Request(run, extent, () -> {
+            throw failure;
+        });
+    }
+
+    synchronized long allowedBytes() {
+        return allowedBytes;
+    }
+
+    synchronized void sendWhatFits() {
+        while (!closed && !queue.isEmpty()) {
+            Request next = queue.element();
+            if (next.reply == null && next.holds > 0) {
+                if (heldBytes + next.length > allowedBytes) {
+                    return;
+                }
+                next.send();
+            }
+            queue.remove();
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        queue.clear();
+        Set.copyOf(held).forEach(Request::forget);
+    }
+
+    /** Neighbouring blocks of one run, which pieces share. Their bytes are kept until the last hold is released. */
+    final class Request {
+        private final String object;
+        private final long offset;
+        private final int length;
+        private final Supplier<byte[]> fetch;
+        private int holds;
+        private boolean queued;
+        private boolean used;
+        private @Nullable Future<byte[]> reply;
+
+        private Request(RunRef run, Extent extent, Supplier<byte[]> fetch) {
+            this.object = run.object();
+            this.offset = extent.offset();
+            this.length = extent.length();
+            this.holds = extent.blocks().size();
+            this.fetch = fetch;
+        }
+
+        String object() {
+            return object;
+        }
+
+        long offset() {
+            return offset;
+        }
+
+        /** Gives it its turn, unless it has one. Returns the bytes that this adds to the queue. */
+        int enqueue() {
+            synchronized (ReadAhead.this) {
+                if (queued) {
+                    return 0;
+                }
+                queued = true;
+                queue.add(this);
+                return length;
+            }
+        }
+
+        void retain() {
+            synchronized (ReadAhead.this) {
+                holds++;
+            }
+        }
+
+        void release() {
+            synchronized (ReadAhead.this) {
+                if (--holds == 0 && reply != null) {
+                    forget();
+                    sendWhatFits();
+                }
+            }
+        }
+
+        byte[] await() {
+            Future<byte[]> sent;
+            synchronized (ReadAhead.this) {
+                if (closed) {
+                    throw new CancellationException("the reader was closed");
+                }
+                sent = reply == null ? send() : reply;
+                if (!used) {
+                    used = true;
+                    allowedBytes = Math.min(mostBytes, allowedBytes + (long) GROWTH * length);
+                    sendWhatFits();
+                }
+            }
+            return Parallel.await(sent);
+        }
+
+        private Future<byte[]> send() {
+            Future<byte[]> sent = fetcher.ahead(fetch);
+            reply = sent;
+            held.add(this);
+            heldBytes += length;
+            return sent;
+        }
+
+        private void forget() {
+            if (reply != null) {
+                reply.cancel(false);
+                reply = null;
+                held.remove(this);
+                heldBytes -= length;
+            }
+        }
+    }
+}
