@@ -181,7 +181,8 @@ public final class Diff {
                 patchValue(type, value, change.valueStart, depth);
             }
             case BINARY ->
-                patchBinary(new Field(old, at, value, end), new Field(diff, change.start, change.valueStart, change.end));
+                patchBinary(
+                        new Field(old, at, value, end), new Field(diff, change.start, change.valueStart, change.end));
             default -> { // Deleted, or moved to the end by an insert.
                 inPlace = false;
                 if (change.kind == DELETE && change.occurrences > 1) {

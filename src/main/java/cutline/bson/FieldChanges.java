@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 final class FieldChanges {
     private static final int USUAL_SLOTS = 32;
 
-    private Change[] slots = new Change[USUAL_SLOTS];
+    private @Nullable Change[] slots = new Change[USUAL_SLOTS];
     private Change[] changes = new Change[USUAL_SLOTS / 4];
     private int count;
 
@@ -57,13 +57,14 @@ final class FieldChanges {
     @Nullable
     Change find(byte[] diff, byte[] bytes, int name, int valueStart) {
         int hash = hash(bytes, name, valueStart);
-        for (int slot = hash & (slots.length - 1); slots[slot] != null; slot = (slot + 1) & (slots.length - 1)) {
+        for (int slot = hash & (slots.length - 1); ; slot = (slot + 1) & (slots.length - 1)) {
             Change change = slots[slot];
-            if (change.hash == hash && Arrays.equals(diff, change.name, change.valueStart, bytes, name, valueStart)) {
+            if (change == null
+                    || (change.hash == hash
+                            && Arrays.equals(diff, change.name, change.valueStart, bytes, name, valueStart))) {
                 return change;
             }
         }
-        return null;
     }
 
     private Change add(int hash) {

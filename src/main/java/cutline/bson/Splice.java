@@ -6,6 +6,7 @@ import java.util.Arrays;
  * A new document, described as stretches of an old one and new bytes between them. The stretches keep their order, so it
  * can be written over the old one, and then costs only what changes or moves. An instance is used again and again.
  */
+@SuppressWarnings("ReferenceEquality") // What matters of an array is which one it is.
 final class Splice {
     private static final int USUAL_BYTES = 256;
     private static final int USUAL_STRETCHES = 16;

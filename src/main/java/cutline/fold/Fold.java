@@ -1,16 +1,11 @@
 package cutline.fold;
 
-import com.google.common.collect.AbstractIterator;
-import com.google.common.collect.Iterators;
-import com.google.common.collect.PeekingIterator;
 import cutline.base.ClusterTime;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.MergedVersions;
 import cutline.run.Version;
 import java.util.List;
-import cutline.run.Version.Kind;
-import java.util.Iterator;
 import java.util.UUID;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

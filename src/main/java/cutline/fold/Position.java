@@ -1,7 +1,6 @@
 package cutline.fold;
 
 import cutline.base.ClusterTime;
-import cutline.run.Version;
 import java.util.Comparator;
 
 /**

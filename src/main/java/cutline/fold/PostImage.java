@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <p>An instance follows one document after another. It leaves a whole version where it lies, and copies it only for the
  * first diff. Later diffs are applied to that copy in place.
  */
+@SuppressWarnings("ReferenceEquality") // What matters of an array is which one it is.
 public final class PostImage {
     private static final byte[] NOTHING = {};
     private static final int MOST_KEPT_BYTES = 256 << 10;

@@ -1,6 +1,7 @@
 package cutline.run;
 
 /** Lets a merge's inputs decode block after block into the same arrays, except those that its reader is still using. */
+@SuppressWarnings("ReferenceEquality") // What matters of an array is which one it is.
 final class BlockBuffers {
     private static final int MOST_REUSED_BYTES = 4 * Block.TARGET_BYTES;
 

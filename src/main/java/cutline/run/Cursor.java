@@ -1,5 +1,6 @@
 package cutline.run;
 
+import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import java.util.Iterator;
@@ -8,7 +9,6 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import com.google.common.collect.AbstractIterator;
 
 /** An iterator that holds buffers, requests or temporary files until it is closed, which may be done twice. For one thread at a time. */
 public interface Cursor<T> extends Iterator<T>, AutoCloseable {

@@ -27,8 +27,8 @@ final class Front implements RunPieces {
 
     private final List<OpenRun> open = new ArrayList<>();
     /** Among the blocks of one hot key, the older are needed first. */
-    private final PriorityQueue<OpenRun> withBlocksAhead = new PriorityQueue<>(
-            Comparator.comparing(OpenRun::nextKey).thenComparing(each -> each.run().oldest()));
+    private final PriorityQueue<OpenRun> withBlocksAhead = new PriorityQueue<>(Comparator.comparing(OpenRun::nextKey)
+            .thenComparing(each -> each.run().oldest()));
 
     private final Deque<Cut> cuts = new ArrayDeque<>();
     private long cutRequestBytes;
@@ -86,7 +86,9 @@ final class Front implements RunPieces {
         long rawBytes = 0;
         long requestBytes = 0;
         Key next = nextKeyBefore(span.to());
-        for (; next != null && (rawBytes < pieceBytes || next.compareTo(passed) <= 0); next = nextKeyBefore(span.to())) {
+        for (;
+                next != null && (rawBytes < pieceBytes || next.compareTo(passed) <= 0);
+                next = nextKeyBefore(span.to())) {
             OpenRun run = withBlocksAhead.remove();
             PlannedBlock block = run.reachNext();
             if (run.hasBlocksAhead()) {
@@ -116,7 +118,8 @@ final class Front implements RunPieces {
     /** Where the next block starts, if that is before {@code end}. It opens every run that may start sooner. */
     private @Nullable Key nextKeyBefore(@Nullable Key end) {
         while (true) {
-            Key block = withBlocksAhead.isEmpty() ? null : withBlocksAhead.element().nextKey();
+            Key block =
+                    withBlocksAhead.isEmpty() ? null : withBlocksAhead.element().nextKey();
             Key run = opener.nextKey();
             if (run == null || !isBefore(run, end) || (block != null && isBefore(block, run))) {
                 return block != null && isBefore(block, end) ? block : null;

@@ -1,9 +1,7 @@
 package cutline.run;
 
-import com.google.common.collect.AbstractIterator;
 import cutline.run.Version.Kind;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +12,6 @@ import org.jspecify.annotations.Nullable;
  * version of any key, unless it is {@linkplain #holdBody held}. For one thread at a time.
  */
 public final class MergedVersions implements AutoCloseable {
-    private static final Runnable NOTHING_MORE = () -> {};
-
     private final Supplier<@Nullable List<MergeInput>> laterInputs;
     private final Runnable onClose;
     private final VersionView current = new VersionView();
@@ -42,7 +38,7 @@ public final class MergedVersions implements AutoCloseable {
     }
 
     MergedVersions(List<MergeInput> inputs) {
-        this(() -> null, NOTHING_MORE);
+        this(() -> null, () -> {});
         start(inputs);
     }
 

@@ -1,5 +1,7 @@
 package cutline.run;
 
+import static java.util.Objects.requireNonNull;
+
 import cutline.base.Parallel;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -130,7 +132,10 @@ final class ReadAhead implements AutoCloseable {
                 if (closed) {
                     throw new CancellationException("the reader was closed");
                 }
-                sent = reply == null ? send() : reply;
+                if (reply == null) {
+                    send();
+                }
+                sent = requireNonNull(reply);
                 if (!used) {
                     used = true;
                     allowedBytes = Math.min(mostBytes, allowedBytes + (long) GROWTH * length);
@@ -140,12 +145,10 @@ final class ReadAhead implements AutoCloseable {
             return Parallel.await(sent);
         }
 
-        private Future<byte[]> send() {
-            Future<byte[]> sent = fetcher.ahead(fetch);
-            reply = sent;
+        private void send() {
+            reply = fetcher.ahead(fetch);
             held.add(this);
             heldBytes += length;
-            return sent;
         }
 
         private void forget() {

@@ -21,7 +21,8 @@ final class RunInput implements MergeInput {
         this.blocks = blocks;
         this.wanted = wanted;
         blocks.forEach(block -> block.request().retain());
-        view.show(new Version(blocks.getFirst().lowest(), run.oldest(), Long.MIN_VALUE, Kind.DELETE, VersionView.NOTHING));
+        view.show(new Version(
+                blocks.getFirst().lowest(), run.oldest(), Long.MIN_VALUE, Kind.DELETE, VersionView.NOTHING));
     }
 
     @Override

@@ -76,8 +76,9 @@ final class RunOpener {
     /** For a given memory, the fewest requests come of sizes that go by the square root of each lane's bytes. */
     private static List<Unopened> withRequestSizes(List<Lane> lanes, long memoryBytes) {
         List<Unopened> runs = new ArrayList<>();
-        double roots =
-                lanes.stream().mapToDouble(lane -> Math.sqrt((double) lane.storedBytes())).sum();
+        double roots = lanes.stream()
+                .mapToDouble(lane -> Math.sqrt((double) lane.storedBytes()))
+                .sum();
         long left = memoryBytes;
         for (Lane lane : lanes) {
             double root = Math.sqrt((double) lane.storedBytes());

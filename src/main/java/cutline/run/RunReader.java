@@ -181,6 +181,7 @@ public final class RunReader {
 
     /** Each thread has a block of each lane. */
     private static long blockBytes(List<Lane> lanes, Budget budget) {
-        return budget.processors() * lanes.stream().mapToLong(Lane::largestBlock).sum();
+        return budget.processors()
+                * lanes.stream().mapToLong(Lane::largestBlock).sum();
     }
 }

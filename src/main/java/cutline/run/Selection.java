@@ -57,7 +57,8 @@ final class Selection {
     List<KeyRange> spans() {
         return ofRanges || ranges.isEmpty()
                 ? ranges
-                : List.of(new KeyRange(ranges.getFirst().from(), ranges.getLast().to()));
+                : List.of(
+                        new KeyRange(ranges.getFirst().from(), ranges.getLast().to()));
     }
 
     /** What is wanted of a piece of one of the {@link #spans}. */
@@ -93,7 +94,10 @@ final class Selection {
             if (index.filter().mayContain(hashes.get(i))) {
                 Key to = ranges.get(i).to();
                 int end = to == null ? index.blocks().size() : index.blocksBefore(to);
-                for (taken = Math.max(taken, index.firstBlockReaching(ranges.get(i).from())); taken < end; taken++) {
+                for (taken = Math.max(
+                                taken, index.firstBlockReaching(ranges.get(i).from()));
+                        taken < end;
+                        taken++) {
                     numbers.add(taken);
                 }
             }

@@ -104,7 +104,9 @@ class DiffPropertyTest {
 
     private static void nestedDiff(Output out, Random random, String name, int depth) {
         start(out, BsonType.DOCUMENT, name);
-        nest(out, random.nextBoolean() ? () -> documentDiff(out, random, 4, depth) : () -> arrayDiff(out, random, depth));
+        nest(
+                out,
+                random.nextBoolean() ? () -> documentDiff(out, random, 4, depth) : () -> arrayDiff(out, random, depth));
     }
 
     private static void arrayDiff(Output out, Random random, int depth) {

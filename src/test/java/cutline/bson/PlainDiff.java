@@ -49,7 +49,8 @@ final class PlainDiff {
     static byte[] apply(byte[] document, byte[] diff) {
         PlainDiff patched = new PlainDiff(document, diff, false);
         // Unless it can change the document in place, the server writes anew each array that it passes through.
-        return (patched.sawWrongIndex && !patched.inPlace ? new PlainDiff(document, diff, true) : patched).out.toBytes();
+        return (patched.sawWrongIndex && !patched.inPlace ? new PlainDiff(document, diff, true) : patched)
+                .out.toBytes();
     }
 
     private void patchDocument(RawDocument document, RawDocument diff) {

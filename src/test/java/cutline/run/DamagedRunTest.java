@@ -75,7 +75,8 @@ class DamagedRunTest {
         byte[] sound = new byte[rawBytes];
         Compression.decompress("run", frame, 0, frame.length, sound, rawBytes);
         byte[] raw = damage(sound, random);
-        assertSoundOrDamaged(() -> new BlockReader("run", raw, raw.length).versions().forEachRemaining(version -> {}));
+        assertSoundOrDamaged(
+                () -> new BlockReader("run", raw, raw.length).versions().forEachRemaining(version -> {}));
         byte[] stored = damage(frame, random);
         Block block = new Block(0, stored.length, rawBytes, Block.checksum(stored, 0, stored.length));
         assertSoundOrDamaged(() -> block.read("run", stored, 0).forEachRemaining(version -> {}));

@@ -49,7 +49,8 @@ class RunReaderTest {
                 runs.add(put(store, "run" + runs.size(), part));
             }
         }
-        RunReader subject = new RunReader(store, 1L << random.nextInt(10, 24), 1L << random.nextInt(14, 24), 1L << random.nextInt(16, 27));
+        RunReader subject = new RunReader(
+                store, 1L << random.nextInt(10, 24), 1L << random.nextInt(14, 24), 1L << random.nextInt(16, 27));
         runs.forEach(subject::check);
         TreeSet<Version> model = new TreeSet<>(versions);
         Key from = key(random.nextInt(2), random.nextInt(ids));
