@@ -13,14 +13,14 @@ import cutline.run.RunPiece;
 import cutline.run.RunPieces;
 import cutline.run.RunReader;
 import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.function.Supplier;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,7 +73,9 @@ public final class DocumentPieces implements AutoCloseable {
                 .toList();
         this.unfinished = new ArrayDeque<>(ranges);
         this.pieceBytes = options.pieceBytes();
-        List<KeyRange> own = ranges.stream().filter(range -> !cluster.group(shard).isFilled(range)).toList();
+        List<KeyRange> own = ranges.stream()
+                .filter(range -> !cluster.group(shard).isFilled(range))
+                .toList();
         this.front = own.isEmpty() ? null : cluster.group(shard).pieces(own, pieceBytes, options.budget());
     }
 

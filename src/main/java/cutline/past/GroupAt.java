@@ -16,6 +16,7 @@ import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
 import cutline.run.LargeDocuments;
+import cutline.run.MergedVersions;
 import cutline.run.RunPiece;
 import cutline.run.RunPieces;
 import cutline.run.RunReader;
@@ -32,7 +33,6 @@ import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import cutline.run.MergedVersions;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -189,14 +189,18 @@ public final class GroupAt {
     FoldedDocuments read(KeyRange range) {
         Fills fills = catalog.get().fills();
         MergedVersions own = reader.read(runs.in(range), range);
-        return fills.overlap(range) ? readWith(own, versions -> fills.mergedInto(versions, range)) : fold.read(own, corrections());
+        return fills.overlap(range)
+                ? readWith(own, versions -> fills.mergedInto(versions, range))
+                : fold.read(own, corrections());
     }
 
     private FoldedDocuments read(List<Key> sortedKeys) {
         Fills fills = catalog.get().fills();
         boolean filled = !fills.around(sortedKeys).isEmpty();
         MergedVersions own = reader.read(runs.around(sortedKeys), sortedKeys);
-        return filled ? readWith(own, versions -> fills.mergedInto(versions, sortedKeys)) : fold.read(own, corrections());
+        return filled
+                ? readWith(own, versions -> fills.mergedInto(versions, sortedKeys))
+                : fold.read(own, corrections());
     }
 
     /** The corrections are for the group's own versions alone, so here they are made before the others join them. */
