@@ -2,7 +2,7 @@ package cutline.filebuild;
 
 import cutline.base.PrivateFiles;
 import cutline.base.Records;
-import cutline.base.Units;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -96,10 +96,22 @@ record BuildFolder(Path path) {
         }
     }
 
-    String describeFullDisk() {
-        return "the disk that holds " + path + " is full, with "
-                + Units.bytes(path.toFile().getUsableSpace())
-                + " left. Free some space and restore again, or use --method load";
+    boolean has(String name) {
+        return Files.exists(file(name));
+    }
+
+    long bytesHeld() {
+        return Stream.ofNullable(path.toFile().listFiles())
+                .flatMap(Arrays::stream)
+                .mapToLong(File::length)
+                .sum();
+    }
+
+    /** The folder is on the member's own disk, and a server that finds that full stops. */
+    void requireFree(long bytes) {
+        if (path.toFile().getUsableSpace() < bytes && Files.isDirectory(path)) {
+            throw new UncheckedIOException(new IOException(FullDisk.NO_SPACE));
+        }
     }
 
     private static int checksum(byte[] bytes, int length) {

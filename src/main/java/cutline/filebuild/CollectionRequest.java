@@ -36,4 +36,9 @@ public record CollectionRequest(
         BsonDocument id = BsonDocument.parse("{v: 2, key: {_id: 1}, name: '_id_'}");
         return new CollectionRequest(name, null, documents, new BsonDocument(), List.of(id), null, null);
     }
+
+    /** Its records are keyed by their ids, as a time series' buckets are. */
+    boolean isClustered() {
+        return options.containsKey("clusteredIndex") || options.containsKey("timeseries");
+    }
 }

@@ -1,17 +1,134 @@
 package cutline.filebuild;
 
+import cutline.base.Parallel;
+import cutline.fold.Folded;
+import cutline.index.IndexEntries;
 import cutline.past.ClusterAt;
+import cutline.run.Cursor;
+import cutline.run.KeyRange;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.xerial.snappy.Snappy;
 
-/** How much free disk a build needs on each member, at its fullest. */
+/**
+ * How much free disk a build needs on each member, at its fullest. A large collection is judged by a sample of its
+ * documents. It errs upwards, as it counts the log too and takes no compressor to be better than snappy.
+ */
 public final class DiskNeed {
-    private static final double INDEX_SHARE = 0.1;
+    /** What a build leaves free for the member. */
+    static final long RESERVED_BYTES = 256 << 20;
+
+    /** Below this, a sample would cost a restore more time than a rough answer costs disk. */
+    private static final long SAMPLED_BYTES = 8L << 30;
+
+    private static final double USUAL_INDEX_SHARE = 0.1;
+    private static final int EMPTY_TABLE_BYTES = 16 << 10;
+    private static final int ENTRY_OVERHEAD_BYTES = 4;
+    private static final int PAGE_BYTES = 32 << 10;
+    /** A page is padded to whole units of 4 KB. */
+    private static final int PADDING_BYTES = 4 << 10;
+
+    private static final int SAMPLE_PLACES = 8;
+    private static final int SAMPLE_BYTES_EACH = 1 << 20;
+
+    /** For each byte of documents. */
+    private record Shares(double records, double indexes) {}
+
+    private record Need(long files, long spill) {}
 
     private DiskNeed() {}
 
     public static long estimate(ClusterAt cluster, BuildRequest request) {
-        return SourceCollection.allOf(request, cluster).stream()
-                .mapToLong(source -> (long) (source.estimatedBytes()
-                        * (1 + INDEX_SHARE * source.request().indexes().size())))
-                .sum();
+        return estimate(cluster, request, SAMPLED_BYTES);
+    }
+
+    static long estimate(ClusterAt cluster, BuildRequest request, long sampledBytes) {
+        List<Need> needs = SourceCollection.allOf(request, cluster).stream()
+                .map(source -> need(
+                        source,
+                        source.estimatedBytes() < sampledBytes
+                                ? usual(source)
+                                : sampled(source, sample(cluster, source))))
+                .toList();
+        // Spill files are deleted batch by batch.
+        long spill = Math.min(
+                needs.stream().mapToLong(Need::spill).sum(),
+                needs.stream().mapToLong(Need::spill).max().orElse(0) + FileBuild.BATCH_BYTES);
+        return RESERVED_BYTES + needs.stream().mapToLong(Need::files).sum() + spill;
+    }
+
+    private static Need need(SourceCollection source, Shares shares) {
+        CollectionRequest request = source.request();
+        double bytes = source.estimatedBytes();
+        boolean sortsRecords = request.isClustered() && source.parts().size() > 1;
+        return new Need(
+                (long) (bytes * (shares.records() + shares.indexes()))
+                        + EMPTY_TABLE_BYTES * (1L + request.indexes().size()),
+                (long) (bytes * (shares.indexes() + (sortsRecords ? 1 : 0))));
+    }
+
+    private static Shares usual(SourceCollection source) {
+        return new Shares(1, USUAL_INDEX_SHARE * source.request().indexes().size());
+    }
+
+    private static Shares sampled(SourceCollection source, List<byte[]> documents) {
+        long[] entryBytes = {0};
+        IndexEntries entries = new IndexEntries(
+                source.request().indexes(), (_, entry) -> entryBytes[0] += entry.end() + ENTRY_OVERHEAD_BYTES);
+        ByteArrayOutputStream all = new ByteArrayOutputStream();
+        for (byte[] document : documents) {
+            all.writeBytes(document);
+            entries.add(document, 0, Integer.MAX_VALUE);
+        }
+        if (all.size() == 0) {
+            return usual(source);
+        }
+        double records = "none".equals(source.request().compressor()) ? all.size() : compressed(all.toByteArray());
+        return new Shares(records / all.size(), (double) entryBytes[0] / all.size());
+    }
+
+    private static long compressed(byte[] bytes) {
+        byte[] into = new byte[Snappy.maxCompressedLength(PAGE_BYTES)];
+        long total = 0;
+        try {
+            for (int at = 0; at < bytes.length; at += PAGE_BYTES) {
+                total += Snappy.compress(bytes, at, Math.min(PAGE_BYTES, bytes.length - at), into, 0)
+                        + PADDING_BYTES / 2;
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return total;
+    }
+
+    private static List<byte[]> sample(ClusterAt cluster, SourceCollection source) {
+        return source.parts().stream()
+                .flatMap(part -> {
+                    KeyRange whole = KeyRange.of(part.uuid());
+                    long pieceBytes = Math.max(SAMPLE_BYTES_EACH, source.estimatedBytes() / SAMPLE_PLACES);
+                    List<KeyRange> places =
+                            whole.cutAt(cluster.group(part.shard()).splitPoints(whole, pieceBytes));
+                    return Parallel.map(
+                            SAMPLE_PLACES,
+                            places,
+                            range -> first(cluster.documents(Objects.requireNonNull(source.stored()), part, range)))
+                            .stream();
+                })
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    private static List<byte[]> first(Cursor<Folded> documents) {
+        try (documents) {
+            List<byte[]> first = new ArrayList<>();
+            for (long bytes = 0; bytes < SAMPLE_BYTES_EACH && documents.hasNext(); bytes += first.getLast().length) {
+                first.add(documents.next().bytes());
+            }
+            return first;
+        }
     }
 }

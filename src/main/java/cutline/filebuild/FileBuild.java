@@ -1,20 +1,165 @@
 package cutline.filebuild;
 
+import com.google.common.hash.Hashing;
+import cutline.archive.Archive;
+import cutline.archive.ArchiveView;
 import cutline.base.Budget;
-import cutline.base.Failure;
+import cutline.base.Records;
+import cutline.filebuild.sort.DamagedSpill;
+import cutline.past.ClusterAt;
+import cutline.past.DocumentPieces;
+import cutline.past.Outline;
+import cutline.run.RunReader;
+import cutline.store.MissingObject;
 import cutline.store.ObjectStore;
+import cutline.wiredtiger.CorruptFile;
+import cutline.wiredtiger.TableDisk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 
-/** Builds what a request asks for, in this process. */
-public record FileBuild(BuildRequest request, ObjectStore store, Path folder, Means means, BuildMeter meter) {
-    public record Means(String compressor, Budget budget) {
+/** Builds what a request asks for, in this process, going on from any progress that the folder holds. */
+public final class FileBuild {
+
+    /** A batch's tables are all open at once. */
+    private static final int BATCH_TABLES = 1000;
+    /** A batch's spill files all stay until it ends. */
+    static final long BATCH_BYTES = 16L << 30;
+
+    private final BuildRequest request;
+    private final ObjectStore store;
+    private final BuildFolder folder;
+    private final Means means;
+    private final BuildMeter meter;
+
+    /**
+     * @param compressor for the collections that name none
+     * @param reservedDiskBytes the build fails rather than leave the member less free disk than this
+     */
+    public record Means(String compressor, Budget budget, long pieceBytes, Duration saveEvery, long reservedDiskBytes) {
         public static Means of(String compressor, Budget budget) {
-            return new Means(compressor, budget);
+            return new Means(
+                    compressor, budget, DocumentPieces.PIECE_BYTES, Duration.ofSeconds(30), DiskNeed.RESERVED_BYTES);
         }
     }
 
+    public FileBuild(BuildRequest request, ObjectStore store, Path folder, Means means, BuildMeter meter) {
+        this.request = request;
+        this.store = store;
+        this.folder = new BuildFolder(folder);
+        this.means = means;
+        this.meter = meter;
+    }
+
+    /** A {@link cutline.base.Failure} is final. After any other exception, run it again. */
     public BuiltFiles run() {
-        return BuiltFiles.read(folder)
-                .orElseThrow(() -> new Failure("this release cannot write a member's files; use --method load"));
+        try (FileChannel _ = folder.lock()) {
+            return runDiscardingOnTrouble();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private BuiltFiles runDiscardingOnTrouble() {
+        try {
+            return runOnFreshViews();
+        } catch (CorruptFile | DamagedSpill e) {
+            folder.keepOnly(Set.of());
+            throw e;
+        } catch (RuntimeException e) {
+            if (FullDisk.explains(e)) {
+                // The member itself needs the room.
+                FullDisk full = new FullDisk(folder.path(), folder.bytesHeld(), meter.progress());
+                folder.keepOnly(Set.of());
+                throw full;
+            }
+            throw e;
+        }
+    }
+
+    /** Compaction may replace an object meanwhile. One that a fresh view still names is really gone. */
+    private BuiltFiles runOnFreshViews() {
+        Set<String> missed = new HashSet<>();
+        while (true) {
+            try {
+                return resume();
+            } catch (MissingObject missing) {
+                if (!missed.add(missing.key())) {
+                    throw missing;
+                }
+            }
+        }
+    }
+
+    private BuiltFiles resume() {
+        BuildJournal journal = BuildJournal.open(folder, identity());
+        Optional<BuiltFiles> finished = folder.result();
+        if (finished.isPresent()) {
+            return finished.get();
+        }
+        ClusterAt cluster = openCluster();
+        List<SourceCollection> sources = SourceCollection.allOf(request, cluster);
+        List<SourceCollection> left = new ArrayList<>(sources);
+        left.removeIf(source -> journal.hasFinished(source.request().name()));
+        left.sort(Comparator.comparing(SourceCollection::firstKey));
+        meter.begin(estimatedBytes(sources) - estimatedBytes(left), estimatedBytes(sources));
+        try (TableDisk disk = new TableDisk(means.budget().threads(BuildContext.THREAD_BYTES))) {
+            BuildContext context = new BuildContext(folder, disk, means, meter);
+            while (!left.isEmpty()) {
+                Optional<SavedBuild.Batch> saved = journal.currentBatch();
+                List<SourceCollection> batch = saved.map(found ->
+                                found.numbers().stream().map(sources::get).toList())
+                        .orElseGet(() -> nextBatch(left));
+                try (BatchBuild build = new BatchBuild(context, cluster, batch, journal::save)) {
+                    saved.ifPresent(build::resume);
+                    journal.finishBatch(build.run());
+                }
+                left.removeIf(source -> journal.hasFinished(source.request().name()));
+            }
+        }
+        return journal.finish(
+                request.collections().stream().map(CollectionRequest::name).toList());
+    }
+
+    /** The restore checked its time at the start, and must not be refused it now. */
+    private ClusterAt openCluster() {
+        ArchiveView view = new Archive(store).viewOnDemand().ignoringWithdrawals();
+        Outline outline = request.outline();
+        return outline == null
+                ? ClusterAt.of(view, request.time())
+                : ClusterAt.of(view, outline, new RunReader(view.store()));
+    }
+
+    /** Neighbours in the store, so that they share requests. */
+    private static List<SourceCollection> nextBatch(List<SourceCollection> left) {
+        int count = 0;
+        long bytes = 0;
+        for (int tables = 0; count < left.size() && tables < BATCH_TABLES && bytes < BATCH_BYTES; count++) {
+            tables += 1 + left.get(count).request().indexes().size();
+            bytes += left.get(count).estimatedBytes();
+        }
+        return List.copyOf(left.subList(0, count));
+    }
+
+    private static long estimatedBytes(List<SourceCollection> sources) {
+        return sources.stream().mapToLong(SourceCollection::estimatedBytes).sum();
+    }
+
+    private String identity() {
+        BuildRequest essence = new BuildRequest(request.store(), request.time(), null, request.collections());
+        return Hashing.sha256()
+                .newHasher()
+                .putBytes(Records.toBytes(essence))
+                .putUnencodedChars(means.compressor())
+                .hash()
+                .toString();
     }
 }

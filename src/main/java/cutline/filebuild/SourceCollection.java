@@ -7,6 +7,7 @@ import cutline.filebuild.CollectionRequest.Source;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Part;
+import cutline.run.Key;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -38,6 +39,11 @@ record SourceCollection(
                 READS_AT_ONCE,
                 IntStream.range(0, request.collections().size()).boxed().toList(),
                 number -> find(number, request.collections().get(number), stored, cluster));
+    }
+
+    /** Where it lies in the store. */
+    Key firstKey() {
+        return Key.first(stored == null ? Key.CATALOG : stored.uuid());
     }
 
     private static SourceCollection find(

@@ -7,7 +7,7 @@ final class EntryWriter {
     private static final int END_OF_FIELDS = 4;
 
     /** A numeric id's first and last bytes each hold this many of its bits, beside the count of bytes between them. */
-    private static final int EDGE_BITS = 5;
+    static final int EDGE_BITS = 5;
 
     private static final int LENGTH_BITS = 7;
     private static final int MORE_LENGTH = 1 << LENGTH_BITS;

@@ -16,6 +16,17 @@ public final class IndexEntry {
         this.out = out;
     }
 
+    /** Decodes the number that starts at {@code at}, as after the fields of an entry whose collection is not clustered. */
+    public static long recordId(byte[] bytes, int at) {
+        int between = Byte.toUnsignedInt(bytes[at]) >>> EntryWriter.EDGE_BITS;
+        long id = bytes[at] & ((1 << EntryWriter.EDGE_BITS) - 1);
+        for (int i = 1; i <= between; i++) {
+            id = id << Byte.SIZE | Byte.toUnsignedInt(bytes[at + i]);
+        }
+        return id << EntryWriter.EDGE_BITS
+                | Byte.toUnsignedInt(bytes[at + between + 1]) >>> (Byte.SIZE - EntryWriter.EDGE_BITS);
+    }
+
     public byte[] bytes() {
         return out.array();
     }

@@ -1,0 +1,32 @@
+package cutline.filebuild;
+
+import cutline.base.Budget;
+import cutline.wiredtiger.TableDisk;
+
+/** What all the parts of one build share. */
+record BuildContext(BuildFolder folder, TableDisk disk, FileBuild.Means means, BuildMeter meter) {
+    /** The store's requests get a third of the memory, and the sorts another. The rest is for pages and for garbage. */
+    private static final int SHARES = 3;
+
+    static final long THREAD_BYTES = 64 << 20;
+    /** A document of 16 MB is held by the fold, in its page, compressed, and again when it is read back. */
+    private static final long THREAD_BYTES_WITH_LARGE_DOCUMENTS = 256 << 20;
+
+    int threads(boolean largeDocuments) {
+        return means.budget().threads(largeDocuments ? THREAD_BYTES_WITH_LARGE_DOCUMENTS : THREAD_BYTES);
+    }
+
+    Budget forReading(int threads) {
+        return new Budget(means.budget().memoryBytes() / SHARES, threads);
+    }
+
+    long sortBytesEach(int threads) {
+        return means.budget().memoryBytes() / SHARES / threads;
+    }
+
+    /** Threads call it every few milliseconds of work. */
+    void step() {
+        folder.requireFree(means.reservedDiskBytes());
+        meter.step();
+    }
+}

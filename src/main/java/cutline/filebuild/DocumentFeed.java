@@ -1,0 +1,138 @@
+package cutline.filebuild;
+
+import cutline.bson.Output;
+import cutline.filebuild.sort.ExternalSort;
+import cutline.index.IndexEntries;
+import cutline.index.IndexEntry;
+import cutline.index.NotWritable;
+import cutline.index.RecordKey;
+import cutline.past.DocumentSink;
+import cutline.wiredtiger.EntrySum;
+import cutline.wiredtiger.PartWriter;
+import java.util.Arrays;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the documents that one thread folds into one collection's records and index entries. */
+final class DocumentFeed implements DocumentSink {
+    private static final int BYTES_A_STEP = 1 << 20;
+
+    private final BuildContext context;
+    private final CollectionBuild collection;
+    private final IndexEntries entries;
+    private final NumberedRecords numbered;
+    private final RecordKey recordKey;
+    private final Output clusteredRecord = new Output(0);
+    /** Null unless the collection is clustered. */
+    private final @Nullable TableFeed keyed;
+    /** Null for an index that had been given up already. */
+    private final @Nullable TableFeed[] indexes;
+
+    private final EntrySum[] contents;
+    private boolean isGivenUp;
+    private int sinceStep;
+
+    /** A thread's writers outlast its feeds, as it may meet thousands of collections. */
+    record Writers(PartWriter records, PartWriter ids) {
+        Writers() {
+            this(new PartWriter(), new PartWriter());
+        }
+    }
+
+    DocumentFeed(BuildContext context, CollectionBuild collection, Writers writers, long sortBytes) {
+        this.context = context;
+        this.collection = collection;
+        this.entries = new IndexEntries(collection.request().indexes(), this::addEntry);
+        this.recordKey = new RecordKey(collection.request().options());
+        this.numbered = new NumberedRecords(collection, writers.records());
+        long sorts = collection.tables().stream()
+                .filter(table -> table.sort() != null)
+                .count();
+        long sortBytesEach = sortBytes / Math.max(1, sorts);
+        this.keyed = collection.isClustered() ? feed(collection.records(), writers.records(), sortBytesEach) : null;
+        this.indexes = new TableFeed[collection.request().indexes().size()];
+        this.contents = new EntrySum[indexes.length];
+        for (int index = 0; index < indexes.length; index++) {
+            indexes[index] = feed(collection.index(index), writers.ids(), sortBytesEach);
+            contents[index] = new EntrySum();
+        }
+        this.isGivenUp = !collection.records().isOpen();
+    }
+
+    CollectionBuild collection() {
+        return collection;
+    }
+
+    @Override
+    public void accept(byte[] bytes, int offset, int length) {
+        if (!isGivenUp) {
+            boolean isWitness = keyed == null
+                    ? entries.add(bytes, offset, numbered.add(bytes, offset, length))
+                    : addClustered(keyed, bytes, offset, length);
+            if (isWitness) {
+                collection.witnesses().add(Arrays.copyOfRange(bytes, offset, offset + length));
+            }
+        }
+        sinceStep += length;
+        if (sinceStep >= BYTES_A_STEP) {
+            sinceStep = 0;
+            context.step();
+        }
+    }
+
+    void endPiece() {
+        feeds().forEach(TableFeed::endPiece);
+        for (int index = 0; index < indexes.length; index++) {
+            int number = index;
+            entries.givenUp(index).ifPresent(reason -> collection.giveUpIndex(number, reason));
+        }
+        isGivenUp = !collection.records().isOpen();
+        context.step();
+    }
+
+    /** Its last call, after the end of a piece. */
+    void finish() {
+        numbered.flush();
+        feeds().forEach(TableFeed::flush);
+        for (int index = 0; index < indexes.length; index++) {
+            collection.index(index).addToContents(contents[index].total());
+        }
+    }
+
+    private boolean addClustered(TableFeed records, byte[] bytes, int offset, int length) {
+        try {
+            recordKey.of(bytes, offset);
+        } catch (NotWritable doubt) {
+            collection.giveUp(String.valueOf(doubt.getMessage()));
+            isGivenUp = true;
+            return false;
+        }
+        clusteredRecord.clear();
+        clusteredRecord.put(recordKey.bytes(), 0, recordKey.length());
+        clusteredRecord.put(bytes, offset, offset + length);
+        records.add(clusteredRecord.array(), recordKey.length(), recordKey.length(), clusteredRecord.size());
+        return entries.addClustered(bytes, offset);
+    }
+
+    private void addEntry(int index, IndexEntry entry) {
+        TableFeed feed = indexes[index];
+        if (feed != null) {
+            byte[] bytes = entry.bytes();
+            feed.add(bytes, entry.fieldsEnd(), entry.keyEnd(), entry.end());
+            contents[index].add(
+                    bytes, 0, entry.fieldsEnd(), bytes, entry.recordIdEnd(), entry.end() - entry.recordIdEnd());
+        }
+    }
+
+    private Stream<TableFeed> feeds() {
+        return Stream.concat(Stream.ofNullable(keyed), Arrays.stream(indexes).flatMap(Stream::ofNullable));
+    }
+
+    private static @Nullable TableFeed feed(TableBuild table, PartWriter part, long sortBytes) {
+        if (!table.isOpen()) {
+            return null;
+        }
+        ExternalSort sort = table.sort();
+        return sort == null ? new TableFeed.InOrder(table, part) : new TableFeed.ThroughSort(sort.newBuffer(sortBytes));
+    }
+}

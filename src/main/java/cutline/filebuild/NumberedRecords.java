@@ -1,0 +1,61 @@
+package cutline.filebuild;
+
+import cutline.wiredtiger.PartWriter;
+
+/**
+ * Gives one thread's documents their record ids and writes them. Ids come from the collection's counter in blocks, so no
+ * thread waits for another. A backup shares out its work by record id and wants few gaps, so a block, whose end may stay
+ * unused, is small beside what the thread has written.
+ */
+final class NumberedRecords {
+    private static final long MOST_BLOCK_BYTES = 8 << 20;
+    private static final long LEAST_BLOCK_BYTES = 512 << 10;
+    private static final int WRITTEN_PER_BLOCK = 16;
+
+    private final CollectionBuild collection;
+    private final PartWriter part;
+    private long next;
+    private long end;
+    private long documents;
+    private long bytes;
+
+    NumberedRecords(CollectionBuild collection, PartWriter part) {
+        this.collection = collection;
+        this.part = part;
+    }
+
+    /** Returns its record id. */
+    long add(byte[] document, int offset, int length) {
+        documents++;
+        bytes += length;
+        if (next == end) {
+            takeBlock();
+        }
+        part.addRecord(next, document, offset, length);
+        return next++;
+    }
+
+    void flush() {
+        if (end > 0) {
+            part.end();
+            collection.returnRecordIds(next, end);
+            next = 0;
+            end = 0;
+        }
+    }
+
+    private void takeBlock() {
+        long blockBytes = Math.clamp(bytes / WRITTEN_PER_BLOCK, LEAST_BLOCK_BYTES, MOST_BLOCK_BYTES);
+        // One small document says little about the next.
+        int count = (int) Math.min(Math.ceilDiv(blockBytes * documents, bytes), WRITTEN_PER_BLOCK * documents);
+        long first = collection.takeRecordIds(count);
+        if (first != end) {
+            if (end > 0) {
+                part.end();
+            }
+            part.begin(collection.records().file());
+        }
+        next = first;
+        end = first + count;
+    }
+}

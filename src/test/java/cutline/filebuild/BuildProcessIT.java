@@ -1,0 +1,123 @@
+package cutline.filebuild;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import cutline.base.Failure;
+import cutline.generated.GeneratedStore;
+import cutline.generated.StoreShape;
+import cutline.kit.Lab;
+import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.LocalStore;
+import cutline.store.ObjectStore;
+import cutline.store.StoreAddress;
+import cutline.store.Stores;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class BuildProcessIT {
+    @RegisterExtension
+    static final Lab LAB = new Lab();
+
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+    private static final BuildSettings SMALL = new BuildSettings("snappy", 2, 288 << 20);
+    private static final StoreShape SHAPE = StoreShape.parse("150000-8");
+    private static final GeneratedStore GENERATED = new GeneratedStore(SHAPE);
+    private static LocalStore store;
+
+    /** Stands in for an agent: starts a build, prints its process id, and waits to be killed. */
+    public static void main(String[] arguments) throws InterruptedException {
+        BuildProcess build = BuildProcess.start(request(arguments[0]), SMALL, Path.of(arguments[1]));
+        System.out.println(build.handle().pid());
+        Thread.sleep(PATIENCE);
+    }
+
+    @BeforeAll
+    static void fillStore() {
+        store = LAB.store();
+        try (ObjectStore opened = Stores.open(request(store.endpoint()).store())) {
+            GENERATED.writeTo(opened);
+        }
+    }
+
+    @Test
+    void aKilledBuildIsStartedAgainAndEndsRightInTheLeastMemory() {
+        Path folder = LAB.newFolder().resolve("build");
+        BuildRequest request = request(store.endpoint());
+        try (BuildProcess build = BuildProcess.start(request, SMALL, folder)) {
+            Await.until(
+                    "a table file",
+                    PATIENCE,
+                    () -> folder.resolve("collection-0.wt").toFile().exists());
+            build.handle().destroyForcibly();
+
+            assertThatThrownBy(() -> build.await(PATIENCE))
+                    .isNotInstanceOf(Failure.class)
+                    .hasMessageContaining("died");
+        }
+        try (BuildProcess build = BuildProcess.start(request, SMALL, folder)) {
+            BuiltFiles built = build.await(PATIENCE).orElseThrow();
+
+            assertThat(FileContents.checked(folder, built.collections().getFirst())
+                            .documents())
+                    .isEqualTo(GENERATED.expected());
+            assertThat(build.progress().bytesDone())
+                    .isGreaterThan(GENERATED.expected().bytes());
+        }
+    }
+
+    @Test
+    void aFailureReachesTheAgentInItsOwnWords() {
+        BuildRequest usual = request(store.endpoint());
+        BuildRequest unknown = new BuildRequest(
+                usual.store(), usual.time(), null, List.of(StoredImages.request("none", List.of(), List.of())));
+        try (BuildProcess build =
+                BuildProcess.start(unknown, SMALL, LAB.newFolder().resolve("build"))) {
+            assertThatThrownBy(() -> build.await(PATIENCE))
+                    .isInstanceOf(Failure.class)
+                    .hasMessageStartingWith("the backup has no shop.none");
+        }
+    }
+
+    @Test
+    void theBuildDiesWithItsAgent() throws IOException {
+        Path folder = LAB.newFolder().resolve("build");
+        // The lock keeps the build from ending by itself.
+        try (FileChannel _ = new BuildFolder(folder).lock()) {
+            Process agent = new ProcessBuilder(
+                            ProcessHandle.current().info().command().orElseThrow(),
+                            "-cp",
+                            System.getProperty("java.class.path"),
+                            BuildProcessIT.class.getName(),
+                            store.endpoint(),
+                            folder.toString())
+                    .start();
+            ProcessHandle build = ProcessHandle.of(Long.parseLong(
+                            agent.inputReader(StandardCharsets.UTF_8).readLine()))
+                    .orElseThrow();
+            Await.until("the build to be under way", PATIENCE, () -> processorTime(build) > 300);
+
+            agent.destroyForcibly();
+
+            // One that nobody has reaped yet has no command any more.
+            Await.until(
+                    "the build to die", PATIENCE, () -> build.info().command().isEmpty());
+        }
+    }
+
+    private static long processorTime(ProcessHandle process) {
+        return process.info().totalCpuDuration().orElseThrow().toMillis();
+    }
+
+    private static BuildRequest request(String endpoint) {
+        StoreAddress address = new StoreAddress(LocalStore.BUCKET, "", endpoint);
+        return new BuildRequest(address, GENERATED.end(), null, List.of(GeneratedRequest.shipments(5)));
+    }
+}

@@ -1,0 +1,136 @@
+package cutline.filebuild;
+
+import cutline.archive.Archive;
+import cutline.archive.Base;
+import cutline.archive.Epoch;
+import cutline.archive.Group;
+import cutline.archive.LogState;
+import cutline.archive.Manifest;
+import cutline.archive.Membership;
+import cutline.archive.Outcome;
+import cutline.base.ClusterTime;
+import cutline.bson.Fields;
+import cutline.bson.RawDocument;
+import cutline.bson.SortKey;
+import cutline.chain.ChainWriter;
+import cutline.filebuild.CollectionRequest.Source;
+import cutline.fold.CatalogEntry;
+import cutline.run.Key;
+import cutline.run.RunRef;
+import cutline.run.RunWriter;
+import cutline.run.Version;
+import cutline.store.ObjectStore;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.bson.BsonDocument;
+import org.bson.BsonMaxKey;
+import org.bson.BsonMinKey;
+
+/** A backup of two shards that hold whatever a test gives them. Sharded collections are cut at {@code {side: 1}}. */
+final class StoredImages {
+    static final ClusterTime TIME = ClusterTime.of(1_790_000_000, 1);
+    static final List<String> SHARDS = List.of("left", "right");
+    static final BsonDocument SHARD_KEY = Fields.of("side", 1);
+    static final List<CollectionRequest.Range> RANGES = List.of(
+            new CollectionRequest.Range(Fields.of("side", new BsonMinKey()), Fields.of("side", 1)),
+            new CollectionRequest.Range(Fields.of("side", 1), Fields.of("side", new BsonMaxKey())));
+
+    private static final String DB = "shop";
+    private static final String CONFIG = Group.CONFIG_SHARD;
+    private static final BsonDocument ID = BsonDocument.parse("{v: 2, key: {_id: 1}, name: '_id_'}");
+
+    private final Map<String, List<Version>> versions = new LinkedHashMap<>();
+    private final List<BsonDocument> sharded = new ArrayList<>();
+    private final List<BsonDocument> chunks = new ArrayList<>();
+
+    /** With the index on {@code _id} first. */
+    static List<BsonDocument> indexes(String... specs) {
+        return Stream.concat(Stream.of(ID), Stream.of(specs).map(BsonDocument::parse))
+                .toList();
+    }
+
+    static CollectionRequest request(String name, List<String> shards, List<BsonDocument> indexes) {
+        return new CollectionRequest(
+                DB + "." + name, new Source(DB, name, shards), List.of(), new BsonDocument(), indexes, null, null);
+    }
+
+    StoredImages unsharded(String name, List<BsonDocument> documents) {
+        add(SHARDS.getFirst(), DB, name, documents);
+        return this;
+    }
+
+    StoredImages sharded(String name, List<BsonDocument> left, List<BsonDocument> right) {
+        UUID uuid = add(SHARDS.getFirst(), DB, name, left);
+        add(SHARDS.getLast(), DB, name, right);
+        sharded.add(Fields.of("_id", DB + "." + name, "uuid", uuid, "key", SHARD_KEY));
+        for (int shard = 0; shard < SHARDS.size(); shard++) {
+            CollectionRequest.Range range = RANGES.get(shard);
+            chunks.add(Fields.of(
+                    "_id",
+                    name + shard,
+                    "uuid",
+                    uuid,
+                    "min",
+                    range.min(),
+                    "max",
+                    range.max(),
+                    "shard",
+                    SHARDS.get(shard)));
+        }
+        return this;
+    }
+
+    void writeTo(ObjectStore store) {
+        add(
+                CONFIG,
+                CONFIG,
+                "shards",
+                SHARDS.stream().map(shard -> Fields.of("_id", shard)).toList());
+        add(CONFIG, CONFIG, "databases", List.of(Fields.of("_id", DB, "primary", SHARDS.getFirst())));
+        add(CONFIG, CONFIG, "collections", sharded);
+        add(CONFIG, CONFIG, "chunks", chunks);
+        add(SHARDS.getLast(), "admin", "system.version", List.of());
+        Archive archive = new Archive(store);
+        List<Base> bases = new ArrayList<>();
+        versions.forEach((shard, held) -> bases.add(write(archive, shard, held)));
+        archive.begin("first");
+        archive.decide(new Outcome("first", TIME, null, TIME.instant(), true, 0, 0, 0, bases));
+    }
+
+    private static Base write(Archive archive, String shard, List<Version> held) {
+        Group group = new Group(shard, shard, shard, shard.equals(CONFIG) ? Group.Role.CONFIG : Group.Role.SHARD);
+        archive.ledger().register(group);
+        List<RunRef> runs = new ArrayList<>();
+        RunWriter.cut(held.stream().sorted().iterator(), 1 << 20).forEachRemaining(run -> {
+            runs.add(run.storedAs().apply(shard + "/run" + runs.size()));
+            archive.store().putIfAbsent(runs.getLast().object(), run.bytes());
+        });
+        archive.store().putIfAbsent(shard + "/manifest", Manifest.encode(runs));
+        List<Membership> members = group.leads()
+                ? SHARDS.stream()
+                        .map(name -> new Membership(name, TIME, ClusterTime.MAX))
+                        .toList()
+                : List.of();
+        ChainWriter<LogState, RunRef> log = archive.log(shard).takeOver(1, "log");
+        log.commit(log.state().with(new Epoch(1, TIME, TIME.next(), members, null), null, 0), List.of(), List.of());
+        return new Base(shard, 1, TIME, TIME, shard + "/manifest", RunRef.rawBytes(runs), RunRef.storedBytes(runs));
+    }
+
+    private UUID add(String shard, String db, String name, List<BsonDocument> documents) {
+        UUID uuid = UUID.nameUUIDFromBytes((db + "." + name).getBytes(StandardCharsets.UTF_8));
+        CatalogEntry entry = new CatalogEntry(db, name, uuid, new BsonDocument(), List.of(ID));
+        List<Version> held = versions.computeIfAbsent(shard, _ -> new ArrayList<>());
+        held.add(new Version(entry.key(), TIME, 0, Version.Kind.IMAGE, entry.toBytes()));
+        for (BsonDocument document : documents) {
+            Key key = Key.of(uuid, SortKey.of(document.get("_id")));
+            held.add(new Version(
+                    key, TIME, 0, Version.Kind.IMAGE, RawDocument.of(document).copy()));
+        }
+        return uuid;
+    }
+}
