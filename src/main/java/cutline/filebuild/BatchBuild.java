@@ -103,8 +103,8 @@ final class BatchBuild implements AutoCloseable {
                         source.parts().stream().anyMatch(part -> part.shard().equals(shard)))
                 .map(source -> requireNonNull(source.stored()))
                 .toList();
-        DocumentPieces.Options options = new DocumentPieces.Options(
-                from, context.means().pieceBytes(), context.forReading(threads));
+        DocumentPieces.Options options =
+                new DocumentPieces.Options(from, context.means().pieceBytes(), context.forReading(threads));
         try (DocumentPieces pieces = new DocumentPieces(cluster, shard, stored, options)) {
             for (isShardRead = false; !isShardRead; ) {
                 saveIfDue();
