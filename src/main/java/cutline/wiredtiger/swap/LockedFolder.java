@@ -1,0 +1,69 @@
+package cutline.wiredtiger.swap;
+
+import cutline.base.Refused;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * A data folder on which no server runs or can start, until this is closed. A change is begun and then finished. Until
+ * {@code begin} has raised the barrier the member is as it was; from then on only {@link #finish} is possible, by any
+ * process. A {@code workFolder} lies within a subfolder named {@code cutline.*}, and its parent must exist.
+ */
+public final class LockedFolder implements AutoCloseable {
+    private final Path path;
+    private final MongodLock lock;
+    private final StartBarrier barrier;
+
+    LockedFolder(Path path, MongodLock lock, StartBarrier barrier) {
+        this.path = path;
+        this.lock = lock;
+        this.barrier = barrier;
+    }
+
+    /** @throws Refused if the folder has no data, is in the middle of a change, or cannot be understood */
+    public FolderState read() {
+        lock.requireHeld();
+        if (barrier.isUp()) {
+            throw new Refused("a change of the files in " + path + " has begun, and must be finished first");
+        }
+        return FolderState.read(path);
+    }
+
+    /** @throws Refused if a replacement does not suit the member's tables */
+    public void beginSwap(Path workFolder, List<Replacement> replacements) {
+        TableSwap swap = new TableSwap(path, read(), replacements);
+        try {
+            Path work = barrier.createWorkFolder(workFolder);
+            barrier.raise(work, swap.prepare(work), lock);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot prepare to swap files in " + path + ": " + e, e);
+        }
+    }
+
+    /** The server's files go into {@code workFolder}, so that it starts empty. Anything else in the folder stays. */
+    public void beginSetAside(Path workFolder) {
+        FolderState state = read();
+        try {
+            Path work = barrier.createWorkFolder(workFolder);
+            barrier.raise(work, SettingAside.prepare(path, state, work), lock);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot prepare to set aside the files in " + path + ": " + e, e);
+        }
+    }
+
+    /** Completes the change that has begun, and returns whether there was one. */
+    public boolean finish() {
+        try {
+            return barrier.finish(lock);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot finish changing the files in " + path + ": " + e, e);
+        }
+    }
+
+    @Override
+    public void close() {
+        lock.close();
+    }
+}

@@ -1,0 +1,30 @@
+package cutline.wiredtiger.swap;
+
+import java.nio.file.Path;
+import java.util.Optional;
+
+/** A member's {@code dbPath}, whether or not a server is running on it. */
+public final class MemberFolder {
+    private final Path path;
+    private final StartBarrier barrier;
+
+    public MemberFolder(Path path) {
+        this(path, () -> {});
+    }
+
+    /** {@code beforeEachChange} lets a test die at any step. */
+    MemberFolder(Path path, Runnable beforeEachChange) {
+        this.path = path.toAbsolutePath().normalize();
+        this.barrier = new StartBarrier(this.path, beforeEachChange);
+    }
+
+    /** Whether a change has begun and not ended. The server then refuses to start, until {@link LockedFolder#finish}. */
+    public boolean isBarrierUp() {
+        return barrier.isUp();
+    }
+
+    /** Empty if a server or another agent has the folder, or no server has ever used it. It does not wait. */
+    public Optional<LockedFolder> tryLock() {
+        return MongodLock.tryAcquire(path).map(lock -> new LockedFolder(path, lock, barrier));
+    }
+}

@@ -1,0 +1,166 @@
+package cutline.wiredtiger.swap;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import cutline.base.Lossless;
+import cutline.base.Refused;
+import cutline.bson.Fields;
+import cutline.wiredtiger.Compressor;
+import cutline.wiredtiger.PartWriter;
+import cutline.wiredtiger.TableConfig;
+import cutline.wiredtiger.TableDisk;
+import cutline.wiredtiger.TableFile;
+import cutline.wiredtiger.TableFormat;
+import cutline.wiredtiger.swap.FolderChange.FileMove;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.AtomicMoveNotSupportedException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/**
+ * Prepares to put new files in place of some of a member's tables, with the counts and metadata that go with them. The
+ * journal is left alone: without it the server would number the next one from 1, and skip it after its next crash.
+ */
+final class TableSwap {
+    private static final int SIZES_BUFFER_BYTES = 256 << 10;
+    private static final String PROBE = "cutline.probe";
+
+    private final Path data;
+    private final FolderState state;
+    /** By the name of the member's file that each replaces. */
+    private final Map<String, PreparedTable> tables = new TreeMap<>();
+
+    private final NavigableMap<byte[], byte[]> sizes = new TreeMap<>(Arrays::compareUnsigned);
+
+    /** Only reads, and refuses whatever does not suit the member. */
+    TableSwap(Path data, FolderState state, List<Replacement> replacements) {
+        this.data = data;
+        this.state = state;
+        if (state.hasBackupFile()) {
+            throw new Refused(data + " has a " + ServerFiles.BACKUP + ", so its server must start before another swap");
+        }
+        state.scan(
+                ServerFiles.SIZES,
+                (key, keyAt, keyLength, value, valueAt, valueLength) -> sizes.put(
+                        Arrays.copyOfRange(key, keyAt, keyAt + keyLength),
+                        Arrays.copyOfRange(value, valueAt, valueAt + valueLength)));
+        replacements.forEach(this::add);
+    }
+
+    /** Writes in {@code work}, and changes nothing that the server reads. */
+    FolderChange prepare(Path work) throws IOException {
+        tables.put(ServerFiles.SIZES, writeSizes(work.resolve(ServerFiles.SIZES)));
+        List<FileMove> moves = new ArrayList<>();
+        Set<Path> folders = new HashSet<>();
+        for (Map.Entry<String, PreparedTable> table : tables.entrySet()) {
+            Path prepared = table.getValue().file().toAbsolutePath().normalize();
+            Path replaced = data.resolve(table.getKey());
+            if (folders.add(replaced.resolveSibling(PROBE))) {
+                requireSameFilesystem(work.resolve(PROBE), replaced.resolveSibling(PROBE));
+            }
+            ServerFiles.makeLike(prepared, replaced);
+            moves.add(FileMove.of(data, prepared, replaced));
+        }
+        Path backup = work.resolve(ServerFiles.BACKUP);
+        writeMetadata(backup);
+        ServerFiles.makeLike(backup, data.resolve(ServerFiles.METADATA));
+        moves.add(FileMove.of(data, backup, data.resolve(ServerFiles.BACKUP)));
+        return new FolderChange(moves, true);
+    }
+
+    private void add(Replacement replacement) {
+        String namespace = replacement.namespace();
+        String ident = state.recordsIdent(namespace);
+        TableConfig records = state.config(FolderState.fileOf(ident));
+        addTable(namespace, ident, replacement.records(), records.whyNotRecords());
+        if (Compressor.named(records.compressor()) != Compressor.named(replacement.compressor())) {
+            throw new Refused(namespace + " is compressed with " + records.compressor()
+                    + " on this member, and was built with " + replacement.compressor());
+        }
+        List<StoredIndex> indexes = state.collection(namespace).orElseThrow().indexes();
+        Set<String> names = indexes.stream().map(StoredIndex::name).collect(Collectors.toCollection(TreeSet::new));
+        if (!names.equals(replacement.indexes().keySet()) || !indexes.stream().allMatch(StoredIndex::ready)) {
+            throw new Refused(
+                    namespace + " has or is building the indexes " + names + " on this member, and was built with "
+                            + new TreeSet<>(replacement.indexes().keySet()));
+        }
+        replacement.indexes().forEach((name, index) -> {
+            String indexIdent = state.indexIdent(namespace, name);
+            Optional<String> whyNot =
+                    state.config(FolderState.fileOf(indexIdent)).whyNotIndex(index.formatVersion());
+            addTable("index " + name + " of " + namespace, indexIdent, index.table(), whyNot);
+        });
+        sizes.put(
+                Lossless.bytes("table:" + ident),
+                Lossless.encode(Fields.of("numRecords", replacement.documents(), "dataSize", replacement.bytes())));
+    }
+
+    private void addTable(String what, String ident, PreparedTable table, Optional<String> whyNot) {
+        if (whyNot.isPresent()) {
+            throw new Refused("cannot replace " + what + ": " + whyNot.get());
+        }
+        String file = FolderState.fileOf(ident);
+        for (Path needed : List.of(table.file(), data.resolve(file))) {
+            if (!Files.isRegularFile(needed)) {
+                throw new Refused("cannot replace " + what + ": " + needed + " is missing");
+            }
+        }
+        tables.put(file, table);
+    }
+
+    /** The server answers counts from this table. */
+    private PreparedTable writeSizes(Path file) {
+        TableFormat format = TableFormat.records(
+                Compressor.named(state.config(ServerFiles.SIZES).compressor()));
+        try (TableDisk disk = new TableDisk(1, SIZES_BUFFER_BYTES);
+                TableFile table = TableFile.create(file, format, disk)) {
+            PartWriter writer = new PartWriter();
+            writer.begin(table);
+            sizes.forEach((key, value) -> writer.add(key, 0, key.length, value, 0, value.length));
+            writer.end();
+            return new PreparedTable(file, table.finish().checkpoint());
+        }
+    }
+
+    /** A replaced table keeps its id and its place in the journal, and changes only its checkpoint. */
+    private void writeMetadata(Path file) throws IOException {
+        NavigableMap<String, String> rows = new TreeMap<>(state.metadata());
+        tables.forEach((name, table) -> rows.put(
+                FolderState.FILE_ROW + name,
+                state.config(name).with("checkpoint", table.checkpoint()).toString()));
+        for (String listed : state.files()) {
+            if (Files.notExists(data.resolve(listed))) {
+                String ident = listed.replaceFirst("\\.wt$", "");
+                List.of(FolderState.FILE_ROW + listed, "table:" + ident, "colgroup:" + ident)
+                        .forEach(rows::remove);
+            }
+        }
+        try (Writer out = Files.newBufferedWriter(file, ISO_8859_1)) {
+            for (Map.Entry<String, String> row : rows.entrySet()) {
+                out.write(row.getKey() + "\n" + row.getValue() + "\n");
+            }
+        }
+    }
+
+    /** Only a trial tells: two mounts of one device cannot rename between them either. */
+    private static void requireSameFilesystem(Path probe, Path target) throws IOException {
+        try {
+            Files.delete(Files.move(Files.write(probe, new byte[0]), target, StandardCopyOption.ATOMIC_MOVE));
+        } catch (AtomicMoveNotSupportedException _) {
+            throw new Refused(target.getParent() + " is on another filesystem than the prepared files");
+        }
+    }
+}
