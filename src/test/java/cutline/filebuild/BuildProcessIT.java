@@ -4,9 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import cutline.base.Failure;
-import cutline.generated.GeneratedStore;
-import cutline.generated.StoreShape;
 import cutline.kit.Lab;
+import cutline.lab.generated.GeneratedRequest;
+import cutline.lab.generated.GeneratedStore;
+import cutline.lab.generated.StoreShape;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.LocalStore;
 import cutline.store.ObjectStore;

@@ -4,8 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.archive.Archive;
 import cutline.base.Budget;
-import cutline.generated.GeneratedStore;
-import cutline.generated.StoreShape;
+import cutline.lab.generated.GeneratedRequest;
+import cutline.lab.generated.GeneratedStore;
+import cutline.lab.generated.StoreShape;
 import cutline.past.ClusterAt;
 import cutline.store.MemoryStore;
 import cutline.store.StoreAddress;

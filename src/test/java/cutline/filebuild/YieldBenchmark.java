@@ -2,8 +2,9 @@ package cutline.filebuild;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.io.MoreFiles;
-import cutline.generated.GeneratedStore;
-import cutline.generated.StoreShape;
+import cutline.lab.generated.GeneratedRequest;
+import cutline.lab.generated.GeneratedStore;
+import cutline.lab.generated.StoreShape;
 import cutline.lab.load.Seeder;
 import cutline.lab.load.Tollmere;
 import cutline.lab.load.Traffic;
@@ -12,6 +13,7 @@ import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalCluster;
 import cutline.store.StoreAddress;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -21,13 +23,13 @@ import org.bson.BsonDocument;
 public final class YieldBenchmark {
     private static final Duration WINDOW = Duration.ofSeconds(15);
     private static final Duration SECOND = Duration.ofSeconds(1);
-    private static final int WRITES_A_SECOND = Integer.getInteger("rate", 2000);
+    private static final int WRITES_A_SECOND = 1000;
 
     private YieldBenchmark() {}
 
     /** Takes an endpoint, a {@link StoreShape} that is already in the bucket {@code bench}, a folder and a number of rounds. */
     public static void main(String[] arguments) throws IOException, InterruptedException {
-        Path folder = Path.of(arguments[2]);
+        Path folder = Files.createDirectories(Path.of(arguments[2]));
         BuildRequest request = new BuildRequest(
                 new StoreAddress("bench", arguments[1], arguments[0]),
                 new GeneratedStore(StoreShape.parse(arguments[1])).end(),

@@ -7,6 +7,8 @@ import cutline.base.Parallel;
 import cutline.bson.Fingerprint;
 import cutline.bson.RawDocument;
 import cutline.fold.Folded;
+import cutline.lab.generated.GeneratedStore;
+import cutline.lab.generated.StoreShape;
 import cutline.past.ClusterAt;
 import cutline.past.DocumentPiece;
 import cutline.past.DocumentPieces;

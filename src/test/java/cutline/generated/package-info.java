@@ -1,2 +1,2 @@
-/** Stores of any size with no database behind them, for tests and benchmarks of reading. Start at {@link GeneratedStore}. */
+/** Times reading a {@link cutline.lab.generated.GeneratedStore}, and puts a store at a distance. */
 package cutline.generated;

@@ -1,4 +1,4 @@
-package cutline.generated;
+package cutline.lab.generated;
 
 import com.google.common.collect.Lists;
 import cutline.archive.Archive;

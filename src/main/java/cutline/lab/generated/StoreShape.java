@@ -1,4 +1,4 @@
-package cutline.generated;
+package cutline.lab.generated;
 
 import cutline.lab.load.Tollmere;
 import java.util.Arrays;

@@ -1,19 +1,19 @@
-package cutline.filebuild;
+package cutline.lab.generated;
 
+import cutline.filebuild.CollectionRequest;
 import cutline.fold.CatalogEntry;
-import cutline.generated.GeneratedStore;
 import java.util.ArrayList;
 import java.util.List;
 import org.bson.BsonDocument;
 
 /** Asks for a {@link GeneratedStore}'s collection. */
-final class GeneratedRequest {
+public final class GeneratedRequest {
     private static final List<String> FIELDS = List.of("status", "depot", "customer", "bookedAt", "tracking", "route");
 
     private GeneratedRequest() {}
 
     /** Beyond its own three, the indexes are on pairs of fields. */
-    static CollectionRequest shipments(int indexCount) {
+    public static CollectionRequest shipments(int indexCount) {
         CatalogEntry entry = GeneratedStore.COLLECTION;
         List<BsonDocument> indexes = new ArrayList<>(entry.indexes());
         for (int step = 1; step < FIELDS.size(); step++) {

@@ -1,0 +1,5 @@
+/** Stores of any size and depth that are written without a database, for tests, benchmarks and the start-up cache. */
+@NullMarked
+package cutline.lab.generated;
+
+import org.jspecify.annotations.NullMarked;
