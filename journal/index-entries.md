@@ -66,3 +66,20 @@ refuses by name what it does not know. Regular expressions are refused because J
 The first version compared values by their sort keys. That passed 3,000 seeded filters on all three servers, and failed 6
 of 20,000 with another seed. All six compared a whole array whose elements had odd names. An index key leaves those names
 out, as the sort key does, but a filter compares them. `ValueOrder` now walks arrays itself.
+
+## Proof
+
+`ServerKeysIT` inserts seeded documents into 7.0, 8.0 and 8.3, under 26 index definitions, and compares the servers' files
+and catalogs with our entries and multikey paths. The documents have every BSON type, numbers from each type's whole
+range, repeated fields, arrays with named elements and text that is not UTF-8. The same comparison with 100,000 documents a
+server, in plain and in clustered collections, found 15.6 million entries equal and none different.
+
+## Time series
+
+A bucket is a clustered record like any other. The catch is what the server learns while buckets are inserted, which
+written files would not tell it. Each makes a shortcut of its queries unsafe.
+
+| It learns | After a restore by files |
+|---|---|
+| A bucket mixes types in one field | Nothing would set the catalog's flag, so the collection is loaded |
+| A time lies outside 1970 to 2038 | At startup the server looks at the highest bit of the last bucket's id. That finds 1902 to 1969 and 2038 to 2106. With a time that it would miss, the collection is loaded |

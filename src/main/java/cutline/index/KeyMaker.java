@@ -209,11 +209,13 @@ final class KeyMaker {
             int field = values[part];
             int start = key.output().size();
             anyFound |= field != MISSING;
+            if (field >= 0) {
+                noteType(part, bytes[field]);
+            }
             if (orders[part] == Order.HASHED) {
                 key.write(hashes.hash(field == MISSING ? NULL : Field.at(bytes, field)));
             } else if (field >= 0) {
                 key.write(bytes, field);
-                noteType(part, bytes[field]);
             } else {
                 key.write(field == MISSING ? BsonType.NULL : BsonType.UNDEFINED);
             }

@@ -2,6 +2,7 @@ package cutline.index;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Sets;
+import com.google.common.hash.Hashing;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -12,25 +13,26 @@ import java.util.stream.IntStream;
 import org.bson.BsonDocument;
 
 /**
- * Compares all the entries that a server has stored for a small collection with those that we make of its records. It
- * holds them in memory. An index is known by its place in the list of specs.
+ * Compares all the entries that a server has stored for a collection with those that we make of its records. An
+ * index is known by its place in the list of specs.
  */
 public final class StoredEntries {
     private static final HexFormat HEX = HexFormat.of();
+    private static final int MOST_KEPT = 10_000;
     private static final int MOST_SHOWN = 200;
 
     private final List<BsonDocument> specs;
     private final RecordKey recordKey;
     private final IndexEntries entries;
-    private final List<Set<String>> ours;
-    private final List<Set<String>> theirs;
+    private final List<Tally> ours;
+    private final List<Tally> theirs;
     private Optional<String> wrongRecordKey = Optional.empty();
 
     public StoredEntries(BsonDocument collectionOptions, List<BsonDocument> specs) {
         this.specs = specs;
         recordKey = new RecordKey(collectionOptions);
-        ours = specs.stream().<Set<String>>map(_ -> new HashSet<>()).toList();
-        theirs = specs.stream().<Set<String>>map(_ -> new HashSet<>()).toList();
+        ours = specs.stream().map(_ -> new Tally()).toList();
+        theirs = specs.stream().map(_ -> new Tally()).toList();
         entries = new IndexEntries(specs, this::addOurs);
     }
 
@@ -49,7 +51,7 @@ public final class StoredEntries {
     }
 
     public void addStored(int index, byte[] key, byte[] value) {
-        theirs.get(index).add(HEX.formatHex(key) + "/" + HEX.formatHex(value));
+        theirs.get(index).add(key, value);
     }
 
     /** The first difference, once everything has been added. */
@@ -64,25 +66,43 @@ public final class StoredEntries {
 
     private void addOurs(int index, IndexEntry entry) {
         ours.get(index)
-                .add(HEX.formatHex(entry.bytes(), 0, entry.keyEnd()) + "/"
-                        + HEX.formatHex(entry.bytes(), entry.keyEnd(), entry.end()));
+                .add(
+                        Arrays.copyOf(entry.bytes(), entry.keyEnd()),
+                        Arrays.copyOfRange(entry.bytes(), entry.keyEnd(), entry.end()));
     }
 
     private Optional<String> differenceIn(int index) {
-        Set<String> own = ours.get(index);
-        Set<String> stored = theirs.get(index);
+        Tally own = ours.get(index);
+        Tally stored = theirs.get(index);
         return entries.givenUp(index)
-                .or(() -> own.equals(stored)
+                .or(() -> own.sum == stored.sum
                         ? Optional.empty()
                         : Optional.of("the server has %s where Cutline makes %s"
-                                .formatted(first(Sets.difference(stored, own)), first(Sets.difference(own, stored)))));
-    }
-
-    private static String first(Set<String> entries) {
-        return entries.stream().sorted().findFirst().map(StoredEntries::shown).orElse("nothing");
+                                .formatted(stored.firstNotIn(own), own.firstNotIn(stored))));
     }
 
     private static String shown(String hex) {
         return Ascii.truncate(hex, MOST_SHOWN, "...");
+    }
+
+    /** Entries in any order. The sum of their hashes decides, and some are kept to show a difference. */
+    private static final class Tally {
+        private final Set<String> kept = new HashSet<>();
+        private long sum;
+
+        void add(byte[] key, byte[] value) {
+            String entry = HEX.formatHex(key) + "/" + HEX.formatHex(value);
+            sum += Hashing.murmur3_128().hashUnencodedChars(entry).asLong();
+            if (kept.size() < MOST_KEPT) {
+                kept.add(shown(entry));
+            }
+        }
+
+        String firstNotIn(Tally other) {
+            return Sets.difference(kept, other.kept).stream()
+                    .sorted()
+                    .findFirst()
+                    .orElse("nothing");
+        }
     }
 }
