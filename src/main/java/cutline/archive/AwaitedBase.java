@@ -57,6 +57,23 @@ public record AwaitedBase(String operation, Kind kind, String group, ClusterTime
                 && missing().mendedAt(stored, ClusterTime.MIN).isEmpty();
     }
 
+    /** Withdraws the times from {@code first} until the group has been copied again, and lets go of the source. */
+    public void giveUp(Archive archive, ClusterTime first, String why) {
+        String reason = "the documents of restore " + operation + " could not be stored: " + why;
+        archive.withdrawals().report(lostFrom(first), null, reason, first.instant());
+        archive.ledger().unpin(name());
+    }
+
+    public boolean wasGivenUp(Archive archive, ClusterTime first) {
+        return archive.withdrawals().read().stream()
+                .filter(each -> each.only() == null)
+                .anyMatch(each -> each.cause() != null && each.cause().includes(lostFrom(first)));
+    }
+
+    private BadHistory lostFrom(ClusterTime first) {
+        return new BadHistory(group, BadHistory.Kind.WRONG, first.previous(), first);
+    }
+
     /** The times that an import keeps out of the window. Like those of a missing object, they end at the next base. */
     Optional<Withdrawal> withheld() {
         String reason = "the documents of restore " + operation + " have not been copied from the other store";

@@ -15,6 +15,7 @@ import cutline.store.StoreAddress;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +68,13 @@ public record Fill(
                         .toList();
             }
         }
+    }
+
+    /** The groups whose stored objects it needs, the one with the chunks first. */
+    public List<Group> groups() {
+        return Stream.concat(Stream.ofNullable(sharding).map(Sharding::leader), owners.stream())
+                .distinct()
+                .toList();
     }
 
     /** The value for {@link #ARM_FIELD}. */

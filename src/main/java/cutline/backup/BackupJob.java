@@ -3,6 +3,7 @@ package cutline.backup;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import cutline.archive.Archive;
+import cutline.archive.AwaitedBase;
 import cutline.archive.Base;
 import cutline.archive.Epoch;
 import cutline.archive.Group;
@@ -14,6 +15,7 @@ import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Records;
 import cutline.control.Control;
+import cutline.control.DirtySpans;
 import cutline.control.FailedAttempts;
 import cutline.control.Operation;
 import cutline.image.ImageRequest;
@@ -21,6 +23,7 @@ import cutline.job.Hold;
 import cutline.job.Job;
 import cutline.job.Patience;
 import cutline.selfcheck.DamageSearch;
+import cutline.selfcheck.FillSourceCheck;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -58,6 +61,8 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
         Backups.requireClean(control);
         archive.begin(operation.id());
         new Orphans(this, hold).endOperations();
+        // The log's holder may not have got that far, if the store was away during a restore.
+        new DirtySpans(control).copyTo(archive.ledger());
         Multiset<Group> recopied = HashMultiset.create();
         Optional<Outcome> outcome;
         do {
@@ -85,7 +90,9 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
             badUntil = archive.withdrawals().imageWantedAfter(stored, ledger.floor());
         }
 
-        if (request.full() || bases.isEmpty() || badUntil.isPresent()) {
+        boolean lacksRestoredDocuments =
+                AwaitedBase.in(ledger).stream().anyMatch(awaited -> awaited.withholdsPresentOf(stored));
+        if (request.full() || bases.isEmpty() || badUntil.isPresent() || lacksRestoredDocuments) {
             // Retention keeps the log from the last good backup on, so a base that starts there cannot lose its own.
             ClusterTime notBefore = ledger.lastDone()
                     .map(Outcome::time)
@@ -113,7 +120,8 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
     }
 
     private List<String> missingSince(Base base) {
-        return new DamageSearch(archive, source.group(), clock).missingSince(base);
+        List<String> own = new DamageSearch(archive, source.group(), clock).missingSince(base);
+        return own.isEmpty() ? new FillSourceCheck(archive, source.group(), clock).run(base) : own;
     }
 
     /** The log must be running before any document is read. */

@@ -5,6 +5,7 @@ import static cutline.base.Units.some;
 import com.google.common.collect.Multiset;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
+import cutline.archive.AwaitedBase;
 import cutline.archive.Base;
 import cutline.archive.Coverage;
 import cutline.archive.DirtySpan;
@@ -143,6 +144,9 @@ final class Cut {
             view.imageWantedAfter(stored)
                     .ifPresent(bad -> bases.removeIf(
                             base -> !newBases.contains(base) || !base.from().isAfter(bad)));
+            if (AwaitedBase.in(view.ledger()).stream().anyMatch(awaited -> awaited.withholdsPresentOf(stored))) {
+                bases.retainAll(newBases);
+            }
             coverage.add(new Coverage(group, logOf(group).epochs(), bases));
         }
         return new Window(coverage, view.ledger().floor(), view.ledger().dirty());

@@ -6,7 +6,7 @@ import cutline.base.ClusterTime;
 import cutline.run.RunRef;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.ToLongFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,24 +48,28 @@ final class BaseRule {
     }
 
     /** {@code layers} must hold those of every earlier call, in the same order. */
-    Optional<ClusterTime> nextTime(List<Layer> layers, ToLongFunction<ClusterTime> liveBytesAt) {
+    Optional<ClusterTime> nextTime(List<Layer> layers, Function<ClusterTime, Images> imagesAt) {
         List<Layer> large = layers.stream()
                 .filter(layer -> layer.tier() == Tiers.TOP && layer.newest().isAfter(base.from()))
                 .toList();
         while (due == null && layersSeen < large.size()) {
-            consider(large.get(layersSeen), liveBytesAt);
+            consider(large.get(layersSeen), imagesAt);
         }
         return Optional.ofNullable(due);
     }
 
     /** Changes nothing if the measurement fails. */
-    private void consider(Layer layer, ToLongFunction<ClusterTime> liveBytesAt) {
+    private void consider(Layer layer, Function<ClusterTime, Images> imagesAt) {
         ClusterTime end = newest.max(layer.newest());
         long total = read + layer.storedBytes();
         double live = leastLive - layer.deletes() * bytesADelete;
-        if (end.isAfter(base.time())) {
-            live = total >= 2 * live ? (double) liveBytesAt.applyAsLong(end) : live;
-            due = total >= 2 * live || layersSeen >= MAX_LAYERS ? end : null;
+        if (end.isAfter(base.time()) && (total >= 2 * live || layersSeen >= MAX_LAYERS)) {
+            Images images = imagesAt.apply(end);
+            // In the middle of a restore by files, staging needs a source that may have expired.
+            if (!images.hasFills()) {
+                live = total >= 2 * live ? (double) images.estimateStoredBytes() : live;
+                due = total >= 2 * live || layersSeen >= MAX_LAYERS ? end : null;
+            }
         }
         newest = end;
         read = total;

@@ -10,17 +10,20 @@ import cutline.archive.LedgerState;
 import cutline.archive.Sources;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
+import cutline.base.Refused;
 import cutline.compaction.LayersWriter.Written;
 import cutline.past.LostOrder;
 import cutline.retention.Needs;
 import cutline.run.RunReader;
 import cutline.run.RunRef;
+import cutline.store.StoreAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -31,17 +34,37 @@ public final class BaseWriter {
     private final LayersWriter writer;
     private final RunReader reader;
     private final long pieceBytes;
+    private final int piecesAtOnce;
+    private final Function<StoreAddress, Archive> otherStores;
+    private final BasesAfterRestores afterRestores;
     private final Map<Base, BaseRule> rules = new HashMap<>();
     private @Nullable Rewrite rewrite;
 
     private record Plan(Base source, ClusterTime time) {}
 
+    /** On one thread, for a store whose restores all came from itself. */
     public BaseWriter(Archive archive, Group group, LayersWriter writer, long pieceBytes) {
+        this(archive, group, writer, pieceBytes, 1, other -> {
+            throw new Refused(other.describe() + " is out of reach");
+        });
+    }
+
+    /** @param otherStores opens a store that a restore by files came from */
+    public BaseWriter(
+            Archive archive,
+            Group group,
+            LayersWriter writer,
+            long pieceBytes,
+            int piecesAtOnce,
+            Function<StoreAddress, Archive> otherStores) {
         this.archive = archive;
         this.group = group;
         this.writer = writer;
         this.reader = new RunReader(archive.store());
         this.pieceBytes = pieceBytes;
+        this.piecesAtOnce = piecesAtOnce;
+        this.otherStores = otherStores;
+        this.afterRestores = new BasesAfterRestores(archive, reader, otherStores);
     }
 
     /** Writes one piece of the base that is due. False if none is. */
@@ -51,10 +74,8 @@ public final class BaseWriter {
         Needs needs = Needs.of(view, ledger.floor());
         writer.commit(needs::trim, List.of());
         rules.keySet().retainAll(needs.bases());
-        // Newest first, so that a damaged old base holds up nothing after the next full backup.
-        Optional<Plan> plan = needs.bases().reversed().stream()
-                .flatMap(base -> planAfter(base, view).stream())
-                .findFirst()
+        Optional<BasesAfterRestores.Pending> pending = afterRestores.next(ledger, view);
+        Optional<Plan> plan = (pending.isPresent() ? planFor(pending.get(), view) : planByRule(needs, view))
                 // A base folded from bad history could take the place of the image that is to mend it.
                 .filter(_ -> archive.withdrawals()
                         .imageWantedAfter(view, ledger.floor())
@@ -65,13 +86,28 @@ public final class BaseWriter {
             return false;
         }
         try {
-            writePiece(plan.get(), view);
+            Runnable piece = () -> writePiece(plan.get(), view);
+            pending.ifPresentOrElse(awaited -> afterRestores.attempt(awaited, piece), piece);
         } catch (Failure unreadable) {
             // A layer may have been merged away since the rewrite began. The next try looks its sources up again.
             rewrite = null;
             throw unreadable;
         }
         return true;
+    }
+
+    private static Optional<Plan> planFor(BasesAfterRestores.Pending pending, GroupView view) {
+        return view.coverage()
+                .baseFor(pending.time())
+                .filter(_ -> pending.isDue())
+                .map(base -> new Plan(base, pending.time()));
+    }
+
+    /** Newest first, so that a damaged old base holds up nothing after the next full backup. */
+    private Optional<Plan> planByRule(Needs needs, GroupView view) {
+        return needs.bases().reversed().stream()
+                .flatMap(base -> planAfter(base, view).stream())
+                .findFirst();
     }
 
     /** Nothing is due once a later base has taken over, or where the log does not lead. */
@@ -84,8 +120,11 @@ public final class BaseWriter {
         Optional<ClusterTime> time = draft != null && draft.inputs().contains(base.manifest())
                 ? Optional.of(draft.time())
                 : rules.computeIfAbsent(base, _ -> ruleFor(base, view))
-                        .nextTime(served, at -> new Images(reader, view.sourcesAt(at)).estimateStoredBytes());
-        return time.filter(serves).map(at -> new Plan(base, at));
+                        .nextTime(served, at -> new Images(reader, view.sourcesAt(at)));
+        // The draft may be of an awaited base that was given up.
+        return time.filter(serves)
+                .filter(at -> !new Images(reader, view.sourcesAt(at)).hasFills())
+                .map(at -> new Plan(base, at));
     }
 
     /** A base by release 0.1.0 is written again while what it was made of can still mend it. */
@@ -108,7 +147,7 @@ public final class BaseWriter {
 
     private void writePiece(Plan plan, GroupView view) {
         Rewrite current = rewriteOf(plan, view);
-        Written written = current.writePiece(writer);
+        Written written = current.writePieces(writer, piecesAtOnce);
         if (current.isDone()) {
             rewrite = null;
             Base base = new Base(
@@ -129,10 +168,9 @@ public final class BaseWriter {
         List<String> inputs = List.of(plan.source().manifest());
         if (rewrite == null
                 || !rewrite.canGoOn(inputs, plan.time(), writer.state().baseDraft())) {
-            Images images = new Images(reader, view.sourcesAt(plan.time()));
-            Rewrite.Source source = new Rewrite.Source(inputs, plan.time(), images.inputs(), images::in);
-            rewrite =
-                    new Rewrite(archive.store(), reader, source, writer.state().baseDraft(), pieceBytes);
+            Images images = new Images(reader, view.sourcesAt(plan.time()).reaching(otherStores));
+            rewrite = new Rewrite(
+                    archive.store(), inputs, plan.time(), images, writer.state().baseDraft(), pieceBytes);
         }
         return rewrite;
     }

@@ -23,8 +23,19 @@ import java.util.function.Supplier;
  * a base that takes hours holds up neither of the others. The self-check runs beside them.
  */
 public final class CompactionJob implements Job {
-    /** The most work that a change of holder can cost. */
+    /** A change of holder costs the pieces that are being written. They are larger where many runs overlap. */
     static final long PIECE_BYTES = 256 << 20;
+
+    /** A piece's reading and the run that it is writing take this much. */
+    private static final long HEAP_FOR_A_PIECE = 112 << 20;
+
+    /** Of a base. The member has the rest of the processors. */
+    static final int PIECES_AT_ONCE = Math.clamp(
+            Math.min(
+                    Runtime.getRuntime().availableProcessors() / 2,
+                    Runtime.getRuntime().maxMemory() / HEAP_FOR_A_PIECE),
+            1,
+            4);
 
     private final Site site;
     private final Settings initial;
@@ -44,7 +55,13 @@ public final class CompactionJob implements Job {
         LayersWriter writer = new LayersWriter(hold.takeOver(archive.layers(group)), hold::progressed);
         Archive reporting = new Archive(new ReportingStore(archive.store(), hold));
         LayerMerger merger = new LayerMerger(reporting, group, writer, PIECE_BYTES);
-        BaseWriter bases = new BaseWriter(reporting, site.group(), writer, PIECE_BYTES);
+        BaseWriter bases = new BaseWriter(
+                reporting,
+                site.group(),
+                writer,
+                PIECE_BYTES,
+                PIECES_AT_ONCE,
+                other -> new Archive(new ReportingStore(site.archive(other).store(), hold)));
         Retention retention = new Retention(reporting, site.group());
         SelfCheck check = new SelfCheck(site, initial.store(), hold, this::retain);
         List<Runnable> loops = new ArrayList<>(List.of(

@@ -2,7 +2,6 @@ package cutline.compaction;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
-import cutline.archive.RunSet;
 import cutline.archive.Sources;
 import cutline.fold.Folded;
 import cutline.fold.Position;
@@ -21,7 +20,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** A group's state at one time, as the versions of a base. */
-final class Images {
+final class Images implements Rewrite.Source {
     private static final int SAMPLED_PIECES = 64;
     private static final int MAX_PIECES = 8192;
     private static final long MIN_PIECE_BYTES = 512 << 10;
@@ -36,11 +35,28 @@ final class Images {
         this.state = new GroupAt(reader, sources);
     }
 
-    RunSet inputs() {
-        return sources.runs();
+    boolean hasFills() {
+        return !state.fills().isEmpty();
     }
 
-    Cursor<Version> in(KeyRange range) {
+    @Override
+    public List<RunRef> runsFor(KeyRange range) {
+        return state.runsFor(range);
+    }
+
+    @Override
+    public List<Key> splitPoints(KeyRange range, long pieceBytes) {
+        return state.splitPoints(range, pieceBytes);
+    }
+
+    @Override
+    public Cursor<Version> versions(KeyRange range) {
+        // After a restore, half of what is stored is of collections that have been dropped.
+        if (!range.from().collection().equals(Key.CATALOG)
+                && state.collection(range.from().collection()).isEmpty()
+                && state.catalog().stream().noneMatch(entry -> range.contains(Key.first(entry.uuid())))) {
+            return Cursor.of(List.of());
+        }
         // Consumed, so that a large document is not held while the next is folded.
         Cursor<Iterator<Version>> documents = state.documents(range)
                 .map(document -> Iterators.consumingIterator(new ArrayList<>(versionsOf(document)).iterator()));
@@ -59,18 +75,18 @@ final class Images {
 
     /** What a base of them would take in the store, from evenly spread pieces. A small group is measured whole. */
     long estimateStoredBytes() {
-        long pieceBytes = Math.max(MIN_PIECE_BYTES, RunRef.rawBytes(inputs().all()) / MAX_PIECES);
+        long pieceBytes = Math.max(MIN_PIECE_BYTES, RunRef.rawBytes(runsFor(KeyRange.ALL)) / MAX_PIECES);
         List<KeyRange> pieces = KeyRange.ALL.cutAt(state.splitPoints(KeyRange.ALL, pieceBytes));
         int samples = Math.min(SAMPLED_PIECES, pieces.size());
         long sampled = IntStream.range(0, samples)
                 .mapToObj(sample -> pieces.get((2 * sample + 1) * pieces.size() / (2 * samples)))
-                .mapToLong(piece -> LargeDocuments.inTurnFor(inputs().in(piece), () -> storedBytes(piece)))
+                .mapToLong(piece -> LargeDocuments.inTurnFor(runsFor(piece), () -> storedBytes(piece)))
                 .sum();
         return sampled * pieces.size() / samples;
     }
 
     private long storedBytes(KeyRange piece) {
-        try (Cursor<Version> images = in(piece)) {
+        try (Cursor<Version> images = versions(piece)) {
             return Streams.stream(RunWriter.cut(images, SAMPLE_RUN_BYTES))
                     .mapToLong(run -> run.bytes().length)
                     .sum();

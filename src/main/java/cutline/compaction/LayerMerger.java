@@ -130,7 +130,7 @@ public final class LayerMerger {
 
     private void mergePiece(Batch batch) {
         Rewrite current = rewriteOf(batch.inputs());
-        Written written = current.writePiece(writer);
+        Written written = current.writePieces(writer, 1);
         if (current.isDone()) {
             rewrite = null;
             Layer merged = layer(
@@ -151,11 +151,32 @@ public final class LayerMerger {
             List<RunRef> runs = store.each(manifests, key -> new Manifest(store, key).runs()).stream()
                     .flatMap(List::stream)
                     .toList();
-            Rewrite.Source source =
-                    new Rewrite.Source(manifests, newest, RunSet.of(runs), range -> reader.scan(runs, range));
-            rewrite = new Rewrite(store, reader, source, writer.state().layerDraft(), pieceBytes);
+            rewrite = new Rewrite(
+                    store,
+                    manifests,
+                    newest,
+                    new Merged(reader, runs),
+                    writer.state().layerDraft(),
+                    pieceBytes);
         }
         return rewrite;
+    }
+
+    private record Merged(RunReader reader, List<RunRef> runs) implements Rewrite.Source {
+        @Override
+        public List<RunRef> runsFor(KeyRange range) {
+            return RunSet.of(runs).in(range);
+        }
+
+        @Override
+        public List<Key> splitPoints(KeyRange range, long pieceBytes) {
+            return reader.splitPoints(runsFor(range), range, pieceBytes);
+        }
+
+        @Override
+        public Cursor<Version> versions(KeyRange range) {
+            return reader.scan(runs, range);
+        }
     }
 
     private static Layer layer(int tier, Written written, long deletes) {

@@ -5,12 +5,21 @@ import cutline.archive.Manifest;
 import cutline.base.Failure;
 import cutline.chain.ChainWriter;
 import cutline.run.Cursor;
+import cutline.run.RunBytes;
 import cutline.run.RunRef;
 import cutline.run.RunWriter;
 import cutline.run.Version;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One holder's turn on the layers chain, shared by the threads that merge layers and write bases. */
 public final class LayersWriter {
@@ -34,21 +43,46 @@ public final class LayersWriter {
 
     /** Stores {@code sorted} as runs, and a manifest of {@code earlier} followed by those. It closes the cursor. */
     Written write(List<RunRef> earlier, Cursor<Version> sorted) {
-        List<RunRef> runs = new ArrayList<>(earlier);
-        List<String> objects = new ArrayList<>();
-        try (sorted) {
-            RunWriter.cut(sorted, RUN_BYTES).forEachRemaining(run -> {
-                progressed.run();
-                runs.add(chain.put(run));
-                objects.add(runs.getLast().object());
-            });
-        } catch (Failure unreadable) {
-            // Committed but named by nothing, the runs become garbage instead of staying reserved.
-            commit(UnaryOperator.identity(), objects);
-            throw unreadable;
+        Upload upload = upload();
+        upload.add(() -> sorted);
+        return upload.finish(earlier);
+    }
+
+    Upload upload() {
+        return new Upload();
+    }
+
+    /** The runs for one manifest, which several threads may add to. */
+    final class Upload {
+        private final Queue<RunRef> added = new ConcurrentLinkedQueue<>();
+        private final AtomicReference<@Nullable Failure> failure = new AtomicReference<>();
+
+        /** An unreadable input stops the other threads between runs, and not in the middle of a write to the chain. */
+        Upload add(Supplier<Cursor<Version>> input) {
+            try (Cursor<Version> sorted = input.get()) {
+                Iterator<RunBytes> runs = RunWriter.cut(sorted, RUN_BYTES);
+                while (failure.get() == null && runs.hasNext()) {
+                    progressed.run();
+                    added.add(chain.put(runs.next()));
+                }
+            } catch (Failure unreadable) {
+                failure.compareAndSet(null, unreadable);
+            }
+            return this;
         }
-        objects.add(chain.put(Manifest.encode(runs)));
-        return new Written(objects.getLast(), runs, objects);
+
+        Written finish(List<RunRef> earlier) {
+            List<String> objects = added.stream().map(RunRef::object).collect(Collectors.toCollection(ArrayList::new));
+            Failure unreadable = failure.get();
+            if (unreadable != null) {
+                // Committed but named by nothing, the runs become garbage instead of staying reserved.
+                commit(UnaryOperator.identity(), objects);
+                throw unreadable;
+            }
+            List<RunRef> runs = Stream.concat(earlier.stream(), added.stream()).toList();
+            objects.add(chain.put(Manifest.encode(runs)));
+            return new Written(objects.getLast(), runs, objects);
+        }
     }
 
     /** Appends a link, unless there is nothing to record. */

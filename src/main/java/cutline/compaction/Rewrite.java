@@ -2,37 +2,54 @@ package cutline.compaction;
 
 import cutline.archive.Draft;
 import cutline.archive.Manifest;
-import cutline.archive.RunSet;
 import cutline.base.ClusterTime;
-import cutline.compaction.LayersWriter.Written;
 import cutline.run.Cursor;
+import cutline.run.Key;
 import cutline.run.KeyRange;
 import cutline.run.LargeDocuments;
-import cutline.run.RunReader;
 import cutline.run.RunRef;
 import cutline.run.Version;
 import cutline.store.ObjectStore;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Writes one long sorted stream a key range at a time, so that a successor loses at most one piece. */
+/** Writes one long sorted stream a few key ranges at a time, side by side, so that a successor loses at most those. */
 final class Rewrite {
     /** Each piece opens every run that overlaps it, so it has to take a fair amount from each. */
     private static final int PIECE_SHARES = 256;
 
+    private final List<String> inputs;
+    private final ClusterTime time;
     private final Source source;
-    private final Deque<KeyRange> pieces;
+    private final ObjectStore store;
+    private List<KeyRange> pieces;
     private List<RunRef> runs;
     private @Nullable String manifest;
 
-    /** {@code inputs} and {@code time} identify what {@code versions} makes of {@code runs}. */
-    record Source(List<String> inputs, ClusterTime time, RunSet runs, Function<KeyRange, Cursor<Version>> versions) {}
+    /** What is written. Several threads ask at once. */
+    interface Source {
+        List<RunRef> runsFor(KeyRange range);
 
-    /** Continues {@code saved} if that is a draft of the same source, and not by release 0.1.0. */
-    Rewrite(ObjectStore store, RunReader reader, Source source, @Nullable Draft saved, long pieceBytes) {
+        List<Key> splitPoints(KeyRange range, long pieceBytes);
+
+        Cursor<Version> versions(KeyRange range);
+    }
+
+    /**
+     * Continues {@code saved} if that is a draft of the same source, and not by release 0.1.0.
+     *
+     * @param inputs with {@code time}, they identify what {@code source} gives
+     */
+    Rewrite(
+            ObjectStore store,
+            List<String> inputs,
+            ClusterTime time,
+            Source source,
+            @Nullable Draft saved,
+            long pieceBytes) {
+        this.store = store;
+        this.inputs = inputs;
+        this.time = time;
         this.source = source;
         KeyRange rest = KeyRange.ALL;
         runs = List.of();
@@ -43,27 +60,31 @@ final class Rewrite {
                 runs = written.runs();
             }
         }
-        List<RunRef> inputs = source.runs().in(rest);
-        long bytes = Math.max(pieceBytes, pieceBytes / PIECE_SHARES * RunRef.overlap(inputs));
-        pieces = new ArrayDeque<>(rest.cutAt(reader.splitPoints(inputs, rest, bytes)));
+        long bytes = Math.max(pieceBytes, pieceBytes / PIECE_SHARES * RunRef.overlap(source.runsFor(rest)));
+        pieces = rest.cutAt(source.splitPoints(rest, bytes));
     }
 
     /** False once the chain has let go of what this has written, as that is garbage from then on. */
-    boolean canGoOn(List<String> inputs, ClusterTime time, @Nullable Draft saved) {
-        return isOf(inputs, time) && saved != null && saved.manifest().equals(manifest);
+    boolean canGoOn(List<String> wantedInputs, ClusterTime wantedTime, @Nullable Draft saved) {
+        return isOf(wantedInputs, wantedTime)
+                && saved != null
+                && saved.manifest().equals(manifest);
     }
 
-    private boolean isOf(List<String> inputs, ClusterTime time) {
-        return source.inputs().equals(inputs) && source.time().equals(time);
+    private boolean isOf(List<String> otherInputs, ClusterTime otherTime) {
+        return inputs.equals(otherInputs) && time.equals(otherTime);
     }
 
     /** The caller commits the result: as a {@link #draft}, or as the finished thing once this {@link #isDone}. */
-    Written writePiece(LayersWriter writer) {
-        KeyRange piece = pieces.element();
-        Written written = LargeDocuments.inTurnFor(
-                source.runs().in(piece),
-                () -> writer.write(runs, source.versions().apply(piece)));
-        pieces.remove();
+    LayersWriter.Written writePieces(LayersWriter writer, int atOnce) {
+        List<KeyRange> some = pieces.subList(0, Math.min(atOnce, pieces.size()));
+        LayersWriter.Upload upload = writer.upload();
+        store.each(
+                some,
+                piece -> LargeDocuments.inTurnFor(
+                        source.runsFor(piece), () -> upload.add(() -> source.versions(piece))));
+        LayersWriter.Written written = upload.finish(runs);
+        pieces = List.copyOf(pieces.subList(some.size(), pieces.size()));
         runs = written.runs();
         manifest = written.manifest();
         return written;
@@ -73,11 +94,7 @@ final class Rewrite {
         return pieces.isEmpty();
     }
 
-    Draft draft(Written written) {
-        return new Draft(
-                source.inputs(),
-                source.time(),
-                written.manifest(),
-                pieces.element().from());
+    Draft draft(LayersWriter.Written written) {
+        return new Draft(inputs, time, written.manifest(), pieces.getFirst().from());
     }
 }

@@ -5,9 +5,12 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import cutline.archive.ArchiveView;
+import cutline.archive.AwaitedBase;
 import cutline.archive.Base;
 import cutline.archive.Coverage;
 import cutline.archive.Epoch;
+import cutline.archive.Fill;
+import cutline.archive.Group;
 import cutline.archive.GroupView;
 import cutline.archive.Layer;
 import cutline.archive.Span;
@@ -40,6 +43,9 @@ public final class ObjectCheck {
 
     private record Needed(RunRef run, String group, RangeSet<ClusterTime> times) {}
 
+    /** After a restore by files, {@code times} are also folded from what {@code group} held {@code at} an earlier one. */
+    private record SourceUse(Group group, ClusterTime at, RangeSet<ClusterTime> times) {}
+
     /** {@code onProgress} is told the stored bytes done and in all. */
     public ObjectCheck(BiConsumer<Long, Long> onProgress) {
         this.onProgress = onProgress;
@@ -48,13 +54,14 @@ public final class ObjectCheck {
     /** A second call, with a newer view, reads only what has not been found sound. */
     public List<Damage> check(ArchiveView view, List<Span> times) {
         List<Damage> damage = Collections.synchronizedList(new ArrayList<>());
+        List<SourceUse> sources = sourceUses(view, times);
         // The runs of a large cluster do not fit in memory together, so each group's are listed twice.
         long total = soundBytes.get()
                 + Parallel.map(
                                 GROUPS_AT_ONCE,
                                 view.groups(),
-                                group -> RunRef.storedBytes(
-                                        Lists.transform(unchecked(group, times, new ArrayList<>()), Needed::run)))
+                                group -> RunRef.storedBytes(Lists.transform(
+                                        unchecked(group, times, sources, new ArrayList<>()), Needed::run)))
                         .stream()
                         .mapToLong(Long::longValue)
                         .sum();
@@ -64,7 +71,7 @@ public final class ObjectCheck {
                 view.groups(),
                 group -> Parallel.forEach(
                         RUNS_AT_ONCE,
-                        unchecked(group, times, damage),
+                        unchecked(group, times, sources, damage),
                         each -> read(each.group(), each.times(), damage, () -> {
                             reader.check(each.run());
                             sound.add(each.run().object());
@@ -82,11 +89,45 @@ public final class ObjectCheck {
         return soundBytes.get();
     }
 
-    private List<Needed> unchecked(GroupView group, List<Span> times, List<Damage> damage) {
-        return new Plan(group, uses(group, times), damage)
+    private List<Needed> unchecked(GroupView group, List<Span> times, List<SourceUse> sources, List<Damage> damage) {
+        List<SourceUse> own = sources.stream()
+                .filter(use -> use.group().equals(group.group()))
+                .toList();
+        return new Plan(group, uses(group, times), own, damage)
                 .runs().stream()
                         .filter(each -> !sound.contains(each.run().object()))
                         .toList();
+    }
+
+    private static List<SourceUse> sourceUses(ArchiveView view, List<Span> times) {
+        List<SourceUse> found = new ArrayList<>();
+        RunReader reader = new RunReader(view.store());
+        for (AwaitedBase awaited : AwaitedBase.in(view.ledger())) {
+            GroupView filled = view.group(awaited.group()).orElse(null);
+            if (filled == null || awaited.kind() != AwaitedBase.Kind.SOURCE) {
+                continue;
+            }
+            for (Fill.Logged logged : readableFills(filled, awaited, reader)) {
+                RangeSet<ClusterTime> needing = TreeRangeSet.create();
+                ClusterTime first = awaited.cleanAt(view.ledger()).orElse(logged.at());
+                uses(filled, times).forEach((base, its) -> {
+                    if (base.from().isBefore(logged.at())) {
+                        needing.addAll(its.subRangeSet(Range.atLeast(first)));
+                    }
+                });
+                logged.fill().groups().forEach(group -> found.add(new SourceUse(group, awaited.time(), needing)));
+            }
+        }
+        return found.stream().distinct().toList();
+    }
+
+    /** If the group's own log cannot be read, its check says so. */
+    private static List<Fill.Logged> readableFills(GroupView group, AwaitedBase awaited, RunReader reader) {
+        try {
+            return Fill.Logged.in(group, awaited.operation(), awaited.time(), reader);
+        } catch (Damaged | MissingObject unreadable) {
+            return List.of();
+        }
     }
 
     /** For each base, those of {@code times} that would be folded from it. */
@@ -123,11 +164,18 @@ public final class ObjectCheck {
     }
 
     /** Lists one group's runs, reading the manifests and links that name them. */
-    private record Plan(GroupView group, Map<Base, RangeSet<ClusterTime>> uses, List<Damage> damage) {
+    private record Plan(
+            GroupView group, Map<Base, RangeSet<ClusterTime>> uses, List<SourceUse> sources, List<Damage> damage) {
         List<Needed> runs() {
             String name = group.group().name();
             List<Needed> needed = new ArrayList<>();
-            uses.forEach((base, times) -> read(name, times, damage, () -> group.runsOf(base.manifest()))
+            Map<Base, RangeSet<ClusterTime>> bases = new LinkedHashMap<>();
+            uses.forEach((base, times) -> bases.put(base, TreeRangeSet.create(times)));
+            sources.forEach(source -> group.coverage()
+                    .baseFor(source.at())
+                    .ifPresent(base -> bases.computeIfAbsent(base, _ -> TreeRangeSet.create())
+                            .addAll(source.times())));
+            bases.forEach((base, times) -> read(name, times, damage, () -> group.runsOf(base.manifest()))
                     .forEach(run -> needed.add(new Needed(run, name, times))));
             List<RunRef> log = new ArrayList<>();
             for (Layer layer : group.layers().layers()) {
@@ -148,6 +196,15 @@ public final class ObjectCheck {
                     needing.addAll(times.subRangeSet(Range.atLeast(oldest)));
                 }
             });
+            for (SourceUse source : sources) {
+                if (!oldest.isAfter(source.at())
+                        && group.coverage()
+                                .baseFor(source.at())
+                                .filter(base -> newest.isAfter(base.from()))
+                                .isPresent()) {
+                    needing.addAll(source.times());
+                }
+            }
             return needing;
         }
     }

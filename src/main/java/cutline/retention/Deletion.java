@@ -49,8 +49,9 @@ public record Deletion(Archive archive, String id) {
 
     private void requireNothingRunning(LedgerState ledger) {
         if (!ledger.pins().isEmpty()) {
-            throw new Refused("restore " + ledger.pins().getFirst().operation() + " may depend on backup " + id
-                    + "; wait for it to end");
+            throw new Refused(
+                    "restore " + ledger.pins().getFirst().operation().split("/", 2)[0] + " may depend on backup " + id
+                            + "; wait for it to end, and after a restore by files for the next image");
         }
         if (!ledger.undecided().isEmpty()) {
             throw new Refused("backup " + ledger.undecided().getFirst() + " is running and may depend on backup " + id

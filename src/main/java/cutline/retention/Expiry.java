@@ -2,10 +2,15 @@ package cutline.retention;
 
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
+import cutline.archive.AwaitedBase;
 import cutline.archive.Base;
+import cutline.archive.DirtySpan;
+import cutline.archive.Fill;
+import cutline.archive.Group;
 import cutline.archive.GroupView;
 import cutline.archive.Layers;
 import cutline.archive.LedgerState;
+import cutline.archive.Membership;
 import cutline.archive.Outcome;
 import cutline.archive.Pin;
 import cutline.archive.Withdrawal;
@@ -13,6 +18,7 @@ import cutline.base.ClusterTime;
 import cutline.base.Fenced;
 import cutline.chain.Chain;
 import cutline.chain.ChainWriter;
+import cutline.run.RunReader;
 import cutline.run.RunRef;
 import java.time.Duration;
 import java.time.Instant;
@@ -35,7 +41,14 @@ public record Expiry(Archive archive, Duration retain) {
     public LedgerState expired(LedgerState ledger) {
         ArchiveView view = new ArchiveView(archive, ledger);
         ClusterTime floor = ledger.floor().max(highestFloor(view));
-        return withoutBases(ledger.withFloor(floor), unneededBases(view, floor));
+        Set<String> over = AwaitedBase.in(ledger).stream()
+                .filter(awaited -> awaited.time().isBefore(ledger.floor()) && !view.isWithholding(awaited))
+                .map(AwaitedBase::name)
+                .collect(Collectors.toSet());
+        List<DirtySpan> dirty = ledger.dirty().stream()
+                .filter(span -> !over.contains(span.operation()))
+                .toList();
+        return withoutBases(ledger.withFloor(floor).withDirty(dirty), unneededBases(view, floor));
     }
 
     /**
@@ -56,6 +69,34 @@ public record Expiry(Archive archive, Duration retain) {
                 }
             } catch (Fenced alive) {
                 // Someone else is looking after it.
+            }
+        }
+    }
+
+    /** A shard that was removed has no compactor to write its base, and its pin would hold the floor for ever. */
+    public void releaseRemovedShards(ArchiveView view) {
+        List<Membership> members = view.groups().stream()
+                .filter(group -> group.group().role() == Group.Role.CONFIG)
+                .flatMap(leader -> leader.log().openEpoch().stream())
+                .flatMap(epoch -> epoch.shards().stream())
+                .filter(member -> member.until().equals(ClusterTime.MAX))
+                .toList();
+        for (AwaitedBase awaited : AwaitedBase.in(view.ledger())) {
+            GroupView stored = view.group(awaited.group()).orElse(null);
+            if (awaited.kind() == AwaitedBase.Kind.SOURCE
+                    && stored != null
+                    && !stored.group().leads()
+                    && !members.isEmpty()
+                    && members.stream()
+                            .map(Membership::shard)
+                            .noneMatch(stored.group().shard()::equals)) {
+                Fill.Logged.in(stored, awaited.operation(), awaited.time(), new RunReader(archive.store())).stream()
+                        .findAny()
+                        .map(logged -> awaited.cleanAt(view.ledger()).orElse(logged.at()))
+                        .ifPresentOrElse(
+                                first -> awaited.giveUp(
+                                        archive, first, stored.group().name() + " was removed first"),
+                                () -> archive.ledger().unpin(awaited.name()));
             }
         }
     }
@@ -83,7 +124,7 @@ public record Expiry(Archive archive, Duration retain) {
                                 !backup.bases().isEmpty() || !endOf(backup).isBefore(floor))
                         .toList())
                 .withDirty(ledger.dirty().stream()
-                        .filter(span -> span.until().isAfter(floor))
+                        .filter(span -> span.until().isAfter(floor) || AwaitedBase.isName(span.operation()))
                         .toList());
     }
 

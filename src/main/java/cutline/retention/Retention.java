@@ -55,10 +55,11 @@ public final class Retention {
     /** Returns the groups that have gone. */
     private List<Group> expire(Expiry expiry) {
         LedgerState ledger = expiry.apply();
-        List<GroupView> gone = new ArchiveView(archive, ledger)
-                .groups().stream()
-                        .filter(view -> Expiry.isGone(view, ledger.floor()))
-                        .toList();
+        ArchiveView all = new ArchiveView(archive, ledger);
+        expiry.releaseRemovedShards(all);
+        List<GroupView> gone = all.groups().stream()
+                .filter(view -> Expiry.isGone(view, ledger.floor()))
+                .toList();
         gone.forEach(expiry::retire);
         return gone.stream().map(GroupView::group).toList();
     }

@@ -2,6 +2,7 @@ package cutline.retention;
 
 import com.google.common.collect.Lists;
 import cutline.archive.Archive;
+import cutline.archive.AwaitedBase;
 import cutline.archive.Base;
 import cutline.archive.Group;
 import cutline.archive.GroupView;
@@ -82,7 +83,11 @@ public final class Sweep {
             garbage.addAll(under(unnamed, folder + Chain.SLOTS).values());
             garbage.addAll(withoutSeals(under(unnamed, folder + Chain.LINKS)));
         }
-        return new Garbage(garbage, archive.ledger().read().pins());
+        return new Garbage(
+                garbage,
+                archive.ledger().read().pins().stream()
+                        .filter(pin -> !AwaitedBase.isName(pin.operation()))
+                        .toList());
     }
 
     private List<String> imageBackups(NavigableMap<String, Listed> objects) {

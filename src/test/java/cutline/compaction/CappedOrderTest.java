@@ -181,7 +181,7 @@ class CappedOrderTest {
     private List<Version> compact(Sources sources) {
         Images images = new Images(reader, sources);
         return KeyRange.ALL.cutAt(keys(4)).stream()
-                .flatMap(piece -> images.in(piece).toList().stream())
+                .flatMap(piece -> images.versions(piece).toList().stream())
                 .toList();
     }
 

@@ -3,7 +3,9 @@ package cutline.compaction;
 import cutline.archive.Archive;
 import cutline.archive.Group;
 import cutline.retention.Retention;
+import cutline.store.StoreAddress;
 import java.time.Duration;
+import java.util.function.Function;
 
 /** One holder of a group's compaction job, whose steps a test takes itself. Its pieces are small, so drafts are common. */
 public final class Compactor {
@@ -20,9 +22,19 @@ public final class Compactor {
     }
 
     public Compactor(Archive archive, Group group, long token, long pieceBytes) {
+        this(archive, group, token, pieceBytes, 1, _ -> archive);
+    }
+
+    public Compactor(
+            Archive archive,
+            Group group,
+            long token,
+            long pieceBytes,
+            int piecesAtOnce,
+            Function<StoreAddress, Archive> otherStores) {
         LayersWriter writer = new LayersWriter(archive.layers(group.id()).takeOver(token, "holder " + token), () -> {});
         merger = new LayerMerger(archive, group.id(), writer, pieceBytes);
-        bases = new BaseWriter(archive, group, writer, pieceBytes);
+        bases = new BaseWriter(archive, group, writer, pieceBytes, piecesAtOnce, otherStores);
         retention = new Retention(archive, group);
     }
 

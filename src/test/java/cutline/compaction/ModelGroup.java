@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import cutline.archive.Archive;
 import cutline.archive.Base;
 import cutline.archive.Epoch;
+import cutline.archive.Fill;
 import cutline.archive.Group;
 import cutline.archive.LogState;
 import cutline.archive.Manifest;
@@ -13,10 +14,12 @@ import cutline.archive.Membership;
 import cutline.archive.Outcome;
 import cutline.archive.Sources;
 import cutline.base.ClusterTime;
+import cutline.base.Records;
 import cutline.bson.RawDocument;
 import cutline.chain.Chain;
 import cutline.chain.ChainWriter;
 import cutline.fold.CatalogEntry;
+import cutline.oplog.Namespaces;
 import cutline.past.GroupAt;
 import cutline.run.Key;
 import cutline.run.KeyRange;
@@ -25,6 +28,7 @@ import cutline.run.RunWriter;
 import cutline.run.Runs;
 import cutline.run.Version;
 import cutline.run.Version.Kind;
+import cutline.store.StoreAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -33,6 +37,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.UUID;
 import org.bson.BsonBinary;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
@@ -41,9 +46,6 @@ import org.bson.BsonInt32;
 public final class ModelGroup {
     public static final Group PLAIN = new Group("g", "set", "set", Group.Role.REPLICA_SET);
     public static final long START = 1_800_000_000;
-    private static final CatalogEntry COLLECTION =
-            new CatalogEntry("db", "c", Runs.collection(0), new BsonDocument(), List.of());
-
     private final Archive archive;
     private final Group group;
     private final Random random;
@@ -55,6 +57,11 @@ public final class ModelGroup {
     private List<Membership> shards = List.of();
     private ClusterTime now = ClusterTime.of(START, 0);
     private long digest;
+    private int live;
+    private final NavigableMap<ClusterTime, Integer> liveFrom = new TreeMap<>(Map.of(ClusterTime.MIN, 0));
+
+    /** The documents of one moment, for a restore to go back to. */
+    public record Snapshot(ClusterTime time, Group group, UUID collection, Map<Key, byte[]> documents) {}
 
     public ModelGroup(Archive archive, Group group, Random random, int ids) {
         this.archive = archive;
@@ -64,7 +71,7 @@ public final class ModelGroup {
         archive.ledger().register(group);
         log = archive.log(group.id()).takeOver(1, "log");
         for (int id = 0; id < ids; id++) {
-            set(Runs.documentKey(0, id), document(id));
+            set(Runs.documentKey(live, id), document(id));
         }
         digests.put(now, digest);
         slice(1, List.of());
@@ -87,6 +94,56 @@ public final class ModelGroup {
         slice(seconds, versions);
     }
 
+    public Snapshot snapshot() {
+        return new Snapshot(now, group, Runs.collection(live), new TreeMap<>(documents));
+    }
+
+    /** Logs what a restore by files does up to its arm: staging, a witness and, unless the log's holder is old, the fill. */
+    public void arm(String operation, Snapshot source, StoreAddress from, boolean logsFill) {
+        CatalogEntry staging = entry(live + 1, Namespaces.STAGING_PREFIX + "c");
+        Fill fill = new Fill(
+                Fill.ADVICE,
+                operation,
+                staging.uuid(),
+                from,
+                source.time(),
+                source.collection(),
+                List.of(source.group()),
+                null);
+        List<Version> versions = new ArrayList<>(List.of(
+                new Version(staging.key(), now.next(), 0, Kind.INSERT, staging.toBytes()),
+                new Version(Runs.documentKey(live + 1, ids), now.next(), 1, Kind.INSERT, document(ids))));
+        if (logsFill) {
+            versions.add(new Version(staging.key(), now.next().next(), 0, Kind.DDL, Records.toBytes(fill)));
+        }
+        slice(1, versions);
+    }
+
+    /** Gives staging the live name, within a dirty span. */
+    public void switchTo(String operation, Snapshot source) {
+        archive.ledger().beginDirty(operation, now);
+        byte[] rename = RawDocument.of(BsonDocument.parse("{renameCollection: 'db.staging', to: 'db.c'}"))
+                .copy();
+        List<Version> versions = List.of(
+                new Version(entry(live, "c").key(), now.next(), 0, Kind.DELETE, new byte[0]),
+                new Version(entry(live + 1, "c").key(), now.next(), 1, Kind.DDL, rename));
+        List.copyOf(documents.keySet()).forEach(key -> set(key, null));
+        live++;
+        source.documents().forEach((key, bytes) -> set(Key.of(Runs.collection(live), key.id()), bytes));
+        liveFrom.put(now.next(), live);
+        digests.put(now.next(), digest);
+        slice(1, versions);
+        archive.ledger().endDirty(now);
+    }
+
+    public void dropStaging() {
+        slice(1, List.of(new Version(entry(live + 1, "c").key(), now.next(), 0, Kind.DELETE, new byte[0])));
+    }
+
+    private static CatalogEntry entry(int collection, String name) {
+        return new CatalogEntry("db", name, Runs.collection(collection), new BsonDocument(), List.of());
+    }
+
     public void deleteAllBut(int survivors) {
         List<Version> versions = new ArrayList<>();
         for (Key key : documents.keySet().stream().skip(survivors).toList()) {
@@ -101,7 +158,8 @@ public final class ModelGroup {
     public Base copy(String backup, int chunks) {
         List<Version> images = new ArrayList<>();
         documents.forEach((key, bytes) -> images.add(new Version(key, now, 0, Kind.IMAGE, bytes)));
-        images.add(new Version(COLLECTION.key(), now, 0, Kind.IMAGE, COLLECTION.toBytes()));
+        images.add(new Version(
+                entry(live, "c").key(), now, 0, Kind.IMAGE, entry(live, "c").toBytes()));
         Collections.shuffle(images, random);
         Chain<LogState, RunRef> chain =
                 new Chain<>(archive.store(), Archive.imageFolder(backup, group.id()), LogState.EMPTY, RunRef.class);
@@ -153,7 +211,10 @@ public final class ModelGroup {
 
     public void assertExact(Sources sources) {
         long folded = new GroupAt(archive.store(), sources)
-                .documents(KeyRange.of(COLLECTION.uuid())).toList().stream()
+                        .documents(KeyRange.of(Runs.collection(
+                                liveFrom.floorEntry(sources.time()).getValue())))
+                        .toList()
+                        .stream()
                         .mapToLong(each -> digest(each.key(), each.bytes()))
                         .sum();
         assertThat(folded)
@@ -168,7 +229,7 @@ public final class ModelGroup {
 
     private Version write(ClusterTime time) {
         int id = random.nextInt(ids);
-        Key key = Runs.documentKey(0, id);
+        Key key = Runs.documentKey(live, id);
         Kind kind = !documents.containsKey(key) ? Kind.INSERT : random.nextInt(40) == 0 ? Kind.DELETE : Kind.DIFF;
         byte[] document = kind == Kind.DELETE ? null : document(id);
         set(key, document);

@@ -58,7 +58,7 @@ public final class Preview {
         this.blueprint = blueprint;
         this.request = request;
         this.live = source.store().ahead(() -> Catalog.read(hosts, blueprint.scope()::touches));
-        this.sizes = source.store().ahead(() -> new Sizes(source, blueprint));
+        this.sizes = source.store().ahead(() -> new Sizes(blueprint));
         this.agents = agents;
         this.dataMembers = dataMembers;
         this.present = present;

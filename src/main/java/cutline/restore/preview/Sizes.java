@@ -1,9 +1,5 @@
 package cutline.restore.preview;
 
-import static java.util.Objects.requireNonNull;
-
-import cutline.archive.ArchiveView;
-import cutline.archive.RunSet;
 import cutline.base.Parallel;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt.Part;
@@ -22,20 +18,14 @@ final class Sizes {
     private final Map<Part, Long> bytes = new ConcurrentHashMap<>();
     private final Map<Part, Long> documentBytes = new ConcurrentHashMap<>();
 
-    Sizes(ArchiveView view, Blueprint blueprint) {
+    Sizes(Blueprint blueprint) {
         ClusterAt past = blueprint.past();
-        Map<String, RunSet> stored = new ConcurrentHashMap<>();
-        Parallel.forEach(
-                READS_AT_ONCE,
-                view.groupsAt(past.time()),
-                group -> stored.put(
-                        group.group().shard(), group.sourcesAt(past.time()).runs()));
         List<Part> parts = blueprint.collections().stream()
                 .flatMap(collection -> collection.source().parts().stream())
                 .toList();
         Parallel.forEach(READS_AT_ONCE, parts, part -> {
             bytes.put(part, past.estimateBytes(part));
-            long usual = usualBytes(requireNonNull(stored.get(part.shard())).in(KeyRange.of(part.uuid())));
+            long usual = usualBytes(past.group(part.shard()).runsFor(KeyRange.of(part.uuid())));
             if (usual > 0) {
                 documentBytes.put(part, usual);
             }

@@ -1,0 +1,263 @@
+package cutline.compaction;
+
+import static cutline.compaction.ModelGroup.PLAIN;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import cutline.archive.Archive;
+import cutline.archive.AwaitedBase;
+import cutline.archive.Base;
+import cutline.archive.DirtySpan;
+import cutline.archive.Group;
+import cutline.archive.GroupView;
+import cutline.archive.Span;
+import cutline.base.ClusterTime;
+import cutline.base.Failure;
+import cutline.base.Refused;
+import cutline.compaction.ModelGroup.Snapshot;
+import cutline.control.ManualClock;
+import cutline.fold.Folded;
+import cutline.inspect.ObjectCheck;
+import cutline.past.GroupAt;
+import cutline.run.KeyRange;
+import cutline.run.Runs;
+import cutline.selfcheck.FillSourceCheck;
+import cutline.store.MemoryStore;
+import cutline.store.StoreAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Every time that is offered across a restore by files is exact, before and after its source has gone. */
+class HistoryAcrossFilesTest {
+    private static final StoreAddress OTHER = new StoreAddress("other", "", null);
+    private static final int DAY = 86_400;
+
+    private final MemoryStore store = new MemoryStore();
+    private final Archive archive = new Archive(store);
+    private final ModelGroup model = new ModelGroup(archive, PLAIN, new Random(1), 600);
+    private final MemoryStore otherStore = new MemoryStore();
+    private final Compactor compactor = new Compactor(archive, PLAIN, 1, 50_000, 3, _ -> new Archive(otherStore));
+    private final List<ClusterTime> times = new ArrayList<>();
+
+    @BeforeEach
+    void backUp() {
+        model.done("first", model.copy("first", 2));
+        write();
+    }
+
+    @Test
+    void everyTimeIsOfferedAtOnceAndOutlivesItsSource() {
+        Snapshot source = model.snapshot();
+        write();
+        ClusterTime clean = restore("one", source);
+        write();
+        assertAllExact();
+
+        compactor.settle();
+
+        assertThat(archive.ledger().read().pins()).isEmpty();
+        assertThat(group().layers().bases()).extracting(Base::time).contains(clean);
+        assertAllExact();
+
+        model.advance(7 * DAY - 1_200, 0);
+        model.done("late");
+        compactor.settle();
+        assertThat(group().storedBases()).noneMatch(base -> base.time().isBefore(clean));
+        times.removeIf(time -> time.isBefore(archive.ledger().read().floor()));
+        assertAllExact();
+    }
+
+    @Test
+    void thePinKeepsTheSourceUntilTheBaseIsWritten() {
+        Snapshot source = model.snapshot();
+        write();
+        model.done("second", model.copy("second", 1));
+        restore("one", source);
+        model.advance(8 * DAY, 10);
+        model.done("late");
+        times.add(model.now());
+
+        for (int round = 0; round < 3; round++) {
+            compactor.retain();
+        }
+
+        assertThat(archive.ledger().read().floor()).isEqualTo(source.time());
+        assertAllExact();
+    }
+
+    @Test
+    void aSecondRestoreReadsThroughTheFirst() {
+        Snapshot first = model.snapshot();
+        write();
+        restore("one", first);
+        write();
+        Snapshot second = model.snapshot();
+        write();
+        restore("two", second);
+        write();
+        assertAllExact();
+
+        GroupAt state = new GroupAt(store, model.sourcesAt(model.now()));
+        KeyRange range = KeyRange.of(Runs.collection(2));
+        List<Folded> all = state.documents(range).toList();
+        List<KeyRange> pieces = range.cutAt(state.splitPoints(range, 40_000));
+        assertThat(pieces).hasSizeGreaterThan(4);
+        assertThat(pieces.stream()
+                        .flatMap(piece -> state.documents(piece).toList().stream())
+                        .map(Folded::key))
+                .containsExactlyElementsOf(all.stream().map(Folded::key).toList());
+        assertThat(state.lookup(all.stream().map(Folded::key).toList()).toList())
+                .extracting(Folded::bytes)
+                .containsExactlyElementsOf(all.stream().map(Folded::bytes).toList());
+        assertThat(state.estimateBytes(range)).isGreaterThan(500L * all.size());
+
+        compactor.settle();
+        assertThat(archive.ledger().read().pins()).isEmpty();
+        assertAllExact();
+    }
+
+    @Test
+    void aRestoreThatFailsAfterItsArmHoldsUpNoLaterBase() {
+        Snapshot source = model.snapshot();
+        model.done("second", model.copy("second", 1));
+        model.arm("one", source, null, true);
+        for (int hour = 0; hour < 4; hour++) {
+            model.advance(3_600, 400);
+        }
+        ClusterTime dropped = model.now().next();
+        model.dropStaging();
+        for (int hour = 0; hour < 4; hour++) {
+            model.advance(3_600, 400);
+            times.add(model.now());
+        }
+
+        compactor.settle();
+
+        assertThat(group().layers().bases())
+                .isNotEmpty()
+                .noneMatch(base -> base.time().isBefore(dropped));
+        assertAllExact();
+    }
+
+    @Test
+    void aLostSourceSpoilsTheTimesAfterTheSwitchAndAsksForAnImage() {
+        Snapshot source = model.snapshot();
+        write();
+        Base second = model.copy("second", 1);
+        model.done("second", second);
+        ClusterTime clean = restore("one", source);
+        write();
+        String lost =
+                group().runsOf(group().bases().getFirst().manifest()).getFirst().object();
+        store.delete(lost);
+
+        assertThat(new ObjectCheck((_, _) -> {}).check(archive.view(), List.of(new Span(model.now(), model.now()))))
+                .extracting(ObjectCheck.Damage::object)
+                .containsExactly(lost);
+        assertThat(new FillSourceCheck(archive, PLAIN, new ManualClock()).run(second))
+                .containsExactly(lost + " is gone");
+
+        assertThat(archive.view().window().contains(clean)).isFalse();
+        assertThat(archive.view().imageWantedAfter(group())).contains(clean);
+        assertThat(archive.ledger().read().pins()).isEmpty();
+    }
+
+    @Test
+    void timesAfterARestoreFromAnotherStoreAreOfferedOnceThisOneHasTheDocuments() {
+        ClusterTime clean = restoreFromOther(true);
+        assertThatThrownBy(() -> archive.view().groupsAt(clean)).hasMessageContaining("copied from the other store");
+        assertThatThrownBy(() -> model.assertExact(model.sourcesAt(clean))).isInstanceOf(Refused.class);
+
+        compactor.settle();
+        otherStore.list("").forEach(object -> otherStore.delete(object.key()));
+
+        assertAllExact();
+        assertThat(archive.view().withdrawn()).allMatch(each -> each.through().isBefore(clean));
+
+        model.advance(9 * DAY, 10);
+        model.done("late");
+        compactor.settle();
+        assertThat(archive.ledger().read().dirty()).isEmpty();
+    }
+
+    @Test
+    void anOtherStoreThatHasGoneLeavesAHoleUntilTheNextImage() {
+        ClusterTime clean = restoreFromOther(true);
+        otherStore.list("").forEach(object -> otherStore.delete(object.key()));
+
+        for (int attempt = 0; attempt < 5; attempt++) {
+            assertThatThrownBy(compactor::writeBase).isInstanceOf(Failure.class);
+        }
+
+        assertHoleUntilTheNextImage(clean);
+    }
+
+    @Test
+    void soDoesALogThatLacksTheFill() {
+        ClusterTime clean = restoreFromOther(false);
+
+        compactor.settle();
+
+        assertHoleUntilTheNextImage(clean);
+    }
+
+    private void assertHoleUntilTheNextImage(ClusterTime clean) {
+        assertThat(archive.view().imageWantedAfter(group())).contains(clean);
+        ClusterTime last = model.now();
+        write();
+        model.done("mending", model.copy("mending", 1));
+        compactor.settle();
+        times.removeIf(time -> !time.isBefore(clean) && time.isBefore(model.now()));
+        write();
+        assertThat(List.of(clean, last)).noneMatch(archive.view().window()::contains);
+        assertAllExact();
+    }
+
+    private ClusterTime restoreFromOther(boolean logsFill) {
+        ModelGroup other = new ModelGroup(
+                new Archive(otherStore), new Group("h", "far", "far", Group.Role.REPLICA_SET), new Random(2), 500);
+        other.done("theirs", other.copy("theirs", 1));
+        other.advance(DAY, 100);
+        model.arm("one", other.snapshot(), OTHER, logsFill);
+        write();
+        String name = new AwaitedBase("one", AwaitedBase.Kind.IMPORT, PLAIN.id(), model.now()).name();
+        DirtySpan mark = new DirtySpan(name, model.now(), model.now().next());
+        archive.ledger().update(ledger -> ledger.withDirty(List.of(mark)));
+        model.switchTo("one", other.snapshot());
+        ClusterTime clean = model.now();
+        times.add(clean);
+        write();
+        return clean;
+    }
+
+    private ClusterTime restore(String operation, Snapshot source) {
+        archive.ledger().pin(operation, source.time());
+        model.arm(operation, source, null, true);
+        archive.ledger()
+                .pin(
+                        new AwaitedBase(operation, AwaitedBase.Kind.SOURCE, PLAIN.id(), source.time()).name(),
+                        source.time());
+        write();
+        model.switchTo(operation, source);
+        archive.ledger().unpin(operation);
+        times.add(model.now());
+        return model.now();
+    }
+
+    private void write() {
+        model.advance(1_800, 100);
+        times.add(model.now());
+    }
+
+    private void assertAllExact() {
+        assertThat(times).isNotEmpty().allMatch(archive.view().window()::contains);
+        times.forEach(time -> model.assertExact(model.sourcesAt(time)));
+    }
+
+    private GroupView group() {
+        return archive.view().group(PLAIN.id()).orElseThrow();
+    }
+}
