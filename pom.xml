@@ -250,6 +250,8 @@
             <AWS_SECRET_ACCESS_KEY>cutline-test-secret</AWS_SECRET_ACCESS_KEY>
             <AWS_REGION>us-east-1</AWS_REGION>
             <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
+            <!-- Everything has to work within the smallest budget, whatever machine the tests run on. -->
+            <CUTLINE_MEMORY>288MB</CUTLINE_MEMORY>
           </environmentVariables>
         </configuration>
         <executions>

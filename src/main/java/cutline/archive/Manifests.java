@@ -1,5 +1,6 @@
 package cutline.archive;
 
+import cutline.base.Budget;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
@@ -19,8 +20,8 @@ import java.util.function.Function;
 
 /** Finds runs in one store's manifests. All instances in a process share one budget for what they remember. */
 final class Manifests {
-    private static final long TABLE_CACHE_BYTES = 6 << 20;
-    private static final long PAGE_CACHE_BYTES = 10 << 20;
+    private static final long TABLE_CACHE_BYTES = Budget.shareOfProcess(48);
+    private static final long PAGE_CACHE_BYTES = Budget.shareOfProcess(28);
     /** So that a reader which comes back now and then, as the self-check does, leaves an idle agent small. */
     private static final Duration FORGET_AFTER = Duration.ofSeconds(30);
 

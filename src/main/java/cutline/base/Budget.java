@@ -19,6 +19,11 @@ public record Budget(long memoryBytes, int processors) {
         return new Budget(runtime.maxMemory(), runtime.availableProcessors());
     }
 
+    /** One of {@code parts} equal parts of the process's memory, which is at least 288 MB. */
+    public static long shareOfProcess(int parts) {
+        return ofProcess().memoryBytes() / parts;
+    }
+
     /** One of {@code parts} equal parts of the memory, with all the processors. */
     public Budget memoryDividedBy(int parts) {
         return new Budget(Math.max(1, memoryBytes / parts), processors);

@@ -23,6 +23,15 @@ public final class TemporaryFolder {
         return folder;
     }
 
+    /** 0 if the folder cannot be made. */
+    public static long freeBytes() {
+        try {
+            return Files.getFileStore(Files.createDirectories(folder)).getUsableSpace();
+        } catch (IOException unusable) {
+            return 0;
+        }
+    }
+
     /** Only its owner can read it. The caller deletes it. */
     public static Path newFile(String prefix) throws IOException {
         return Files.createTempFile(Files.createDirectories(folder), prefix, null);

@@ -9,6 +9,12 @@ import cutline.run.Key;
 import cutline.run.RunBytes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import cutline.run.Cursor;
+import cutline.run.RunWriter;
+import cutline.run.Version;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -20,8 +26,10 @@ import java.util.function.Supplier;
  * Gathers one worker's documents, and commits them as a run whenever there are enough. The worker reads on while one
  * chunk is being stored. Its chunks are committed in order, and none after one that failed.
  */
-final class Chunker {
+final class Chunker implements AutoCloseable {
     private static final int BULKY_REPLY_BYTES = 3 * Pace.MOST_BATCH_BYTES;
+    /** Storing a larger stripe waits until the scan has ended, as it would keep a snapshot open for too long. */
+    private static final long MOST_BYTES_STORED_IN_A_SCAN = 256 << 20;
 
     private final Copying copying;
     private final Executor uploads;
@@ -30,6 +38,15 @@ final class Chunker {
     private final List<IdRange> ended = new ArrayList<>();
     private Future<?> storing = CompletableFuture.completedFuture(true);
 
+    private final Stripe stripe = new Stripe();
+    private final List<Runnable> afterStripe = new ArrayList<>();
+    /** The collection whose documents go to the stripe, if one's do. */
+    private @Nullable Striped striped;
+
+    private long stripeBytes;
+
+    private record Striped(UUID collection, long bytes) {}
+
     Chunker(Copying copying, Executor uploads) {
         this.copying = copying;
         this.uploads = uploads;
@@ -37,12 +54,58 @@ final class Chunker {
 
     /** {@code left} gives the progress to save with a run that is cut in the middle of the scan. */
     Scanner.Sink sink(Source source, LongSupplier ordinals, Supplier<List<IdRange>> left) {
+        stripeFor(null);
+        return newSink(source, ordinals, left);
+    }
+
+    /** For documents whose ids are in no order. Any of them may be committed before any other. */
+    Scanner.Sink sinkInStorageOrder(Source source, Size size) {
+        stripeFor(new Striped(source.uuid(), size.bytes()));
+        return newSink(source, () -> 0, List::of);
+    }
+
+    /** Notes that the range will be copied once the documents held now are committed. */
+    void end(IdRange range) {
+        ended.add(range.asCopied());
+    }
+
+    /** {@code next} runs on another thread, once everything that was gathered so far is committed. */
+    void endInStorageOrder(Runnable next) {
+        afterStripe.add(next);
+        flush();
+        if (stripe.bytes() == 0 || stripe.bytes() >= stripeBytes) {
+            storeStripe();
+        }
+    }
+
+    /** Commits all but an unfinished stripe. */
+    void flush() {
+        flush(List.of());
+    }
+
+    /** Returns once everything is committed. */
+    void finish() {
+        flush();
+        storeStripe();
+        Parallel.await(storing);
+    }
+
+    @Override
+    public void close() {
+        stripe.close();
+    }
+
+    private Scanner.Sink newSink(Source source, LongSupplier ordinals, Supplier<List<IdRange>> left) {
         return new Scanner.Sink() {
             @Override
             public void accept(List<RawDocument> documents, ClusterTime time) {
                 long bytes = add(source, documents, time, ordinals);
                 if (pile.heapBytes() >= copying.pace.runBytes() || bytes > BULKY_REPLY_BYTES) {
-                    flush(left.get(), () -> {});
+                    flush(left.get());
+                    sizeStripe();
+                }
+                if (stripe.bytes() > 0 && stripe.bytes() >= stripeBytes && stripeBytes <= MOST_BYTES_STORED_IN_A_SCAN) {
+                    storeStripe();
                 }
                 copying.pace.spend(bytes, copying.hold);
             }
@@ -68,55 +131,75 @@ final class Chunker {
         };
     }
 
-    /** Notes that the range will be copied once the documents held now are committed. */
-    void end(IdRange range) {
-        ended.add(range.asCopied());
-    }
-
-    void flush() {
-        flushThen(() -> {});
-    }
-
-    /** {@code next} runs on another thread, once everything that was gathered so far is committed. */
-    void flushThen(Runnable next) {
-        flush(List.of(), next);
-    }
-
-    void awaitCommitted() {
-        Parallel.await(storing);
-    }
-
+    /** Huge documents are left out of stripes, as merging files of them would take too much memory. */
     private long add(Source source, List<RawDocument> documents, ClusterTime time, LongSupplier ordinals) {
         StuckTransactions stuck = copying.scanner.snapshots().stuck();
         long bytes = 0;
         for (RawDocument document : documents) {
             Key key = Key.of(source.uuid(), SortKey.ofId(document));
-            if (!stuck.hasWorkedOut(key)) {
+            bytes += document.length();
+            if (stuck.hasWorkedOut(key)) {
+                continue;
+            }
+            if (stripeBytes > 0 && document.length() <= Pace.MOST_BATCH_BYTES) {
+                stripe.add(key, time, document);
+            } else {
                 pile.add(key, time, ordinals.getAsLong(), document);
             }
-            bytes += document.length();
         }
         return bytes;
     }
 
-    private void flush(List<IdRange> left, Runnable next) {
+    private void stripeFor(@Nullable Striped collection) {
+        if (!Objects.equals(striped, collection)) {
+            striped = collection;
+            storeStripe();
+        }
+    }
+
+    /** A stripe that would be about one run is not worth its memory. */
+    private void sizeStripe() {
+        long wanted = striped == null ? 0 : stripe.wantedBytes(striped.bytes(), copying.storedThisTurn());
+        stripeBytes = wanted > Pace.MOST_RUN_BYTES ? wanted : 0;
+        if (stripeBytes > 0) {
+            pile.freePagesIfEmpty();
+        } else {
+            stripe.freePagesIfEmpty();
+        }
+    }
+
+    private void storeStripe() {
+        if (stripe.bytes() > 0) {
+            try (Cursor<Version> sorted = stripe.takeSorted()) {
+                RunWriter.cut(sorted, Pace.MOST_RUN_BYTES).forEachRemaining(run -> {
+                    copying.hold.progressed();
+                    store(() -> copying.commit(List.of(run), List.of()));
+                });
+            }
+        }
+        afterStripe.forEach(this::store);
+        afterStripe.clear();
+        sizeStripe();
+    }
+
+    private void flush(List<IdRange> left) {
         List<IdRange> ranges = new ArrayList<>(ended);
         ranges.addAll(left);
         ended.clear();
         List<RunBytes> runs = pile.takeRun();
-        awaitCommitted();
-        FutureTask<Boolean> task = new FutureTask<>(() -> {
-            if (!runs.isEmpty() || !ranges.isEmpty()) {
-                copying.commit(runs, ranges);
-            }
-            next.run();
-            return true;
-        });
+        if (!runs.isEmpty() || !ranges.isEmpty()) {
+            store(() -> copying.commit(runs, ranges));
+        }
+    }
+
+    private void store(Runnable step) {
+        Parallel.await(storing);
+        FutureTask<Boolean> task = new FutureTask<>(step, true);
         storing = task;
         uploads.execute(task);
         // Reading ahead would gain nothing under a limit, and a takeover would lose it.
         if (copying.pace.isLimited() || copying.isAlone()) {
-            awaitCommitted();
+            Parallel.await(storing);
         }
     }
 }

@@ -19,6 +19,7 @@ final class Copying {
     private final Committer committer;
     private final List<BsonValue> incarnation;
     private final ReentrantLock bulkyWork = new ReentrantLock(true);
+    private final long bytesAtStart;
     private volatile long bytesTotal;
 
     Copying(Scanner scanner, Pace pace, Committer committer, RunReader reader) {
@@ -28,6 +29,7 @@ final class Copying {
         this.committer = committer;
         this.committed = committer.committed();
         this.reader = reader;
+        this.bytesAtStart = committed.rawBytes();
         this.incarnation = incarnation();
     }
 
@@ -38,6 +40,10 @@ final class Copying {
     void expect(long bytes) {
         bytesTotal = bytes;
         report();
+    }
+
+    long storedThisTurn() {
+        return committed.rawBytes() - bytesAtStart;
     }
 
     void commit(List<RunBytes> runs, List<IdRange> ranges) {

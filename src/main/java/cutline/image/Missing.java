@@ -1,5 +1,6 @@
 package cutline.image;
 
+import cutline.base.Budget;
 import com.google.common.collect.Lists;
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
@@ -23,7 +24,7 @@ import org.bson.BsonDocument;
  */
 record Missing(Copying copying, Source source) {
     private static final int RUN_READERS = 3;
-    private static final long SORTER_BYTES = 12 << 20;
+    private static final long SORTER_BYTES = Budget.shareOfProcess(24);
     private static final long KEY_BYTES = 50;
     private static final byte[] NO_BODY = {};
 

@@ -1,5 +1,6 @@
 package cutline.image;
 
+import cutline.base.Budget;
 import cutline.base.Clock;
 import cutline.job.Hold;
 import java.time.Duration;
@@ -11,7 +12,7 @@ final class Pace {
     static final int MOST_WORKERS = 6;
     static final int MOST_BATCH_BYTES = 1 << 20;
     static final long LAGGING_BYTES_PER_SECOND = 20_000_000;
-    private static final int MOST_RUN_BYTES = 8 << 20;
+    static final int MOST_RUN_BYTES = 8 << 20;
     private static final int LEAST_RUN_BYTES = 256 << 10;
     private static final int LEAST_BATCH_BYTES = 16 << 10;
     /** The driver rounds its buffers up to a power of two. */
@@ -42,7 +43,7 @@ final class Pace {
 
     /** Each keeps about one core busy, in the agent or in the member, and half the cores are left to the member. */
     int workers() {
-        int cores = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, MOST_WORKERS);
+        int cores = Math.clamp(Budget.ofProcess().processors() / 2, 2, MOST_WORKERS);
         return Math.clamp(Math.ceilDiv(limit, BYTES_PER_WORKER_SECOND), 1, cores);
     }
 

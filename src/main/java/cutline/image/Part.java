@@ -29,9 +29,9 @@ sealed interface Part {
     record ByRecord(Source source, Size size, RecordRange range, AtomicInteger unfinished) implements Part {
         @Override
         public void copy(Copying copying, Chunker chunker) {
-            Scanner.Sink sink = chunker.sink(source, () -> 0, List::of);
+            Scanner.Sink sink = chunker.sinkInStorageOrder(source, size);
             copying.scanner.scan(source, new RecordWalk(range), batchSize(copying, size), sink);
-            chunker.flushThen(() -> {
+            chunker.endInStorageOrder(() -> {
                 if (unfinished.decrementAndGet() == 0) {
                     copying.requireSameRecordIds();
                     copying.commit(List.of(), List.of(IdRange.allCopied(source.uuid())));

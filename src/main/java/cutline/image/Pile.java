@@ -2,6 +2,7 @@ package cutline.image;
 
 import cutline.base.ClusterTime;
 import cutline.bson.RawDocument;
+import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.RunBytes;
 import cutline.run.RunWriter;
@@ -22,7 +23,7 @@ final class Pile {
     private static final byte[] NO_BODY = {};
 
     private final List<byte[]> pages = new ArrayList<>();
-    private final List<Image> images = new ArrayList<>();
+    private List<Image> images = new ArrayList<>();
     private int page;
     private int usedOfPage;
     private long heapBytes;
@@ -41,14 +42,37 @@ final class Pile {
 
     /** Empties the pile into one run, or none. */
     List<RunBytes> takeRun() {
-        images.sort(Comparator.comparing(Image::head));
         RunWriter writer = new RunWriter();
-        images.forEach(image -> writer.add(image.head(), image.body()));
-        images.clear();
+        takeImages().forEach(image -> writer.add(image.head(), image.body()));
+        return writer.isEmpty() ? List.of() : List.of(writer.finish());
+    }
+
+    /** Empties the pile. Nothing may be added until the result has been read. */
+    Cursor<Version> takeSorted() {
+        return Cursor.of(takeImages())
+                .map(image -> new Version(
+                        image.head().key(),
+                        image.head().time(),
+                        image.head().ordinal(),
+                        Version.Kind.IMAGE,
+                        image.body().copy()));
+    }
+
+    /** For a pile that will not be needed for a while. */
+    void freePagesIfEmpty() {
+        if (images.isEmpty()) {
+            pages.clear();
+        }
+    }
+
+    private List<Image> takeImages() {
+        List<Image> taken = images;
+        taken.sort(Comparator.comparing(Image::head));
+        images = new ArrayList<>();
         page = 0;
         usedOfPage = 0;
         heapBytes = 0;
-        return writer.isEmpty() ? List.of() : List.of(writer.finish());
+        return taken;
     }
 
     private RawDocument keep(RawDocument document) {

@@ -20,7 +20,11 @@ record Workers(Copying copying) {
             List<Chunker> chunkers = Stream.generate(() -> new Chunker(copying, uploads))
                     .limit(count)
                     .toList();
-            Parallel.forEach(count, chunkers, chunker -> work(waiting, chunker));
+            Parallel.forEach(count, chunkers, chunker -> {
+                try (chunker) {
+                    work(waiting, chunker);
+                }
+            });
         } finally {
             uploads.shutdownNow();
         }
@@ -34,7 +38,7 @@ record Workers(Copying copying) {
             task.forEach(part -> copy(part, chunker));
             chunker.flush();
         }
-        chunker.awaitCommitted();
+        chunker.finish();
     }
 
     private void copy(Part part, Chunker chunker) {

@@ -1,5 +1,6 @@
 package cutline.inspect;
 
+import cutline.base.Budget;
 import static java.util.Objects.requireNonNull;
 
 import cutline.base.Parallel;
@@ -17,8 +18,8 @@ import java.util.stream.Collectors;
 
 /** A share of one collection's documents that can be folded beside the others. A capped collection stays whole. */
 record Piece(ClusterAt cluster, CollectionAt collection, Part part, KeyRange range) {
-    /** Each holds up to 20 MB. */
-    private static final int AT_ONCE = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 12);
+    /** Each has a stream, with its share of the memory. */
+    private static final int AT_ONCE = Math.clamp(Budget.ofProcess().processors(), 2, 12);
 
     /** Each piece opens every layer of the log anew, so there are no more than it takes to keep the threads busy. */
     private static final int MOST_IN_A_PART = 2 * AT_ONCE;

@@ -1,5 +1,6 @@
 package cutline.past;
 
+import cutline.base.Budget;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import cutline.fold.CatalogEntry;
@@ -14,7 +15,7 @@ import org.bson.BsonDocument;
 
 /** Sorts a capped collection's documents, on disk if need be, into the order in which they were inserted. */
 public final class InsertionOrder implements Cursor<Folded> {
-    private static final long MEMORY_BYTES = 8 << 20;
+    private static final long MEMORY_BYTES = Budget.shareOfProcess(36);
     private static final int POSITION_BYTES = 2 * Long.BYTES;
 
     private final Cursor<Version> sorted;

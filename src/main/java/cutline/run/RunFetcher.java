@@ -18,11 +18,11 @@ final class RunFetcher {
 
     /** Larger requests gain nothing, even from a store that is 100 ms away. */
     static final int MOST_REQUEST_BYTES = 2 << 20;
-    /** With a store 20 ms away, this is about the 5,500 requests a second that S3 allows. */
-    static final int REQUESTS_AT_ONCE = 128;
+    /** With a store 20 to 30 ms away, this is about the 5,500 requests a second that S3 allows. */
+    static final int REQUESTS_AT_ONCE = 160;
 
-    private static final long INDEX_CACHE_BYTES = Budget.ofProcess().memoryBytes() / 12;
-    private static final long READ_CACHE_BYTES = Budget.ofProcess().memoryBytes() / 36;
+    private static final long INDEX_CACHE_BYTES = Budget.shareOfProcess(12);
+    private static final long READ_CACHE_BYTES = Budget.shareOfProcess(36);
     /** So that a reader which comes back now and then, as the self-check does, leaves an idle agent small. */
     private static final Duration FORGET_AFTER = Duration.ofSeconds(30);
 

@@ -21,8 +21,8 @@ public final class RunReader {
     /** A piece decodes one block of each lane that its neighbour does too, which at this size is a few percent. */
     public static final long PIECE_BYTES = 32 << 20;
 
-    /** A restore or a rewind has about eight streams open, beside the log and compaction. */
-    private static final int STREAMS_IN_A_PROCESS = 24;
+    /** A process has up to a dozen streams open. One thread cannot use more read-ahead than the most here. */
+    private static final long STREAM_BYTES = Math.clamp(Budget.shareOfProcess(32), Spills.MERGE_BYTES, 128 << 20);
     /** A scan that needs local files is made in pieces of about this size, so that the files stay small. */
     private static final long SPILLED_PIECE_BYTES = 1L << 30;
     /** Each such piece opens every run that overlaps it, so it has to take a fair amount from each. */
@@ -35,7 +35,7 @@ public final class RunReader {
     private final Budget streamBudget;
 
     public RunReader(ObjectStore store) {
-        this(store, PIECE_BYTES, SPILLED_PIECE_BYTES, Budget.ofProcess().memoryBytes() / STREAMS_IN_A_PROCESS);
+        this(store, PIECE_BYTES, SPILLED_PIECE_BYTES, STREAM_BYTES);
     }
 
     RunReader(ObjectStore store, long pieceBytes, long spilledPieceBytes, long streamBytes) {

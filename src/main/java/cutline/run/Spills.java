@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Collects any number of sorted streams in local files, and merges them in passes that each fit a memory budget. */
-final class Spills implements AutoCloseable {
+public final class Spills implements AutoCloseable {
     /** What one merge may hold in blocks and buffers. Two inputs are always allowed, however large their documents. */
     static final long MERGE_BYTES = 12 << 20;
 
@@ -12,12 +12,12 @@ final class Spills implements AutoCloseable {
     private final List<List<Spill>> levels = new ArrayList<>();
 
     /** Drains and closes {@code sorted}. */
-    void add(Cursor<Version> sorted) {
+    public void add(Cursor<Version> sorted) {
         add(0, Spill.of(sorted));
     }
 
     /** Everything added so far. The cursor takes over the files. */
-    Cursor<Version> merged() {
+    public Cursor<Version> merged() {
         for (int level = 0; level < levels.size() - 1 && isFull(all()); level++) {
             promote(level);
         }

@@ -87,6 +87,13 @@ class ImageLimitsIT {
         backUpExactly();
     }
 
+    /** Each worker then also sorts a stripe through local files. */
+    @Test
+    void randomIdsThatDoNotCompressFitTheHeap() throws IOException {
+        inParallel(10_000, i -> db.getCollection("noise").insertOne(noise(i, 100_000).append("_id", Data.randomId(i))));
+        backUpExactly();
+    }
+
     /** Returns how many runs the image has. */
     private int backUpExactly() throws IOException {
         Document backup = sandbox.cli().limitedTo(Duration.ofMinutes(3)).json("backup");

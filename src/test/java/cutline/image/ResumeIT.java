@@ -21,6 +21,7 @@ import cutline.store.StoreUnavailable;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import java.util.function.IntFunction;
 import org.bson.Document;
 import org.junit.jupiter.api.AfterAll;
@@ -99,6 +100,24 @@ class ResumeIT {
         }
         store.heal();
         Truth.assertExact(primary, store, rig.copy(secondaries.getLast(), store, backup, 0));
+    }
+
+    /** In runs of their own, these 1,000 MB would overlap 125 times. */
+    @Test
+    void aLargeCollectionOfRandomIdsIsSortedInStripesAcrossATakeover() {
+        for (int batch = 0; batch < 100; batch++) {
+            parcels.insertMany(IntStream.range(100 * batch, 100 * (batch + 1))
+                    .mapToObj(i -> new Document("_id", Data.randomId(i)).append("text", "x".repeat(100_000)))
+                    .toList());
+        }
+        store.failFromUpload(30);
+        assertThatThrownBy(() -> rig.copy(secondaries.getFirst(), store, backup, 0))
+                .isInstanceOf(StoreUnavailable.class);
+        store.heal();
+        Base base = rig.copy(primary, store, backup, 0);
+
+        assertThat(RunRef.overlap(new Manifest(store, base.manifest()).runs())).isLessThan(100);
+        Truth.assertExact(primary, store, base);
     }
 
     @Test

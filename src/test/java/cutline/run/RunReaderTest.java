@@ -8,8 +8,11 @@ import static cutline.run.Runs.version;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
+import cutline.base.Budget;
+import cutline.base.Parallel;
 import cutline.base.ClusterTime;
 import cutline.base.Damaged;
 import cutline.run.Version.Kind;
@@ -72,6 +75,64 @@ class RunReaderTest {
         assertThat(describe(subject.lookup(runs, keys).toList()))
                 .isEqualTo(describe(
                         model.stream().filter(each -> keys.contains(each.key())).toList()));
+    }
+
+    @Property(tries = 60, seed = "4")
+    void piecesOfSomeCollectionsAgreeWithASortedSetAndAreCutAlikeAfterARestart(@ForAll long seed) {
+        Random random = new Random(seed);
+        MemoryStore store = new MemoryStore();
+        List<Version> versions = randomVersions(random, 1 + random.nextInt(4000), 1 + random.nextInt(2000));
+        if (random.nextBoolean()) {
+            Collections.sort(versions);
+        }
+        List<RunRef> runs = new ArrayList<>();
+        Lists.partition(versions, 50 + random.nextInt(1000))
+                .forEach(part -> runs.add(put(store, "run" + runs.size(), part)));
+        List<KeyRange> ranges = IntStream.rangeClosed(0, 3)
+                .filter(number -> number == 3 || random.nextInt(4) > 0)
+                .mapToObj(number -> KeyRange.of(collection(number)))
+                .toList();
+        long pieceBytes = 1L << random.nextInt(10, 21);
+        Budget budget = new Budget(1L << random.nextInt(26, 30), 4);
+
+        List<KeyRange> cuts = new ArrayList<>();
+        try (RunPieces pieces = new RunReader(store).pieces(runs, ranges, pieceBytes, budget)) {
+            List<RunPiece> all = Cursor.until(pieces::take, () -> {}).toList();
+            all.forEach(piece -> cuts.add(piece.range()));
+            List<List<Version>> read = Parallel.map(
+                    4, all.reversed(), piece -> piece.versions().get().toCursor().toList());
+            assertThat(describe(read.reversed().stream().flatMap(List::stream).toList()))
+                    .isEqualTo(describe(new TreeSet<>(versions)
+                            .stream()
+                                    .filter(each -> ranges.stream().anyMatch(range -> range.contains(each.key())))
+                                    .toList()));
+        }
+        assertThat(cuts).allMatch(cut -> cut.onlyCollection().isPresent());
+
+        int restart = random.nextInt(cuts.size());
+        Key from = cuts.get(restart).from();
+        List<KeyRange> left = ranges.stream()
+                .filter(range -> range.to().compareTo(from) > 0)
+                .map(range -> range.contains(from) ? new KeyRange(from, range.to()) : range)
+                .toList();
+        try (RunPieces pieces = new RunReader(store).pieces(runs, left, pieceBytes, budget)) {
+            assertThat(Cursor.until(pieces::take, () -> {}).map(RunPiece::range).toList())
+                    .isEqualTo(cuts.subList(restart, cuts.size()));
+        }
+    }
+
+    @Test
+    void aRunThatCannotBeOpenedFailsEveryPieceThatItReachesAndNoOther() {
+        List<RunRef> runs = disjointRuns(8_000, 1 << 20);
+        RunRef lost = put(memory, "lost", List.of(image(key(0, 2_500), 10), image(key(0, 5_500), 10)));
+        memory.delete("lost");
+        runs.add(lost);
+        try (RunPieces pieces = reader.pieces(runs, List.of(KeyRange.ALL), 500_000, new Budget(1 << 26, 1))) {
+            for (RunPiece piece : Cursor.until(pieces::take, () -> {}).toList()) {
+                Throwable thrown = catchThrowable(() -> piece.versions().get().toCursor().toList());
+                assertThat(thrown instanceof MissingObject).isEqualTo(piece.range().overlaps(lost.firstKey(), lost.lastKey()));
+            }
+        }
     }
 
     /** Many keys start alike for longer than an index keeps, some with the bytes that make a ceiling shorter. */

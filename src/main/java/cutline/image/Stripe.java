@@ -1,0 +1,73 @@
+package cutline.image;
+
+import cutline.base.Budget;
+import cutline.base.ClusterTime;
+import cutline.base.TemporaryFolder;
+import cutline.bson.RawDocument;
+import cutline.run.Cursor;
+import cutline.run.Key;
+import cutline.run.Spills;
+import cutline.run.Version;
+import java.util.List;
+
+/**
+ * Documents that one worker has read in storage order, gathered to be sorted together. Each such set becomes runs that all
+ * overlap every other set's, and a reader has to open one run of each. A set for each run would make 100,000 of them for
+ * 750 GB, so a large collection is sorted in a few dozen stripes, through local files if need be.
+ */
+final class Stripe implements AutoCloseable {
+    /** With a few more while a turn's stripes grow, about as many as a reader merges straight from the store. */
+    static final int IN_A_COLLECTION = 64;
+    /** All workers' stripes together take a sixth of the memory, and a sixth of the free disk. */
+    private static final int SHARES = 6 * Pace.MOST_WORKERS;
+
+    private final long memoryBytes;
+    private final Pile pile = new Pile();
+    private final Spills spills = new Spills();
+    private long bytes;
+
+    Stripe() {
+        this(Budget.shareOfProcess(SHARES));
+    }
+
+    Stripe(long memoryBytes) {
+        this.memoryBytes = memoryBytes;
+    }
+
+    /**
+     * How large a stripe should be. A takeover loses the unfinished ones, so they are no larger than what this turn has
+     * stored already, and even short turns make progress.
+     */
+    long wantedBytes(long collectionBytes, long storedThisTurn) {
+        long wanted = Math.min(collectionBytes / IN_A_COLLECTION, storedThisTurn);
+        return wanted <= memoryBytes ? wanted : Math.clamp(TemporaryFolder.freeBytes() / SHARES, memoryBytes / 2, wanted);
+    }
+
+    /** Copies the document. */
+    void add(Key key, ClusterTime time, RawDocument document) {
+        if (pile.heapBytes() >= memoryBytes) {
+            spills.add(pile.takeSorted());
+        }
+        pile.add(key, time, 0, document);
+        bytes += document.length();
+    }
+
+    long bytes() {
+        return bytes;
+    }
+
+    /** Empties the stripe. Nothing may be added until the result is closed. */
+    Cursor<Version> takeSorted() {
+        bytes = 0;
+        return Cursor.merge(List.of(spills.merged(), pile.takeSorted()));
+    }
+
+    void freePagesIfEmpty() {
+        pile.freePagesIfEmpty();
+    }
+
+    @Override
+    public void close() {
+        spills.close();
+    }
+}
