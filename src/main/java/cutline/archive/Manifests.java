@@ -1,12 +1,12 @@
 package cutline.archive;
 
-import cutline.base.Budget;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Iterables;
 import cutline.archive.Manifest.Page;
+import cutline.base.Budget;
 import cutline.run.Key;
 import cutline.run.RunRef;
 import cutline.store.ObjectStore;

@@ -5,22 +5,22 @@ import cutline.base.Parallel;
 import cutline.bson.RawDocument;
 import cutline.bson.SortKey;
 import cutline.mongo.ReplyBuffer;
+import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.RunBytes;
+import cutline.run.RunWriter;
+import cutline.run.Version;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
-import org.jspecify.annotations.Nullable;
-import cutline.run.Cursor;
-import cutline.run.RunWriter;
-import cutline.run.Version;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers one worker's documents, and commits them as a run whenever there are enough. The worker reads on while one

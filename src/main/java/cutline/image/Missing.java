@@ -1,7 +1,7 @@
 package cutline.image;
 
-import cutline.base.Budget;
 import com.google.common.collect.Lists;
+import cutline.base.Budget;
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
 import cutline.bson.RawDocument;

@@ -40,7 +40,9 @@ final class Stripe implements AutoCloseable {
      */
     long wantedBytes(long collectionBytes, long storedThisTurn) {
         long wanted = Math.min(collectionBytes / IN_A_COLLECTION, storedThisTurn);
-        return wanted <= memoryBytes ? wanted : Math.clamp(TemporaryFolder.freeBytes() / SHARES, memoryBytes / 2, wanted);
+        return wanted <= memoryBytes
+                ? wanted
+                : Math.clamp(TemporaryFolder.freeBytes() / SHARES, memoryBytes / 2, wanted);
     }
 
     /** Copies the document. */

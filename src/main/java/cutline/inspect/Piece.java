@@ -1,8 +1,8 @@
 package cutline.inspect;
 
-import cutline.base.Budget;
 import static java.util.Objects.requireNonNull;
 
+import cutline.base.Budget;
 import cutline.base.Parallel;
 import cutline.fold.Folded;
 import cutline.past.ClusterAt;

@@ -1,8 +1,8 @@
 package cutline.past;
 
-import cutline.base.Budget;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
+import cutline.base.Budget;
 import cutline.fold.CatalogEntry;
 import cutline.fold.Folded;
 import cutline.fold.Position;

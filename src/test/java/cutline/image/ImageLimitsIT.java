@@ -90,7 +90,9 @@ class ImageLimitsIT {
     /** Each worker then also sorts a stripe through local files. */
     @Test
     void randomIdsThatDoNotCompressFitTheHeap() throws IOException {
-        inParallel(10_000, i -> db.getCollection("noise").insertOne(noise(i, 100_000).append("_id", Data.randomId(i))));
+        inParallel(
+                10_000,
+                i -> db.getCollection("noise").insertOne(noise(i, 100_000).append("_id", Data.randomId(i))));
         backUpExactly();
     }
 

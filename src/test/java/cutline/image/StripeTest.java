@@ -18,9 +18,11 @@ class StripeTest {
     void itSortsMoreThanItsMemoryHoldsAndCanBeUsedAgain() {
         try (Stripe stripe = new Stripe(10_000)) {
             for (int count : List.of(30_000, 50)) {
-                List<Integer> ids = new ArrayList<>(IntStream.range(0, count).boxed().toList());
+                List<Integer> ids =
+                        new ArrayList<>(IntStream.range(0, count).boxed().toList());
                 Collections.shuffle(ids, new Random(count));
-                ids.forEach(id -> stripe.add(Runs.documentKey(0, id), ClusterTime.MAX, RawDocument.of(Runs.document(id))));
+                ids.forEach(
+                        id -> stripe.add(Runs.documentKey(0, id), ClusterTime.MAX, RawDocument.of(Runs.document(id))));
 
                 List<Version> sorted = stripe.takeSorted().toList();
 

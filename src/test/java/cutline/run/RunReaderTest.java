@@ -7,14 +7,14 @@ import static cutline.run.Runs.put;
 import static cutline.run.Runs.version;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import static org.assertj.core.api.Assertions.catchThrowable;
+
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import cutline.base.Budget;
-import cutline.base.Parallel;
 import cutline.base.ClusterTime;
 import cutline.base.Damaged;
+import cutline.base.Parallel;
 import cutline.run.Version.Kind;
 import cutline.store.MemoryStore;
 import cutline.store.MissingObject;
@@ -100,7 +100,9 @@ class RunReaderTest {
             List<RunPiece> all = Cursor.until(pieces::take, () -> {}).toList();
             all.forEach(piece -> cuts.add(piece.range()));
             List<List<Version>> read = Parallel.map(
-                    4, all.reversed(), piece -> piece.versions().get().toCursor().toList());
+                    4,
+                    all.reversed(),
+                    piece -> piece.versions().get().toCursor().toList());
             assertThat(describe(read.reversed().stream().flatMap(List::stream).toList()))
                     .isEqualTo(describe(new TreeSet<>(versions)
                             .stream()
@@ -129,8 +131,10 @@ class RunReaderTest {
         runs.add(lost);
         try (RunPieces pieces = reader.pieces(runs, List.of(KeyRange.ALL), 500_000, new Budget(1 << 26, 1))) {
             for (RunPiece piece : Cursor.until(pieces::take, () -> {}).toList()) {
-                Throwable thrown = catchThrowable(() -> piece.versions().get().toCursor().toList());
-                assertThat(thrown instanceof MissingObject).isEqualTo(piece.range().overlaps(lost.firstKey(), lost.lastKey()));
+                Throwable thrown =
+                        catchThrowable(() -> piece.versions().get().toCursor().toList());
+                assertThat(thrown instanceof MissingObject)
+                        .isEqualTo(piece.range().overlaps(lost.firstKey(), lost.lastKey()));
             }
         }
     }
