@@ -1,10 +1,13 @@
 package cutline.filebuild;
 
 import cutline.base.Budget;
+import cutline.base.SystemClock;
 import cutline.filebuild.BuildMessages.End;
 import cutline.filebuild.BuildMessages.Limit;
 import cutline.filebuild.BuildMessages.Report;
 import cutline.filebuild.BuildMessages.Start;
+import cutline.filebuild.peers.PeerGroup;
+import cutline.filebuild.peers.SharedDownload;
 import cutline.store.ObjectStore;
 import cutline.store.Stores;
 import java.io.BufferedReader;
@@ -20,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 /** The process that {@link BuildProcess} starts. It dies as soon as its standard input closes, as when its agent dies. */
 public final class BuildMain {
     private static final Duration REPORT_EVERY = Duration.ofMillis(200);
+    private static final int HELD_FOR_PEERS_DIVISOR = 8;
 
     private BuildMain() {}
 
@@ -37,10 +41,19 @@ public final class BuildMain {
                         0,
                         REPORT_EVERY.toMillis(),
                         TimeUnit.MILLISECONDS);
-        ObjectStore store = Stores.open(start.request().store());
+        ObjectStore store = openStore(start);
         FileBuild.Means means = FileBuild.Means.of(start.settings().compressor(), Budget.ofProcess());
         new FileBuild(start.request(), store, Path.of(start.folder()), means, meter).run();
         end(new Report(meter.progress(), End.DONE, ""));
+    }
+
+    private static ObjectStore openStore(Start start) {
+        ObjectStore store = Stores.open(start.request().store());
+        PeerGroup peers = start.settings().peers();
+        return peers == null
+                ? store
+                : SharedDownload.of(
+                        store, peers, Budget.ofProcess().memoryBytes() / HELD_FOR_PEERS_DIVISOR, new SystemClock());
     }
 
     private static void obey(BufferedReader agent, BuildMeter meter) {

@@ -28,7 +28,7 @@ class BuildProcessIT {
     static final Lab LAB = new Lab();
 
     private static final Duration PATIENCE = Duration.ofMinutes(2);
-    private static final BuildSettings SMALL = new BuildSettings("snappy", 2, 288 << 20);
+    private static final BuildSettings SMALL = new BuildSettings("snappy", 2, 288 << 20, null);
     private static final StoreShape SHAPE = StoreShape.parse("150000-8");
     private static final GeneratedStore GENERATED = new GeneratedStore(SHAPE);
     private static LocalStore store;
