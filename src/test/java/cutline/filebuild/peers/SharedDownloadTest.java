@@ -72,7 +72,7 @@ class SharedDownloadTest {
     @Test
     void aPeerThatNeverAnswersIsPassedOver() throws IOException {
         int port = Integer.parseInt(addresses.get(1).substring(Ports.HOST.length() + 1));
-        try (ServerSocket _ = new ServerSocket(port, 50, InetAddress.getByName(Ports.HOST))) {
+        try (ServerSocket _ = new ServerSocket(port, 50, InetAddress.getLoopbackAddress())) {
             read(start(0, SECRET), 0, RANGES);
         }
 
