@@ -14,6 +14,7 @@ import cutline.mongo.Connector;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Member;
 import cutline.mongo.Server;
+import cutline.restore.files.member.Supervision;
 import cutline.store.StoreAddress;
 import cutline.store.Stores;
 import java.nio.file.Path;
@@ -36,7 +37,7 @@ public final class Agent implements AutoCloseable {
     private static final Duration TIME_TO_HAND_OVER = Duration.ofSeconds(8);
 
     /** What the agent was started with. */
-    record Setup(ConnectionString node, Path stateDir, String version) {
+    record Setup(ConnectionString node, Path stateDir, String version, Supervision supervision) {
         String address() {
             return node.getHosts().getFirst();
         }
@@ -59,23 +60,25 @@ public final class Agent implements AutoCloseable {
     private volatile @Nullable Posting posting;
     private volatile String waitingFor = "its member";
 
-    public Agent(ConnectionString node, Path stateDir, String version) {
-        this.setup = new Setup(node, stateDir, version);
+    public Agent(ConnectionString node, Path stateDir, String version, Supervision supervision) {
+        this.setup = new Setup(node, stateDir, version, supervision);
     }
 
     /** Returns once {@link #close} is called. */
     public void run() {
         thread = Thread.currentThread();
         TemporaryFolder.prefer(setup.stateDir().resolve("tmp"));
-        try (Connector connector = new Connector(setup.node())) {
+        try (Connector connector = new Connector(setup.node());
+                MemberDutyThread files = new MemberDutyThread(setup, connector, clock)) {
+            files.start();
             while (true) {
-                Optional<Posting> found = findGroup(connector);
+                Optional<Posting> found = findGroup(connector, files);
                 if (found.isPresent()) {
                     serve(found.get());
                 }
                 clock.sleep(RETRY);
             }
-        } catch (InterruptedException | CancellationException e) {
+        } catch (CancellationException e) {
             LOG.info("stopped");
         } finally {
             stopped.countDown();
@@ -104,7 +107,7 @@ public final class Agent implements AutoCloseable {
         }
     }
 
-    private void serve(Posting found) throws InterruptedException {
+    private void serve(Posting found) {
         posting = found;
         try (found) {
             found.serve();
@@ -113,7 +116,7 @@ public final class Agent implements AutoCloseable {
         }
     }
 
-    private Optional<Posting> findGroup(Connector connector) {
+    private Optional<Posting> findGroup(Connector connector, MemberDutyThread files) {
         try {
             BsonDocument hello = connector.direct(setup.address()).run(Server.ADMIN, Server.command("hello"));
             if (hello.containsKey("arbiterOnly")) {
@@ -127,7 +130,7 @@ public final class Agent implements AutoCloseable {
             return place.map(found -> {
                 LOG.info(
                         "standing beside {} in {}", member.host(), found.group().name());
-                return new Posting(member, found, this::archive, setup, clock);
+                return new Posting(member, found, this::archive, setup, files, clock);
             });
         } catch (MongoException e) {
             if (e.getCode() == ErrorCodes.COMMAND_NOT_FOUND
@@ -137,7 +140,10 @@ public final class Agent implements AutoCloseable {
                         + " each mongod of a shard or of the config group, and not beside a mongos");
             }
             waitFor("its member: " + Faults.describe(e));
-            return Optional.empty();
+            return files.troubledMember().map(known -> {
+                Member member = new Member(connector, setup.address(), known.host());
+                return new Posting(member, known.place(member), this::archive, setup, files, clock);
+            });
         }
     }
 

@@ -79,7 +79,7 @@ final class Chores implements AutoCloseable {
 
     private void rememberStore() {
         site.board().get().store().filter(store -> !store.equals(remembered)).ifPresent(store -> {
-            state.remember(store);
+            state.remember(site.group(), store);
             remembered = store;
         });
     }
@@ -121,6 +121,11 @@ final class Chores implements AutoCloseable {
                 .filter(row -> !row.value().isStanding() && !row.value().job().equals(running))
                 .filter(row -> row.age().compareTo(SOMETIMES) > 0)
                 .forEach(site.control().leases()::delete);
+    }
+
+    /** For one that has just been done. */
+    void later(Duration period, String task, Runnable chore) {
+        schedule(period, period, task, chore);
     }
 
     void often(String task, Runnable chore) {

@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -37,9 +38,9 @@ public record Duties(Site site, BooleanSupplier inCluster) {
     /**
      * @param store a standing job starts afresh when this changes
      */
-    record Duty(String job, @Nullable StoreAddress store, Needs needs) {}
+    public record Duty(String job, @Nullable StoreAddress store, Needs needs) {}
 
-    enum Needs {
+    public enum Needs {
         /** It must move to a peer when the agent's member is unfit. */
         FIT_MEMBER,
         /** It sends the primary every document and reads them back, which beside the primary crosses no network. */
@@ -77,6 +78,14 @@ public record Duties(Site site, BooleanSupplier inCluster) {
         Class<? extends Record> request =
                 operation.kind() == Operation.Kind.BACKUP ? BackupRequest.class : Request.class;
         operation.requestAs(request);
+    }
+
+    /** Every member has a part in it, with no lease. */
+    static Optional<String> restoreByFiles(Board board) {
+        return Optional.ofNullable(board.operation())
+                .filter(operation -> operation.kind() == Operation.Kind.RESTORE && understands(operation))
+                .filter(operation -> operation.requestAs(Request.class).method() == Request.Method.FILES)
+                .map(Operation::id);
     }
 
     private static String feature(Request.Method method) {

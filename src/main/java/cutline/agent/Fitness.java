@@ -13,8 +13,8 @@ import java.util.Optional;
 import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
 
-/** Whether the agent's member is one that the group's work should be read from, and how soon it should offer. */
-final class Fitness {
+/** Judges a real member by probing it. */
+final class Fitness implements MemberFitness {
     private static final Duration TOO_FAR_BEHIND = Duration.ofSeconds(3);
 
     /** A member's view of its peers is up to a heartbeat old, so one bad reading takes no work away. */
@@ -65,7 +65,8 @@ final class Fitness {
         return Optional.ofNullable(status);
     }
 
-    Optional<String> problem() {
+    @Override
+    public Optional<String> problem() {
         return setting().or(this::trouble);
     }
 
@@ -91,12 +92,14 @@ final class Fitness {
                 : Optional.empty();
     }
 
-    Optional<String> lastingProblem() {
+    @Override
+    public Optional<String> lastingProblem() {
         return problem().filter(_ -> clock.since(lastFit).compareTo(BENEFIT_OF_DOUBT) > 0);
     }
 
     /** Fresh secondaries go before stale ones, and the primary goes either first or last. A lone member waits for nobody. */
-    Duration waitBeforeClaiming(boolean primaryFirst, Duration forBeingBusy) {
+    @Override
+    public Duration waitBeforeClaiming(boolean primaryFirst, Duration forBeingBusy) {
         MemberStatus now = status;
         if (now == null || now.peers().isEmpty()) {
             return Duration.ZERO;

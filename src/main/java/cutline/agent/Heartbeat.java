@@ -20,6 +20,7 @@ final class Heartbeat {
     private final Fitness fitness;
     private final Readiness readiness;
     private final Lapses lapses;
+    private final MemberDutyThread files;
     private final String version;
     private final List<String> supported = Stream.concat(
                     Duties.SUPPORTED.stream(), KeyFile.fromEnvironment().map(_ -> AgentInfo.ENCRYPTION).stream())
@@ -27,7 +28,8 @@ final class Heartbeat {
     private @Nullable Row<AgentInfo> last;
     private Duration sentAt = Duration.ZERO;
 
-    Heartbeat(Site site, Fitness fitness, Readiness readiness, Lapses lapses, String version) {
+    Heartbeat(Site site, Fitness fitness, Readiness readiness, Lapses lapses, MemberDutyThread files, String version) {
+        this.files = files;
         this.site = site;
         this.fitness = fitness;
         this.readiness = readiness;
@@ -41,9 +43,10 @@ final class Heartbeat {
                 readiness.fault().orElse(null),
                 fitness.trouble().orElse(null),
                 fitness.setting().orElse(null),
-                lapses.lasting(),
+                Stream.concat(lapses.lasting().stream(), files.warnings().stream())
+                        .toList(),
                 Readiness.temporaryBytes(),
-                null);
+                files.access());
     }
 
     void sendIfDue() {
@@ -66,10 +69,15 @@ final class Heartbeat {
         sentAt = site.clock().uptime();
     }
 
+    private static Optional<String> whyNoFiles(AgentInfo.Abilities abilities) {
+        return Optional.ofNullable(abilities.files()).map(AgentInfo.FileAccess::whyNot);
+    }
+
     /** The wording of a trouble may change every second, which is no news. */
     private static boolean isNews(AgentInfo.Abilities sent, AgentInfo.Abilities now) {
         return sent.whyIdle().isPresent() != now.whyIdle().isPresent()
                 || !Objects.equals(sent.fault(), now.fault())
+                || !Objects.equals(whyNoFiles(sent), whyNoFiles(now))
                 || sent.warnings().size() != now.warnings().size();
     }
 }

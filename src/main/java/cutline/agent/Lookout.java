@@ -44,7 +44,7 @@ final class Lookout {
 
     void look() {
         Board board = reader.board();
-        Optional<StoreAddress> store = board.store().or(state::store);
+        Optional<StoreAddress> store = board.store().or(() -> state.store(site.group()));
         Set<String> backups = new HashSet<>();
         if (board.operation() != null && board.operation().kind() == Operation.Kind.BACKUP) {
             backups.add(board.operation().id());

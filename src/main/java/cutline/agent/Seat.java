@@ -4,7 +4,7 @@ import com.google.common.collect.Comparators;
 import cutline.base.Clock;
 import cutline.control.Holder;
 import cutline.control.Lease;
-import cutline.job.RunningTurn;
+import cutline.job.StartedTurn;
 import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +15,7 @@ final class Seat {
     private static final Duration LONGEST_BACKOFF = Duration.ofSeconds(8);
 
     private final Clock clock;
-    private volatile @Nullable RunningTurn turn;
+    private volatile @Nullable StartedTurn turn;
     private @Nullable Duration freeSince;
     private @Nullable Duration gaveUpAt;
     private @Nullable Holder gaveUpAs;
@@ -25,11 +25,11 @@ final class Seat {
         this.clock = clock;
     }
 
-    Optional<RunningTurn> turn() {
+    Optional<StartedTurn> turn() {
         return Optional.ofNullable(turn).filter(running -> !running.hasEnded());
     }
 
-    void begin(RunningTurn running) {
+    void begin(StartedTurn running) {
         turn = running;
         freeSince = null;
     }
@@ -55,7 +55,7 @@ final class Seat {
 
     /** An agent that has just given up lets its peers try first, and waits longer if it keeps failing quickly. */
     void noteEnd() {
-        RunningTurn ended = turn;
+        StartedTurn ended = turn;
         if (ended != null && ended.hasEnded()) {
             turn = null;
             gaveUpAt = ended.hasFinished() ? null : clock.uptime();

@@ -1,5 +1,6 @@
 package cutline.agent;
 
+import cutline.agent.AgentLoop.Claimant;
 import cutline.agent.Duties.Duty;
 import cutline.agent.Duties.Needs;
 import cutline.base.Parallel;
@@ -11,8 +12,7 @@ import cutline.control.Row;
 import cutline.job.Hold;
 import cutline.job.Job;
 import cutline.job.NoProgress;
-import cutline.job.RunningTurn;
-import cutline.job.Site;
+import cutline.job.StartedTurn;
 import cutline.job.Turn;
 import java.time.Duration;
 import java.util.List;
@@ -34,20 +34,25 @@ final class Seats {
     private static final Duration DESERTED_AFTER = Duration.ofSeconds(45);
     private static final int RUN_ID_DIGITS = 8;
 
-    private final Site site;
-    private final Fitness fitness;
-    private final Function<Duty, Optional<String>> obstacles;
+    private final Claimant claimant;
+    private final MemberFitness fitness;
     private final BoardReader reader;
-    private final Runnable wake;
+    private final Function<Duty, Optional<String>> obstacles;
+    private final Function<Turn, StartedTurn> starter;
     private final Map<Duty, Seat> seats = new ConcurrentHashMap<>();
 
-    /** {@code obstacles} says why the agent itself cannot do a duty. {@code wake} runs whenever a turn ends. */
-    Seats(Site site, Fitness fitness, Function<Duty, Optional<String>> obstacles, BoardReader reader, Runnable wake) {
-        this.site = site;
+    /** {@code obstacles} says why the agent itself cannot do a duty. */
+    Seats(
+            Claimant claimant,
+            MemberFitness fitness,
+            BoardReader reader,
+            Function<Duty, Optional<String>> obstacles,
+            Function<Turn, StartedTurn> starter) {
+        this.claimant = claimant;
         this.fitness = fitness;
-        this.obstacles = obstacles;
         this.reader = reader;
-        this.wake = wake;
+        this.obstacles = obstacles;
+        this.starter = starter;
     }
 
     /** True if a lease is free and this agent is waiting for its turn to claim it. */
@@ -55,7 +60,7 @@ final class Seats {
         seats.forEach((duty, seat) -> {
             if (!duties.containsKey(duty)) {
                 seats.remove(duty);
-                seat.turn().ifPresent(RunningTurn::abandon);
+                seat.turn().ifPresent(StartedTurn::abandon);
             }
         });
         boolean waiting = false;
@@ -74,14 +79,14 @@ final class Seats {
     }
 
     void handOver(String reason) {
-        List<RunningTurn> turns = running();
+        List<StartedTurn> turns = running();
         Parallel.forEach(turns.size() + 1, turns, turn -> turn.stop(reason));
     }
 
     private boolean fill(Duty duty, Supplier<Job> job) {
-        Seat seat = seats.computeIfAbsent(duty, _ -> new Seat(site.clock()));
+        Seat seat = seats.computeIfAbsent(duty, _ -> new Seat(claimant.clock()));
         seat.noteEnd();
-        Optional<RunningTurn> turn = seat.turn();
+        Optional<StartedTurn> turn = seat.turn();
         if (turn.isPresent()) {
             fitness.lastingProblem()
                     .filter(_ -> duty.needs() == Needs.FIT_MEMBER)
@@ -117,8 +122,8 @@ final class Seats {
             seat.noteTaken();
         } else if (seat.isItsTurn(DESERTED_AFTER)) {
             Job restore = job.get();
-            NoProgress failure = new NoProgress("no agent of " + site.group().name() + " can do its part; "
-                    + site.member().host() + ": " + obstacle);
+            NoProgress failure = new NoProgress("no agent of "
+                    + claimant.group().name() + " can do its part; " + claimant.host() + ": " + obstacle);
             claim(duty, seat, hold -> restore.fail(hold, failure));
         }
     }
@@ -132,8 +137,8 @@ final class Seats {
     /** A turn that ended because the config group was away could not release its lease, and peers would sit out the grace. */
     private void releaseLate(Row<Lease> row) {
         reader.markStale();
-        site.control().leases().reopen(row);
-        site.control().bulletin().ring("released " + row.value().job());
+        claimant.control().leases().reopen(row);
+        claimant.control().bulletin().ring("released " + row.value().job());
     }
 
     private boolean isFree(Board board, Duty duty) {
@@ -147,16 +152,16 @@ final class Seats {
         String run = UUID.randomUUID().toString().substring(0, RUN_ID_DIGITS);
         Duration unheldFor = reader.board().lease(duty.job()).map(Row::age).orElse(Duration.ZERO);
         reader.markStale();
-        site.control()
+        claimant.control()
                 .leases()
-                .claim(duty.job(), site.group(), site.member().host(), run)
+                .claim(duty.job(), claimant.group(), claimant.host(), run)
                 .ifPresent(claimed -> {
-                    Hold hold = new Hold(site.control(), site.clock(), claimed, unheldFor);
-                    seat.begin(RunningTurn.start(new Turn(job, hold), site.clock(), wake));
+                    Hold hold = new Hold(claimant.control(), claimant.clock(), claimed, unheldFor);
+                    seat.begin(starter.apply(new Turn(job, hold)));
                 });
     }
 
-    private List<RunningTurn> running() {
+    private List<StartedTurn> running() {
         return seats.values().stream().flatMap(seat -> seat.turn().stream()).toList();
     }
 }

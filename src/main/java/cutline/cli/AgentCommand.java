@@ -4,6 +4,7 @@ import com.mongodb.ConnectionString;
 import cutline.agent.Agent;
 import cutline.cli.input.MongoUris;
 import cutline.cli.input.WrongUsage;
+import cutline.restore.files.member.Supervision;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -29,7 +30,8 @@ final class AgentCommand implements Runnable {
             names = "--state-dir",
             paramLabel = "DIR",
             defaultValue = "${env:STATE_DIRECTORY:-${sys:user.home}/.local/state/cutline}",
-            description = "Where it keeps the store's address. Default: ${DEFAULT-VALUE}.")
+            description =
+                    "Where it keeps the store's address, and where its member's data folder is. Default: ${DEFAULT-VALUE}.")
     Path stateDir;
 
     @Option(
@@ -40,6 +42,22 @@ final class AgentCommand implements Runnable {
                     + Listener.USUAL_ADDRESS + ". If the port is taken it uses a free one, and logs it.")
     String listen;
 
+    @Option(
+            names = "--supervised",
+            defaultValue = "${env:CUTLINE_SUPERVISED:-false}",
+            description = "Let a restore by files stop the mongod: something restarts it whenever it exits."
+                    + " Default: $CUTLINE_SUPERVISED.")
+    boolean supervised;
+
+    @Option(
+            names = "--start-command",
+            paramLabel = "CMD",
+            defaultValue = "${env:CUTLINE_START_COMMAND}",
+            description = "Let a restore by files stop the mongod, and start it again with this shell command."
+                    + " Default: $CUTLINE_START_COMMAND. With neither option, Cutline never stops a server.")
+    @Nullable
+    String startCommand;
+
     /** Scripts give this to every command. An agent learns its cluster from its member. */
     @Option(names = "--cluster", hidden = true)
     @Nullable
@@ -48,7 +66,7 @@ final class AgentCommand implements Runnable {
     @Override
     public void run() {
         System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.cutline", "info");
-        Agent agent = new Agent(member(), stateDir, Main.release());
+        Agent agent = new Agent(member(), stateDir, Main.release(), supervision());
         // A stop that was asked for is a success, which the JVM's own status after a signal would deny.
         Thread handOver = new Thread(() -> {
             agent.close();
@@ -62,6 +80,16 @@ final class AgentCommand implements Runnable {
             Runtime.getRuntime().removeShutdownHook(handOver);
             throw e;
         }
+    }
+
+    private Supervision supervision() {
+        if (startCommand == null || startCommand.isBlank()) {
+            return supervised ? new Supervision.Supervisor() : new Supervision.None();
+        }
+        if (supervised) {
+            throw new WrongUsage("give --supervised or --start-command, not both: only one thing may start the mongod");
+        }
+        return new Supervision.StartCommand(startCommand);
     }
 
     private ConnectionString member() {

@@ -66,6 +66,12 @@ public record AgentInfo(
         return abilities != null && abilities.supports().contains(feature);
     }
 
+    /** Empty if its member can take part in a restore by files. */
+    public Optional<String> whyNoFiles() {
+        FileAccess files = abilities == null ? null : abilities.files();
+        return files == null ? Optional.of("its agent is too old") : Optional.ofNullable(files.whyNot());
+    }
+
     /** Empty if it would take work. */
     public Optional<String> whyIdle() {
         return Optional.ofNullable(abilities).flatMap(Abilities::whyIdle);

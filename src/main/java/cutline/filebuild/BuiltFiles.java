@@ -1,5 +1,6 @@
 package cutline.filebuild;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -15,6 +16,11 @@ public record BuiltFiles(String digest, List<BuiltCollection> collections) {
     /** Empty unless a build in {@code folder} has finished. */
     public static Optional<BuiltFiles> read(Path folder) {
         return new BuildFolder(folder).result();
+    }
+
+    /** Cheaper than {@link #read}, which may still find them damaged. */
+    public static boolean existIn(Path folder) {
+        return Files.exists(folder.resolve(BuildFolder.RESULT));
     }
 
     public BuiltCollection collection(String name) {

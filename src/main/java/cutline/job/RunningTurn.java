@@ -12,7 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A turn on a thread of its own, and a second thread that renews its lease for as long as it makes progress. */
-public final class RunningTurn {
+public final class RunningTurn implements StartedTurn {
     private static final Logger LOG = LoggerFactory.getLogger(RunningTurn.class);
     private static final Duration RENEW_EVERY = Duration.ofSeconds(2);
     private static final Duration STALL_LIMIT = Duration.ofSeconds(9);
@@ -52,29 +52,33 @@ public final class RunningTurn {
         return running;
     }
 
+    @Override
     public Hold hold() {
         return turn.hold();
     }
 
-    /** A stopped worker may still be stuck in a call. Whatever it does afterwards is fenced like any stale holder. */
+    @Override
     public boolean hasEnded() {
         return finished.isDone();
     }
 
+    @Override
     public boolean hasFinished() {
         return finished.getNow(false);
     }
 
+    @Override
     public Duration age() {
         return clock.since(startedAt);
     }
 
-    /** Hands the job over at once. */
+    @Override
     public void stop(String reason) {
         stop(reason, UnaryOperator.identity());
     }
 
-    /** Stops a turn whose job has ended. That is worth an event only if it ended while this holder was away. */
+    /** It is worth an event only if the job ended while this holder was away. */
+    @Override
     public void abandon() {
         if (hold().sinceRenewal().compareTo(Leases.TERM) < 0) {
             end(hold().lose(new Fenced("the job has ended", hold().token())));

@@ -56,6 +56,10 @@ public final class Connector implements AutoCloseable {
         return new Connector(uri, credential);
     }
 
+    public boolean logsIn() {
+        return credential != null;
+    }
+
     /** The addresses in the URI. */
     public List<String> hosts() {
         return uri.getHosts();

@@ -18,8 +18,8 @@ import org.bson.BsonString;
 public record Member(Connector connector, String address, String host) {
     private static final Duration PROBE = Duration.ofSeconds(2);
 
-    /** Where a member belongs. {@code seeds} reaches its own group's primary. */
-    public record Place(Group group, String seeds, Cluster cluster) {
+    /** Where a member belongs. {@code seeds} reaches its own group's primary, and {@code configSeeds} the control tables. */
+    public record Place(Group group, String seeds, String configSeeds, Cluster cluster) {
         public Server primary() {
             return cluster.connector().primary(seeds);
         }
@@ -71,9 +71,9 @@ public record Member(Connector connector, String address, String host) {
                         identity.getString("configsvrConnectionString").getValue()));
     }
 
-    private Place place(Group group, String seeds, String configSeeds) {
+    public Place place(Group group, String seeds, String configSeeds) {
         boolean sharded = group.role() != Group.Role.REPLICA_SET;
-        return new Place(group, seeds, new Cluster(connector, connector.primary(configSeeds), sharded));
+        return new Place(group, seeds, configSeeds, new Cluster(connector, connector.primary(configSeeds), sharded));
     }
 
     private boolean wasStartedAsShard() {

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 
 /** Looks for what would spoil a later backup or restore, on every member and in the store. */
@@ -43,6 +44,7 @@ public record Doctor(Cluster cluster, Function<StoreAddress, Archive> archives, 
             findings.add(store(status.settings().store(), status.stored().encrypted()));
         }
         findings.addAll(agents(status));
+        restoreByFiles(status.groups()).ifPresent(findings::add);
         findings.addAll(members(examineMembers(status)));
         findings.sort(Comparator.comparing(Finding::level));
         return findings;
@@ -110,6 +112,28 @@ public record Doctor(Cluster cluster, Function<StoreAddress, Archive> archives, 
         boolean complete =
                 status.groups().stream().allMatch(group -> group.missingAgents().isEmpty());
         return complete ? List.of(good("Agents: one beside each of the " + agents.size() + " members.")) : List.of();
+    }
+
+    /** A dedicated config group takes no files, but it may become a shard, and its hosts are set up like the others. */
+    private static Optional<Finding> restoreByFiles(List<GroupStatus> groups) {
+        List<AgentInfo> agents =
+                groups.stream().flatMap(group -> group.agents().stream()).toList();
+        List<AgentInfo> unable =
+                agents.stream().filter(agent -> agent.whyNoFiles().isPresent()).toList();
+        if (!unable.isEmpty()) {
+            return Optional.of(warning(
+                    "A restore by files, the fastest, is not possible for "
+                            + some(unable.stream().map(AgentInfo::host).toList()) + ": "
+                            + unable.getFirst().whyNoFiles().orElseThrow() + ".",
+                    "See 'Allowing a restore by files' in docs/install.md. A restore loads the data instead."));
+        }
+        // A missing agent has a finding of its own.
+        return agents.isEmpty()
+                        || groups.stream()
+                                .anyMatch(group -> !group.missingAgents().isEmpty())
+                ? Optional.empty()
+                : Optional.of(
+                        good("Restore by files: each agent may restart its member, and can write its data folder."));
     }
 
     private static Finding versions(List<Seen> members) {

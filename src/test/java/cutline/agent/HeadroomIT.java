@@ -170,7 +170,7 @@ class HeadroomIT {
 
     private void startGroup(String name, Cluster cluster) {
         Member.Place place = new Member.Place(
-                new Group(name, name, name, Group.Role.SHARD), servers.shard(0).seedList(), cluster);
+                new Group(name, name, name, Group.Role.SHARD), servers.shard(0).seedList(), "", cluster);
         for (int i = 0; i < MEMBERS; i++) {
             String probed = servers.shard(0).members().get(i).address();
             agents.add(new StandInAgent(new Member(cluster.connector(), probed, name + "-" + i), place));

@@ -1,5 +1,6 @@
 package cutline.agent;
 
+import static cutline.kit.Reconfiguration.rejoin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.client.MongoDatabase;
@@ -14,7 +15,6 @@ import cutline.lab.sandbox.ReplicaSet;
 import cutline.lab.sandbox.Sandbox;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Consumer;
 import org.bson.Document;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -109,33 +109,5 @@ class MemberSettingsIT {
                 sandbox.cli().limitedTo(STATED_TIME).run("backup", "--json").json();
         assertThat(ended.getString("state")).isEqualTo("failed");
         assertThat(ended.getString("reason")).contains("shard0", cause);
-    }
-
-    /** Some settings can be given only to a member that joins. */
-    private static void rejoin(ReplicaSet group, Node member, String settings) {
-        reconfigure(
-                group,
-                members -> members.removeIf(entry -> entry.getString("host").equals(member.address())));
-        member.wipe();
-        member.start();
-        int id = 100 + group.members().indexOf(member);
-        reconfigure(
-                group,
-                members ->
-                        members.add(Document.parse(settings).append("_id", id).append("host", member.address())));
-        Await.until(member + " to join", () -> {
-            Document hello = member.admin(new Document("hello", 1));
-            return hello.getBoolean("secondary", false) || hello.getBoolean("arbiterOnly", false);
-        });
-    }
-
-    private static void reconfigure(ReplicaSet group, Consumer<List<Document>> change) {
-        Await.until("the reconfiguration", () -> {
-            Node primary = group.primary();
-            Document config = primary.admin(new Document("replSetGetConfig", 1)).get("config", Document.class);
-            change.accept(config.getList("members", Document.class));
-            config.put("version", config.getInteger("version") + 1);
-            return primary.admin(new Document("replSetReconfig", config)).containsKey("ok");
-        });
     }
 }

@@ -12,6 +12,7 @@ import cutline.control.Leases;
 import cutline.control.ManualClock;
 import cutline.control.Row;
 import cutline.job.Job;
+import cutline.job.RunningTurn;
 import cutline.job.Site;
 import cutline.kit.Lab;
 import cutline.lab.sandbox.Await;
@@ -67,7 +68,12 @@ class SeatsIT {
         leases.all().forEach(leases::delete);
         Fitness fitness = new Fitness(member, clock);
         fitness.probe();
-        seats = new Seats(site, fitness, _ -> Optional.empty(), reader, turnEnded::countDown);
+        seats = new Seats(
+                new AgentLoop.Claimant(site.control(), site.group(), member.host(), clock),
+                fitness,
+                reader,
+                _ -> Optional.empty(),
+                turn -> RunningTurn.start(turn, clock, turnEnded::countDown));
         step();
 
         refuseWrites("alwaysOn");

@@ -53,8 +53,8 @@ class WrongHistoryTest {
         log(Runs.key(0, 99), Version.Kind.DIFF, "{u: {a: 1}}");
 
         Control control = new Control(new MemoryTable(clock), new Silence());
-        Site site =
-                new Site(null, new Member.Place(ModelGroup.PLAIN, "", null), _ -> archive, () -> Board.EMPTY, clock);
+        Site site = new Site(
+                null, new Member.Place(ModelGroup.PLAIN, "", "", null), _ -> archive, () -> Board.EMPTY, clock);
         Hold hold = new Hold(
                 control,
                 clock,

@@ -24,7 +24,7 @@ enum Mutant {
     NO_LOOK_AFTER_SEALING(
             "chain/Chain.java", "links.create(index, seal);", "if (links.create(index, seal)) { return seal; }"),
     NO_FLOOR("archive/Ledger.java", "if (time.isBefore(state.floor())) {", "if (false) {"),
-    NO_PINS("retention/Garbage.java", "if (!pins.isEmpty()", "if (false"),
+    NO_PINS("retention/Garbage.java", "return !pins.isEmpty()", "return false"),
     NO_FRESH_TIME("backup/BackupJob.java", "new Part(null, fresh,", "new Part(null, ClusterTime.MIN,"),
     NO_LINEAGE("owner/OwnerCheck.java", "lineage == Lineage.HOLDS || lineage == Lineage.DROPPED ? own : forked", "own"),
     NO_SECOND_WRITER("owner/OwnerWatch.java", "foreignEnds.size() >= ENDS_OF_A_LIVE_LOG", "false"),
@@ -37,19 +37,63 @@ enum Mutant {
     NO_LAST_MOMENT_TO_CANCEL("restore/steps/Verdicts.java", "if (state.phase().changesLiveData()) {", "if (false) {"),
     NO_BLOCK_REPAIR("restore/steps/WriteBlock.java", "if (wrong) {", "if (false) {"),
     NO_DURABLE_STEPS("restore/steps/Leader.java", "target.awaitMajority();", "if (true) { return true; }"),
-    NO_FIRST_RUN_CHECK("restore/steps/Leadership.java", "requireFirstRun(control, operation);", "");
+    NO_FIRST_RUN_CHECK("restore/steps/Leadership.java", "requireFirstRun(control, operation);", ""),
+    NO_ARM("restore/files/GroupAdoption.java", "switch (group.arm(order)) {", "switch (StagedGroup.Arming.ARMED) {"),
+    NO_ARM_NOTICE("restore/files/GroupAdoption.java", "rows.raise(new ArmNotice(operation, order.laidAt()));", ""),
+    NOTICE_AFTER_THE_ARM(
+            "restore/files/GroupAdoption.java",
+            "rows.raise(new ArmNotice(operation, order.laidAt()));",
+            "if (group.arm(order) == StagedGroup.Arming.ARMED) { rows.raise(new ArmNotice(operation, order.laidAt())); }"),
+    NO_MATCH_FOR_THE_ARM("restore/files/GroupAdoption.java", "switch (group.arm(order)) {", """
+            StagedGroup.Arming arming = group.arm(order);
+            switch (arming == StagedGroup.Arming.NOTHING_TO_ARM ? StagedGroup.Arming.ARMED : arming) {"""),
+    NO_VERIFIED_MAJORITY(
+            "restore/files/GroupAdoption.java", "restarts.round()) >= membership.majority()", "restarts.round()) >= 1"),
+    NO_WAIT_FOR_THE_SLOW(
+            "restore/files/GroupAdoption.java",
+            "!member.hasStalled();",
+            "!member.hasStalled() && !member.is(Stage.BUILDING);"),
+    NO_DIGEST(
+            new ChangedSource("restore/files/member/MemberPart.java", ".equals(own.get().digest())", ".length() > 0"),
+            new ChangedSource(
+                    "restore/files/member/AdoptionChecks.java", "!files.digest().equals(order.digest())", "false")),
+    NO_COUNTS("restore/files/member/AdoptionChecks.java", "holding.documents() != built.documents()", "false"),
+    NO_SWAP_FINISHED_FIRST(new ChangedSource(
+            "restore/files/member/MemberDuty.java",
+            "restart.advance();",
+            "if (disk.isBarred()) { settleEnded(Optional.empty()); } restart.advance();")),
+    NO_START_AFTER_AN_EARLIER_AGENT(
+            "restore/files/member/MemberRestart.java",
+            "if (stopped.isEmpty()) {",
+            "if (stopped.isEmpty() || !isUnderWay()) { disk.forgetStop();"),
+    NO_SETTING_ASIDE("restore/files/member/MissedRestores.java", "folder.setAside();", ""),
+    NO_MAJORITY_BEFORE_SETTING_ASIDE("restore/files/member/MissedRestores.java", "!server.commitWrite()", "false"),
+    NO_OLD_FILES_UNTIL_SYNCED(
+            "restore/files/member/MissedRestores.java",
+            "folder.setAside();",
+            "folder.setAside(); disk.discardAside();"),
+    NO_BALLAST_AS_A_SIGN("restore/files/member/MissedRestores.java", "|| folder.hasBallast(notice.operation())", ""),
+    NO_OLD_CHECKPOINT_AS_A_SIGN(
+            "restore/files/member/MissedRestores.java", "notice.laidAt().isAfter(checkpoint) ||", ""),
+    NO_OFFLINE_TEST("restore/files/member/MemberRestart.java", "throw new Refused(why);", "");
 
-    private final String file;
-    private final String safeguard;
-    private final String replacement;
+    @SuppressWarnings("ImmutableEnumChecker") // Nothing changes it.
+    private final List<ChangedSource> changes;
 
     Mutant(String file, String safeguard, String replacement) {
-        this.file = file;
-        this.safeguard = safeguard;
-        this.replacement = replacement;
+        this(new ChangedSource(file, safeguard, replacement));
+    }
+
+    /** For a safeguard that stands in two places. */
+    Mutant(ChangedSource... changes) {
+        this.changes = List.of(changes);
     }
 
     Class<? extends LongConsumer> seeds() {
+        String file = changes.getFirst().file();
+        if (file.startsWith("restore/files/")) {
+            return FilesSimulation.Seeds.class;
+        }
         if (file.startsWith("owner/") || this == NO_LOOK_BACK || this == NO_SECOND_LOOK || this == NO_STORE_CLOCK) {
             return HistorySimulation.Seeds.class;
         }
@@ -58,7 +102,9 @@ enum Mutant {
 
     /** Compiles the changed file into {@code folder}, and loads the whole class path afresh behind it. */
     URLClassLoader load(Path folder) throws IOException {
-        new ChangedSource(file, safeguard, replacement).compileInto(folder);
+        for (ChangedSource change : changes) {
+            change.compileInto(folder);
+        }
 
         List<URL> urls = new ArrayList<>(List.of(folder.toUri().toURL()));
         for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {

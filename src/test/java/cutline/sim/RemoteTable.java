@@ -43,7 +43,7 @@ record RemoteTable(SimProcess process, World world) implements Table {
     }
 
     private <T> T call(Supplier<T> request) {
-        if (process.isCutOff() || world.config().isDown()) {
+        if (process.isCutOff() || world.areControlRowsDown()) {
             process.sleep(Duration.ofSeconds(1));
             throw new MongoException(World.INJECTED);
         }

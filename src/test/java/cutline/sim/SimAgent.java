@@ -1,40 +1,41 @@
 package cutline.sim;
 
+import cutline.agent.AgentLoop;
+import cutline.agent.Duties.Duty;
+import cutline.agent.Duties.Needs;
+import cutline.agent.MemberFitness;
 import cutline.backup.BackupJob;
 import cutline.backup.MajorityWatch;
 import cutline.backup.MajorityWatch.Watched;
 import cutline.base.ClusterTime;
-import cutline.base.Fenced;
 import cutline.control.Board;
 import cutline.control.Lease;
-import cutline.control.Leases;
 import cutline.control.Operation;
-import cutline.job.Hold;
 import cutline.job.Job;
+import cutline.job.StartedTurn;
 import cutline.job.Turn;
 import cutline.owner.AdmittedJob;
 import cutline.owner.OwnerCheck;
 import cutline.owner.OwnerWatch;
+import cutline.restore.files.member.MemberDuty;
 import cutline.restore.steps.Acceptance;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.function.Supplier;
 
-/** An agent's loop on simulated threads, around the real leases, turns, backup job and majority watch. */
-final class SimAgent {
+/** The real agent's loop on simulated threads, with the real turns, backup job, majority watch and member's duty. */
+final class SimAgent implements AgentLoop.Surroundings, MemberFitness {
     private static final Duration STEP = Duration.ofSeconds(1);
-    private static final Duration RENEW_EVERY = Duration.ofSeconds(2);
     private static final Duration LOOK_EVERY = Duration.ofSeconds(5);
 
     private final World world;
     private final FakeGroup group;
     private final SimProcess process;
-    private final Set<String> running = new HashSet<>();
     private final OwnerCheck owner;
-    private Board board = Board.EMPTY;
-    private int runs;
+    private final AgentLoop loop;
 
     private SimAgent(World world, FakeGroup group, SimProcess process) {
         this.world = world;
@@ -46,6 +47,8 @@ final class SimAgent {
                 process.control,
                 new FakeLeadingGroup(world),
                 world.deployment);
+        this.loop =
+                new AgentLoop(new AgentLoop.Claimant(process.control, group.group, process.name, process), this, this);
     }
 
     /** Starts an agent, and starts another whenever it crashes. */
@@ -53,10 +56,13 @@ final class SimAgent {
         world.scheduler.spawn(() -> {
             for (int life = 0; ; life++) {
                 SimAgent agent = new SimAgent(world, group, new SimProcess(world, host + "#" + life, fragile));
-                world.scheduler.spawn(agent::serve);
+                world.scheduler.spawn(agent.loop::run);
                 world.scheduler.spawn(agent::watchBackups);
                 if (world.site != null) {
                     world.scheduler.spawn(agent::watchOwner);
+                }
+                if (world.files != null) {
+                    world.scheduler.spawn(() -> agent.seeToMember(host));
                 }
                 if (group.group.leads()) {
                     world.scheduler.spawn(agent::repairRestores);
@@ -68,29 +74,81 @@ final class SimAgent {
         });
     }
 
-    private void serve() {
-        while (true) {
-            process.insist(this::step);
-            process.sleep(STEP.plusMillis(world.random.nextInt(200)));
-        }
+    @Override
+    public boolean probeMember() {
+        return true;
     }
 
-    private Board step() {
-        board = process.control.board(group.group);
+    @Override
+    public Optional<Map<Duty, Supplier<Job>>> duties(Board board) {
+        // In a fixed order, so that a seed repeats.
+        Map<Duty, Supplier<Job>> duties = new LinkedHashMap<>();
         if (board.settings() != null && board.settings().value().keepLog()) {
-            offer(Lease.LOG, new FakeLog(world, group, process, () -> board.operation()));
+            duties.put(
+                    duty(Lease.LOG),
+                    () -> admitted(
+                            null,
+                            new FakeLog(
+                                    world, group, process, () -> loop.board().operation())));
             if (world.compacting) {
-                offer(Lease.COMPACTION, new Housekeeping(group.group, process));
+                duties.put(duty(Lease.COMPACTION), () -> admitted(null, new Housekeeping(group.group, process)));
             }
         }
         Operation operation = board.operation();
         if (operation != null) {
-            offer(operation.id(), jobFor(operation));
+            duties.put(duty(operation.id()), () -> admitted(operation, jobFor(operation)));
         }
-        return board;
+        return Optional.of(duties);
+    }
+
+    @Override
+    public StartedTurn start(Turn turn) {
+        return new SimTurn(world, process, turn);
+    }
+
+    @Override
+    public void attempt(Runnable step) {
+        try {
+            step.run();
+        } catch (RuntimeException e) {
+            if (!World.isInjected(e)) {
+                throw e;
+            }
+        }
+    }
+
+    /** As if the doorbell rang all the time, which puts claims in the way of more takeovers. */
+    @Override
+    public boolean awaitRing(Duration longest) {
+        process.sleep(longest.plusMillis(world.random.nextInt(200)));
+        return true;
+    }
+
+    @Override
+    public Optional<String> problem() {
+        boolean foreign = owner.last().filter(verdict -> !verdict.isOwn()).isPresent();
+        return group.isDown() || foreign ? Optional.of("it takes no work") : Optional.empty();
+    }
+
+    /** So that only the fence stops a holder. */
+    @Override
+    public Optional<String> lastingProblem() {
+        return Optional.empty();
+    }
+
+    @Override
+    public Duration waitBeforeClaiming(boolean primaryFirst, Duration forBeingBusy) {
+        return Duration.ZERO;
+    }
+
+    private static Duty duty(String job) {
+        return new Duty(job, null, Needs.NOTHING);
     }
 
     private Job jobFor(Operation operation) {
+        if (world.files != null) {
+            return new SimFilesJob(world, process, operation.id());
+        }
         if (operation.kind() == Operation.Kind.RESTORE) {
             return new SimRestoreJob(world, group, process, operation);
         }
@@ -98,40 +156,29 @@ final class SimAgent {
                 operation, new FakeSource(world, group, process), process.control, process.archive, process);
     }
 
-    private void offer(String name, Job job) {
-        if (running.contains(name)
-                || group.isDown()
-                || owner.last().filter(verdict -> !verdict.isOwn()).isPresent()
-                || !board.lease(name).map(Leases::isFree).orElse(true)) {
-            return;
-        }
-        process.control
-                .leases()
-                .claim(name, group.group, process.name, "run" + runs++)
-                .ifPresent(claimed -> {
-                    Hold hold = new Hold(process.control, process, claimed);
-                    running.add(name);
-                    boolean[] ended = {false};
-                    world.scheduler.spawn(() -> {
-                        SimProcess.holding(hold, () -> new Turn(admitted(name, job), hold).play());
-                        ended[0] = true;
-                        running.remove(name);
-                    });
-                    world.scheduler.spawn(() -> {
-                        while (!ended[0] && renews(hold)) {
-                            process.sleep(RENEW_EVERY);
-                        }
-                    });
-                });
-    }
-
-    private Job admitted(String name, Job job) {
-        Operation operation = Optional.ofNullable(board.operation())
-                .filter(running -> running.id().equals(name))
-                .orElse(null);
+    private Job admitted(Operation operation, Job job) {
         return world.site == null
                 ? job
                 : new AdmittedJob(job, owner, operation, false, () -> group.tick(ClusterTime.MIN));
+    }
+
+    private void seeToMember(String host) {
+        FakeMongod member = world.files.members.stream()
+                .filter(one -> one.host.equals(host))
+                .findAny()
+                .orElseThrow();
+        MemberDuty duty = new MemberDuty(
+                new MemberDuty.Setting(
+                        host,
+                        group.group,
+                        process.control,
+                        new FakeMemberServer(world, member, process),
+                        new FakeMemberDisk(world, member, process)),
+                process);
+        while (true) {
+            process.sleep(process.insist(() -> duty.step(new MemberDuty.Sighting(
+                    Optional.ofNullable(loop.board().operation()).map(Operation::id), member.answers()))));
+        }
     }
 
     private void watchOwner() {
@@ -140,23 +187,6 @@ final class SimAgent {
             boolean own = process.insist(group.group.leads() ? watch::look : owner::judge)
                     .isOwn();
             process.sleep(own ? LOOK_EVERY : STEP);
-        }
-    }
-
-    /** A holder that loses its lease is not told, so that only the fence can stop it. */
-    private boolean renews(Hold hold) {
-        Operation operation = board.operation();
-        if (!hold.lease().isStanding()
-                && (operation == null || !operation.id().equals(hold.lease().job()))) {
-            return false;
-        }
-        try {
-            return process.insist(() -> {
-                hold.renew();
-                return true;
-            });
-        } catch (Fenced lost) {
-            return false;
         }
     }
 
@@ -185,11 +215,12 @@ final class SimAgent {
                         () -> other.isDown() || process.isCutOff() ? Optional.of("has no primary") : Optional.empty()))
                 .toList();
         while (true) {
-            Operation watched = board.operation();
+            Operation watched = loop.board().operation();
             process.sleep(LOOK_EVERY);
             if (watched != null && watched.kind() == Operation.Kind.BACKUP) {
                 MajorityWatch watch = new MajorityWatch(watched.id(), process.control, process.archive, process);
-                while (board.operation() != null && board.operation().id().equals(watched.id())) {
+                while (loop.board().operation() != null
+                        && loop.board().operation().id().equals(watched.id())) {
                     process.insist(() -> {
                         watch.look(groups);
                         return watch;

@@ -117,7 +117,20 @@ final class SimProcess implements Clock {
         }
     }
 
+    /** Before a step that sends no request, and so takes no time. */
+    void mayBeStruck(int risk) {
+        strike(risk);
+        if (crashed || uptime().compareTo(pausedUntil) < 0) {
+            sleep(Duration.ZERO);
+        }
+    }
+
     private void travel(int risk) {
+        strike(risk);
+        sleep(Duration.ofMillis(world.random.nextInt(LATENCY_MS)));
+    }
+
+    private void strike(int risk) {
         if (fragile && world.strikes(world.processFaults * (isTakingOver() ? TAKEOVER_RISK : risk))) {
             switch (world.random.nextInt(6)) {
                 case 0 -> crashed = true;
@@ -125,7 +138,6 @@ final class SimProcess implements Clock {
                 default -> pausedUntil = uptime().plus(faultLength());
             }
         }
-        sleep(Duration.ofMillis(world.random.nextInt(LATENCY_MS)));
     }
 
     private static boolean isTakingOver() {

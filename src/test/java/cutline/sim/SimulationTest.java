@@ -23,6 +23,12 @@ class SimulationTest {
     private static final String MUTANTS = System.getProperty("sim.mutants", ".*");
     private static final int SEEDS_TO_CATCH_A_MUTANT = 2000;
 
+    static {
+        // They would warn of every injected fault.
+        List.of("cutline.agent.BoardReader", "cutline.restore.files.member")
+                .forEach(logger -> System.setProperty("org.slf4j.simpleLogger.log." + logger, "error"));
+    }
+
     @Test
     void everySeedKeepsThePromises() {
         assertThat(failures(new Simulation.Seeds(), FIRST, FIRST + SEEDS)).isEmpty();
@@ -37,6 +43,12 @@ class SimulationTest {
     @Test
     void everySeedOfCopiesOldDisksAndWrongClocksKeepsThem() {
         assertThat(failures(new HistorySimulation.Seeds(), FIRST, FIRST + SEEDS / 2))
+                .isEmpty();
+    }
+
+    @Test
+    void everySeedOfRestoresByFilesKeepsThem() {
+        assertThat(failures(new FilesSimulation.Seeds(), FIRST, FIRST + SEEDS / 2))
                 .isEmpty();
     }
 

@@ -43,6 +43,9 @@ final class World implements Clock {
     final FakeCluster cluster = new FakeCluster(this);
     final ExactOrFailed exactOrFailed = new ExactOrFailed(this);
 
+    /** The members of the config group, in runs of restores by files. Otherwise null. */
+    FakeReplicaSet files;
+
     /** Runs with restores leave compaction out, which keeps them cheap. */
     boolean compacting = true;
 
@@ -139,6 +142,10 @@ final class World implements Clock {
 
     FakeGroup config() {
         return groups.getFirst();
+    }
+
+    boolean areControlRowsDown() {
+        return config().isDown() || (files != null && files.holdsControlRows && files.primary() == null);
     }
 
     List<String> shardNames() {

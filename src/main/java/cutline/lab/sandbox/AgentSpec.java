@@ -2,6 +2,7 @@ package cutline.lab.sandbox;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 
@@ -26,6 +27,16 @@ public record AgentSpec(String nodeUri, Map<String, String> environment, List<St
     /** Otherwise the agent may stop and start its member. */
     public AgentSpec withoutRestarts() {
         return with(START_VARIABLE, "");
+    }
+
+    /** Runs another build of Cutline. */
+    public AgentSpec launchedBy(Path launcher) {
+        return with(Checkout.LAUNCHER_VARIABLE, launcher.toString());
+    }
+
+    Path launcher() {
+        String other = environment.get(Checkout.LAUNCHER_VARIABLE);
+        return other == null ? Checkout.launcher() : Path.of(other);
     }
 
     public AgentSpec with(String variable, String value) {

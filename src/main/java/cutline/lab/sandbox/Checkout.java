@@ -7,6 +7,8 @@ import java.nio.file.Path;
 
 /** The checkout that this code was built in, and the programs that the scripts put there. */
 public final class Checkout {
+    static final String LAUNCHER_VARIABLE = "CUTLINE_LAUNCHER";
+
     private Checkout() {}
 
     /** Both {@code target/cutline.jar} and {@code target/classes} lie two levels below it. */
@@ -21,7 +23,7 @@ public final class Checkout {
 
     /** CUTLINE_LAUNCHER names another build's {@code bin/cutline}, so that today's benchmark can time an old commit. */
     public static Path launcher() {
-        return root().resolve(System.getenv().getOrDefault("CUTLINE_LAUNCHER", "bin/cutline"));
+        return root().resolve(System.getenv().getOrDefault(LAUNCHER_VARIABLE, "bin/cutline"));
     }
 
     public static Path mongoProgram(String version, String name) {

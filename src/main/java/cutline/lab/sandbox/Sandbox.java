@@ -93,7 +93,7 @@ public final class Sandbox implements AutoCloseable {
 
     /** Kills the member's agent, if it has one, and starts another with the same state folder. */
     public Child startAgent(Node member, AgentSpec spec) {
-        List<String> command = new ArrayList<>(List.of(Checkout.launcher().toString(), "agent"));
+        List<String> command = new ArrayList<>(List.of(spec.launcher().toString(), "agent"));
         if (!spec.environment().containsKey(AgentSpec.NODE_VARIABLE)) {
             command.addAll(List.of("--node", spec.nodeUri()));
         }

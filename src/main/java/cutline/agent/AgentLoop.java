@@ -1,0 +1,96 @@
+package cutline.agent;
+
+import cutline.agent.Duties.Duty;
+import cutline.archive.Group;
+import cutline.base.Clock;
+import cutline.control.Board;
+import cutline.control.Control;
+import cutline.job.Job;
+import cutline.job.StartedTurn;
+import cutline.job.Turn;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * An agent's loop: look at the member, read the control tables, bring the running turns into line with the group's duties,
+ * and wait for the doorbell. It starts no thread and opens no connection, so the simulation runs it as it is.
+ */
+public final class AgentLoop {
+    private static final Duration IDLE_STEP = Duration.ofSeconds(1);
+    private static final Duration CLAIMING_STEP = Duration.ofMillis(40);
+
+    /** The agent around the loop. */
+    public interface Surroundings {
+        /** Renews what {@link MemberFitness} knows. False once the member belongs to another group, which ends the loop. */
+        boolean probeMember();
+
+        /** Empty while they are not known, which leaves the running turns alone. */
+        Optional<Map<Duty, Supplier<Job>>> duties(Board board);
+
+        /** Why this agent should leave {@code duty} to its peers. */
+        default Optional<String> obstacleTo(Duty duty) {
+            return Optional.empty();
+        }
+
+        /** Plays the turn, and renews its lease, while the loop goes on. */
+        StartedTurn start(Turn turn);
+
+        /** Runs one step, and takes care of whatever it throws. */
+        void attempt(Runnable step);
+
+        /** True if the control tables may have changed. An interrupt ends it with a {@code CancellationException}. */
+        boolean awaitRing(Duration longest);
+    }
+
+    /** Whose name is on the leases that the loop claims. */
+    public record Claimant(Control control, Group group, String host, Clock clock) {}
+
+    private final Surroundings surroundings;
+    private final BoardReader reader;
+    private final Seats seats;
+    private boolean moved;
+    private boolean claiming;
+
+    public AgentLoop(Claimant claimant, MemberFitness fitness, Surroundings surroundings) {
+        this.surroundings = surroundings;
+        this.reader = new BoardReader(claimant.control(), claimant.group(), claimant.clock());
+        this.seats = new Seats(claimant, fitness, reader, surroundings::obstacleTo, surroundings::start);
+    }
+
+    /** Returns if the member turns out to belong to another group. */
+    public void run() {
+        while (true) {
+            claiming = false;
+            surroundings.attempt(this::step);
+            if (moved) {
+                return;
+            }
+            if (surroundings.awaitRing(claiming ? CLAIMING_STEP : IDLE_STEP)) {
+                reader.markStale();
+            }
+        }
+    }
+
+    /** The latest reading. Any thread may ask. */
+    public Board board() {
+        return reader.board();
+    }
+
+    BoardReader reader() {
+        return reader;
+    }
+
+    Seats seats() {
+        return seats;
+    }
+
+    private void step() {
+        moved = !surroundings.probeMember();
+        if (!moved) {
+            reader.readIfDue();
+            claiming = surroundings.duties(reader.board()).map(seats::fill).orElse(false);
+        }
+    }
+}

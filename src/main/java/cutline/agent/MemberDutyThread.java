@@ -1,0 +1,154 @@
+package cutline.agent;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import cutline.base.Clock;
+import cutline.base.Refused;
+import cutline.control.AgentInfo.FileAccess;
+import cutline.job.Site;
+import cutline.mongo.Connector;
+import cutline.mongo.Member;
+import cutline.restore.files.member.LocalMemberDisk;
+import cutline.restore.files.member.MemberDuty;
+import cutline.restore.files.member.MemberInspection;
+import cutline.restore.files.member.MemberSetup;
+import cutline.restore.files.member.MongoMemberServer;
+import cutline.restore.files.member.Supervision;
+import java.io.File;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the agent's {@link MemberDuty}. It starts from the state folder before the member has answered, because the member
+ * may be unable to start until the duty has finished a swap.
+ */
+final class MemberDutyThread implements AutoCloseable {
+    private static final String NOT_ALLOWED = "its agent has neither --supervised nor --start-command";
+    private static final Duration PAUSE = Duration.ofMillis(500);
+    private static final Duration TIME_TO_END = Duration.ofSeconds(5);
+
+    private final Agent.Setup agent;
+    private final Connector connector;
+    private final Clock clock;
+    private final StateFolder state;
+    private final Lapses lapses;
+    private final Rings news = new Rings();
+    private final Thread thread = Thread.ofPlatform().daemon().name("member").unstarted(this::run);
+    private volatile @Nullable MemberSetup setup;
+    private volatile @Nullable String obstacle;
+    private volatile @Nullable MemberDuty duty;
+    private volatile MemberDuty.Sighting sighting = MemberDuty.Sighting.NOTHING;
+    private @Nullable MemberSetup dutyIsFor;
+    private Duration pause = PAUSE;
+
+    MemberDutyThread(Agent.Setup agent, Connector connector, Clock clock) {
+        this.agent = agent;
+        this.connector = connector;
+        this.clock = clock;
+        this.state = new StateFolder(agent.stateDir());
+        this.lapses = new Lapses(clock);
+        this.obstacle = agent.supervision() instanceof Supervision.None ? NOT_ALLOWED : null;
+    }
+
+    void start() {
+        lapses.attempt(
+                "use its state folder",
+                () -> setup = state.member(agent.address()).orElse(null));
+        thread.start();
+    }
+
+    /** Looks at the running member afresh. */
+    synchronized void inspect(Site site) {
+        if (agent.supervision() instanceof Supervision.None) {
+            return;
+        }
+        try {
+            MemberSetup found = MemberInspection.of(site.member(), site.place());
+            if (!found.equals(setup)) {
+                // No member is stopped unless the next agent could find it.
+                state.remember(agent.address(), found);
+                setup = found;
+            }
+            obstacle = null;
+        } catch (Refused refusal) {
+            obstacle = refusal.getMessage();
+        }
+    }
+
+    void tell(MemberDuty.Sighting latest) {
+        if (!latest.equals(sighting)) {
+            sighting = latest;
+            news.ring();
+        }
+    }
+
+    FileAccess access() {
+        MemberSetup known = setup;
+        return known == null || obstacle != null
+                ? new FileAccess(obstacle == null ? "its agent has not yet found its data folder" : obstacle, 0)
+                : new FileAccess(null, new File(known.dataFolder()).getUsableSpace());
+    }
+
+    List<String> warnings() {
+        return Stream.concat(trouble().map(what -> "reports that " + what + ".").stream(), lapses.lasting().stream())
+                .toList();
+    }
+
+    /** Present while a restore keeps the member down, so that the agent can say so without it. */
+    Optional<MemberSetup> troubledMember() {
+        return trouble().map(_ -> setup);
+    }
+
+    @Override
+    public void close() {
+        thread.interrupt();
+        Uninterruptibles.joinUninterruptibly(thread, TIME_TO_END);
+    }
+
+    private Optional<String> trouble() {
+        return Optional.ofNullable(duty).flatMap(MemberDuty::trouble);
+    }
+
+    private void run() {
+        try {
+            while (true) {
+                pause = PAUSE;
+                lapses.attempt("see to its member's files", this::step);
+                news.await(pause);
+            }
+        } catch (CancellationException _) {
+            Optional.ofNullable(duty).ifPresent(MemberDuty::close);
+        }
+    }
+
+    private void step() {
+        MemberSetup known = setup;
+        if (known == null) {
+            return;
+        }
+        MemberDuty current = duty;
+        if (current == null || !known.equals(dutyIsFor)) {
+            Optional.ofNullable(current).ifPresent(MemberDuty::close);
+            current = newDuty(known);
+            duty = current;
+            dutyIsFor = known;
+        }
+        pause = current.step(sighting);
+    }
+
+    private MemberDuty newDuty(MemberSetup known) {
+        Member member = new Member(connector, agent.address(), known.host());
+        Member.Place place = known.place(member);
+        return new MemberDuty(
+                new MemberDuty.Setting(
+                        known.host(),
+                        known.group(),
+                        place.cluster().control(),
+                        new MongoMemberServer(member, place, agent.supervision(), () -> Optional.ofNullable(obstacle)),
+                        new LocalMemberDisk(known, member.server(), clock)),
+                clock);
+    }
+}

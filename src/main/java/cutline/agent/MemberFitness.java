@@ -1,0 +1,15 @@
+package cutline.agent;
+
+import java.time.Duration;
+import java.util.Optional;
+
+/** Whether the agent's member is one that the group's work should be read from, and how soon its agent should offer. */
+public interface MemberFitness {
+    /** What keeps new work from the member. */
+    Optional<String> problem();
+
+    /** What takes its running work away, since it has outlasted one bad reading. */
+    Optional<String> lastingProblem();
+
+    Duration waitBeforeClaiming(boolean primaryFirst, Duration forBeingBusy);
+}

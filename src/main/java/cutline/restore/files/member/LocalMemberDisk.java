@@ -1,0 +1,272 @@
+package cutline.restore.files.member;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.mongodb.MongoException;
+import cutline.base.Clock;
+import cutline.base.DurableFiles;
+import cutline.base.Records;
+import cutline.filebuild.BuildProcess;
+import cutline.filebuild.BuildProgress;
+import cutline.filebuild.BuildRequest;
+import cutline.filebuild.BuildSettings;
+import cutline.filebuild.BuiltFiles;
+import cutline.mongo.Server;
+import cutline.restore.files.AdoptionOrder;
+import cutline.wiredtiger.swap.LockedFolder;
+import cutline.wiredtiger.swap.MemberFolder;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * A member's real data folder. All that the agent keeps there is in one subfolder, which {@code mongod} ignores:
+ *
+ * <pre>
+ * cutline.side/stopped           the run that was asked to stop
+ * cutline.side/RESTORE/build/    the built files
+ * cutline.side/RESTORE/order     what the folder must show before they go in
+ * cutline.side/RESTORE/swap/     a swap that has begun
+ * cutline.side/aside-TIME/       the member's own files, while it syncs afresh
+ * </pre>
+ */
+public final class LocalMemberDisk implements MemberDisk {
+    public static final String SIDE_FOLDER = "cutline.side";
+    static final String ASIDE_PREFIX = "aside-";
+
+    /** A supervisor's next start needs 50 ms to reach the lock. */
+    private static final Duration LOCK_POLL = Duration.ofMillis(2);
+
+    private static final Duration OBSERVE_EVERY = Duration.ofSeconds(1);
+
+    private final Path data;
+    private final Path side;
+    private final MemberFolder folder;
+    private final String compressor;
+    private final Server server;
+    private final Clock clock;
+
+    /** A build yields to the clients of {@code server}. */
+    public LocalMemberDisk(MemberSetup setup, Server server, Clock clock) {
+        this.data = setup.dataPath();
+        this.side = data.resolve(SIDE_FOLDER);
+        this.folder = new MemberFolder(data);
+        this.compressor = setup.compressor();
+        this.server = server;
+        this.clock = clock;
+    }
+
+    @Override
+    public Optional<String> run() {
+        Path lock = data.resolve("mongod.lock");
+        // In a container every run has the same process id.
+        return text(lock)
+                .filter(pid -> !pid.isBlank())
+                .map(pid -> pid.strip() + "@" + lock.toFile().lastModified());
+    }
+
+    @Override
+    public long lastWrite() {
+        return Stream.of(data, data.resolve("journal"))
+                .flatMap(parent -> children(parent).stream())
+                .filter(File::isFile)
+                .mapToLong(File::lastModified)
+                .max()
+                .orElse(0);
+    }
+
+    @Override
+    public boolean isBarred() {
+        return folder.isBarrierUp();
+    }
+
+    @Override
+    public Optional<Locked> lock(Duration patience) {
+        Duration began = clock.uptime();
+        Optional<LockedFolder> locked = folder.tryLock();
+        while (locked.isEmpty() && clock.since(began).compareTo(patience) < 0) {
+            clock.sleep(LOCK_POLL);
+            locked = folder.tryLock();
+        }
+        return locked.map(held -> new LockedMemberDisk(held, side, clock));
+    }
+
+    @Override
+    public boolean hasSideFolder() {
+        return Files.exists(side);
+    }
+
+    @Override
+    public void createSideFolder() {
+        DurableFiles.createFolder(side);
+    }
+
+    @Override
+    public List<String> restores() {
+        return children(side).stream()
+                .filter(File::isDirectory)
+                .map(File::getName)
+                .filter(name -> !name.startsWith(ASIDE_PREFIX))
+                .sorted()
+                .toList();
+    }
+
+    @Override
+    public RunningBuild build(String operation, BuildRequest request) {
+        DurableFiles.createFolder(side.resolve(operation));
+        return new ChildBuild(BuildProcess.start(request, BuildSettings.of(compressor), buildFolder(side, operation)));
+    }
+
+    @Override
+    public boolean hasBuilt(String operation) {
+        return BuiltFiles.existIn(buildFolder(side, operation));
+    }
+
+    @Override
+    public Optional<BuiltFiles> built(String operation) {
+        return BuiltFiles.read(buildFolder(side, operation));
+    }
+
+    @Override
+    public void keep(AdoptionOrder order) {
+        DurableFiles.write(orderFile(order.operation()), Records.toBytes(order));
+    }
+
+    @Override
+    public Optional<AdoptionOrder> order(String operation) {
+        return bytes(orderFile(operation)).map(bytes -> Records.fromBytes(bytes, AdoptionOrder.class));
+    }
+
+    @Override
+    public void discardBuild(String operation) {
+        delete(buildFolder(side, operation));
+    }
+
+    @Override
+    public void discard(String operation) {
+        delete(orderFile(operation));
+        delete(side.resolve(operation));
+    }
+
+    @Override
+    public void tidy() {
+        if (hasSideFolder()
+                && children(side).stream().allMatch(child -> child.getName().endsWith(".tmp"))) {
+            delete(side);
+        }
+    }
+
+    @Override
+    public Optional<String> stoppedRun() {
+        return text(stopFile());
+    }
+
+    @Override
+    public void noteStop(String run) {
+        DurableFiles.write(stopFile(), run.getBytes(StandardCharsets.UTF_8));
+    }
+
+    @Override
+    public void forgetStop() {
+        delete(stopFile());
+    }
+
+    @Override
+    public boolean hasRoomForCopy() {
+        long used = 0;
+        for (Path file : MoreFiles.fileTraverser().depthFirstPreOrder(data)) {
+            used += file.startsWith(side) ? 0 : file.toFile().length();
+        }
+        return data.toFile().getUsableSpace() > used;
+    }
+
+    @Override
+    public void discardAside() {
+        children(side).stream()
+                .filter(child -> child.getName().startsWith(ASIDE_PREFIX))
+                .forEach(child -> delete(child.toPath()));
+    }
+
+    static Path buildFolder(Path side, String operation) {
+        return side.resolve(operation).resolve("build");
+    }
+
+    private Path orderFile(String operation) {
+        return side.resolve(operation).resolve("order");
+    }
+
+    private Path stopFile() {
+        return side.resolve("stopped");
+    }
+
+    private static List<File> children(Path parent) {
+        return Stream.ofNullable(parent.toFile().listFiles())
+                .flatMap(Arrays::stream)
+                .toList();
+    }
+
+    private static Optional<String> text(Path file) {
+        return bytes(file).map(bytes -> new String(bytes, StandardCharsets.UTF_8));
+    }
+
+    private static Optional<byte[]> bytes(Path file) {
+        try {
+            return Optional.of(Files.readAllBytes(file));
+        } catch (NoSuchFileException _) {
+            return Optional.empty();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void delete(Path path) {
+        try {
+            if (Files.exists(path)) {
+                MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private final class ChildBuild implements RunningBuild {
+        private final BuildProcess process;
+        private Duration observedAt = Duration.ZERO;
+
+        ChildBuild(BuildProcess process) {
+            this.process = process;
+        }
+
+        @Override
+        public BuildProgress progress() {
+            return process.progress();
+        }
+
+        @Override
+        public Optional<BuiltFiles> await(Duration patience) {
+            if (clock.since(observedAt).compareTo(OBSERVE_EVERY) >= 0) {
+                observedAt = clock.uptime();
+                try {
+                    process.observe(server.run(Server.ADMIN, Server.command("serverStatus"), OBSERVE_EVERY));
+                } catch (MongoException _) {
+                    // A member that is down has no clients to yield to.
+                }
+            }
+            return process.await(patience);
+        }
+
+        @Override
+        public void close() {
+            process.close();
+        }
+    }
+}

@@ -1,0 +1,130 @@
+package cutline.restore.files.member;
+
+import cutline.base.Clock;
+import cutline.base.ClusterTime;
+import cutline.filebuild.BuiltCollection;
+import cutline.filebuild.BuiltCollection.BuiltTable;
+import cutline.filebuild.BuiltFiles;
+import cutline.index.IndexSpec;
+import cutline.restore.files.AdoptionOrder;
+import cutline.restore.files.AdoptionOrder.Destination;
+import cutline.restore.files.Tripwire;
+import cutline.restore.plan.Name;
+import cutline.wiredtiger.swap.FolderState;
+import cutline.wiredtiger.swap.LockedFolder;
+import cutline.wiredtiger.swap.PreparedIndex;
+import cutline.wiredtiger.swap.PreparedTable;
+import cutline.wiredtiger.swap.Replacement;
+import cutline.wiredtiger.swap.StoredCollection;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** A real data folder whose lock is held. */
+final class LockedMemberDisk implements MemberDisk.Locked {
+    /** Even armed, the tripwire is far smaller than this without its ballast. */
+    private static final long BALLASTED_BYTES = 8 << 20;
+
+    private final LockedFolder folder;
+    private final Path side;
+    private final Clock clock;
+    private @Nullable FolderState state;
+
+    LockedMemberDisk(LockedFolder folder, Path side, Clock clock) {
+        this.folder = folder;
+        this.side = side;
+        this.clock = clock;
+    }
+
+    @Override
+    public void finishBegun() {
+        state = null;
+        folder.finish();
+    }
+
+    @Override
+    public ClusterTime checkpointTime() {
+        return state().checkpointTime();
+    }
+
+    @Override
+    public boolean hasUnstartedSwap() {
+        return state().hasBackupFile();
+    }
+
+    @Override
+    public boolean hasBallast(String operation) {
+        Name tripwire = Tripwire.name(operation);
+        return collection(tripwire).isPresent() && state().valueBytes(tripwire.toString()) > BALLASTED_BYTES;
+    }
+
+    @Override
+    public Optional<StoredCollection> collection(Name name) {
+        return state().collection(name.toString());
+    }
+
+    @Override
+    public Optional<String> groupId() {
+        return state().firstDocument("local.system.replset")
+                .map(config -> config.getDocument("settings")
+                        .getObjectId("replicaSetId")
+                        .getValue()
+                        .toHexString());
+    }
+
+    @Override
+    public void swap(AdoptionOrder order, BuiltFiles built) {
+        Path files = LocalMemberDisk.buildFolder(side, order.operation());
+        folder.beginSwap(
+                side.resolve(order.operation()).resolve("swap"),
+                order.collections().stream()
+                        .map(collection -> replacement(collection, built.collection(collection.built()), files))
+                        .toList());
+        finishBegun();
+    }
+
+    @Override
+    public void setAside() {
+        folder.beginSetAside(
+                side.resolve(LocalMemberDisk.ASIDE_PREFIX + clock.now().toEpochMilli()));
+        finishBegun();
+    }
+
+    @Override
+    public void close() {
+        folder.close();
+    }
+
+    /** A member that builds no indexes takes only those that it has. */
+    private Replacement replacement(Destination destination, BuiltCollection built, Path files) {
+        StoredCollection stored = collection(destination.name()).orElseThrow();
+        Map<String, PreparedIndex> indexes = built.indexes().stream()
+                .filter(index ->
+                        stored.indexes().stream().anyMatch(own -> own.name().equals(index.name())))
+                .collect(Collectors.toMap(
+                        index -> index.name(),
+                        index -> new PreparedIndex(
+                                table(index.table(), files),
+                                IndexSpec.of(index.spec()).formatVersion())));
+        return new Replacement(
+                destination.name().toString(),
+                built.documents(),
+                built.bytes(),
+                built.compressor(),
+                table(built.records(), files),
+                indexes);
+    }
+
+    private static PreparedTable table(BuiltTable table, Path files) {
+        return new PreparedTable(files.resolve(table.file()), table.checkpoint());
+    }
+
+    private FolderState state() {
+        if (state == null) {
+            state = folder.read();
+        }
+        return state;
+    }
+}

@@ -1,0 +1,102 @@
+package cutline.restore.files.member;
+
+import cutline.base.Clock;
+import cutline.base.Failure;
+import cutline.filebuild.BuildProgress;
+import cutline.filebuild.BuildRequest;
+import cutline.job.Faults;
+import cutline.restore.files.member.MemberDisk.RunningBuild;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps one restore's build going on a member, and starts it again from its saved progress when it is interrupted. */
+final class MemberBuild implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(MemberBuild.class);
+    private static final Duration AWAIT = Duration.ofMillis(250);
+    private static final Duration PAUSE_PER_INTERRUPTION = Duration.ofSeconds(1);
+    private static final int LONGEST_PAUSES = 15;
+
+    /** After this many in a row, redoing the same work no longer counts as progress. */
+    private static final int FORGIVEN_INTERRUPTIONS = 3;
+
+    private final String operation;
+    private final MemberDisk disk;
+    private final Clock clock;
+    private @Nullable RunningBuild running;
+    private BuildProgress progress = BuildProgress.NONE;
+    private long furthest;
+    private int interruptions;
+    private Duration notBefore = Duration.ZERO;
+    private String interruptedBy = "";
+
+    MemberBuild(String operation, MemberDisk disk, Clock clock) {
+        this.operation = operation;
+        this.disk = disk;
+        this.clock = clock;
+    }
+
+    boolean isRunning() {
+        return running != null;
+    }
+
+    /** It stands still while the build keeps dying at one place. */
+    BuildProgress progress() {
+        return progress;
+    }
+
+    /** Empty unless the build has got no further since it was interrupted. */
+    String note() {
+        return interruptions == 0 ? "" : "its build was interrupted: " + interruptedBy;
+    }
+
+    /** Waits a moment for the build. True once it has finished. A {@link Failure} is final. */
+    boolean advance(BuildRequest request) {
+        if (clock.uptime().compareTo(notBefore) < 0) {
+            return false;
+        }
+        try {
+            if (running == null) {
+                disk.createSideFolder();
+                running = disk.build(operation, request);
+            }
+            boolean finished = running.await(AWAIT).isPresent();
+            observe(running.progress());
+            if (finished) {
+                close();
+            }
+            return finished;
+        } catch (Failure | CancellationException e) {
+            close();
+            throw e;
+        } catch (RuntimeException e) {
+            close();
+            interruptedBy = Faults.describe(e);
+            LOG.warn("will build again: {}", interruptedBy);
+            interruptions++;
+            notBefore =
+                    clock.uptime().plus(PAUSE_PER_INTERRUPTION.multipliedBy(Math.min(interruptions, LONGEST_PAUSES)));
+            return false;
+        }
+    }
+
+    @Override
+    public void close() {
+        if (running != null) {
+            running.close();
+            running = null;
+        }
+    }
+
+    private void observe(BuildProgress now) {
+        if (now.bytesDone() > furthest) {
+            furthest = now.bytesDone();
+            interruptions = 0;
+        }
+        if (interruptions <= FORGIVEN_INTERRUPTIONS) {
+            progress = now;
+        }
+    }
+}

@@ -1,0 +1,109 @@
+package cutline.restore.files.member;
+
+import cutline.base.ClusterTime;
+import cutline.filebuild.BuildProgress;
+import cutline.filebuild.BuildRequest;
+import cutline.filebuild.BuiltFiles;
+import cutline.restore.files.AdoptionOrder;
+import cutline.restore.plan.Name;
+import cutline.wiredtiger.swap.StoredCollection;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A member's data folder, and the side folder within it that holds each restore's files. Whoever empties the one empties the
+ * other, at any moment. Whatever is written is durable when the call returns.
+ */
+public interface MemberDisk {
+    /** The folder while {@code mongod.lock} is held, so that no server runs on it. */
+    interface Locked extends AutoCloseable {
+        /** Finishes a swap, or a setting aside, if the barrier is up. */
+        void finishBegun();
+
+        /** This and the other readings throw {@link cutline.base.Refused} if the folder has no data that we can read. */
+        ClusterTime checkpointTime();
+
+        /** Whether a swap has ended and no server has run since, so that the readings are from before it. */
+        boolean hasUnstartedSwap();
+
+        boolean hasBallast(String operation);
+
+        Optional<StoredCollection> collection(Name name);
+
+        /** Atomic, behind the barrier. Throws {@link cutline.base.Refused}, having changed nothing, if a table's format differs. */
+        void swap(AdoptionOrder order, BuiltFiles built);
+
+        /** The id of the replica set whose data this is. */
+        Optional<String> groupId();
+
+        /** Moves the member's files into a subfolder, so that its next start is an initial sync. */
+        void setAside();
+
+        @Override
+        void close();
+    }
+
+    /** A running build. Closing it keeps its progress. */
+    interface RunningBuild extends AutoCloseable {
+        BuildProgress progress();
+
+        /** Empty while it is at work. A {@link cutline.base.Failure} is final; after any other exception, start another. */
+        Optional<BuiltFiles> await(Duration patience);
+
+        @Override
+        void close();
+    }
+
+    /** Tells apart the runs of {@code mongod}: the one that is running, or that crashed. Empty after a clean shutdown. */
+    Optional<String> run();
+
+    /** Changes whenever the server writes to its files. */
+    long lastWrite();
+
+    /** Whether a swap has begun and not ended, so that the server refuses to start. */
+    boolean isBarred();
+
+    /** Empty if a server still has the folder after {@code patience}. */
+    Optional<Locked> lock(Duration patience);
+
+    boolean hasSideFolder();
+
+    /** Never under the lock: a step that finds the side folder gone then knows that the data folder was emptied. */
+    void createSideFolder();
+
+    /** The restores that have anything in the side folder, oldest first. */
+    List<String> restores();
+
+    RunningBuild build(String operation, BuildRequest request);
+
+    boolean hasBuilt(String operation);
+
+    Optional<BuiltFiles> built(String operation);
+
+    /** Saves the order with the built files, which may have to outlive the restore's rows. */
+    void keep(AdoptionOrder order);
+
+    Optional<AdoptionOrder> order(String operation);
+
+    /** Keeps the order, as the proof that this member's own build agreed with its group's. */
+    void discardBuild(String operation);
+
+    void discard(String operation);
+
+    /** Removes the side folder if it holds nothing. */
+    void tidy();
+
+    /** The {@link #run} that the agent has asked to stop, until the member is back. */
+    Optional<String> stoppedRun();
+
+    void noteStop(String run);
+
+    void forgetStop();
+
+    /** Whether an initial sync would fit beside the member's present files. */
+    boolean hasRoomForCopy();
+
+    /** Deletes the files that were set aside, if there are any. */
+    void discardAside();
+}

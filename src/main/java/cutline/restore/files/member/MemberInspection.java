@@ -1,0 +1,141 @@
+package cutline.restore.files.member;
+
+import cutline.base.Refused;
+import cutline.mongo.Member;
+import cutline.mongo.Server;
+import cutline.wiredtiger.Compressor;
+import cutline.wiredtiger.TableConfig;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.bson.BsonBoolean;
+import org.bson.BsonDocument;
+import org.bson.BsonString;
+
+/** Finds a running member's data folder, and proves that this process could swap files into it. It writes nothing. */
+public final class MemberInspection {
+    private static final String DEFAULT_FOLDER = "/data/db";
+    private static final String LOCK_FILE = "mongod.lock";
+    /** Folders that hold no table, and are often mounted apart. */
+    private static final List<String> NO_TABLES = List.of("journal", "diagnostic.data", "lost+found");
+
+    private MemberInspection() {}
+
+    /** Throws {@link Refused} with the reason why the member cannot take files. Any other error says nothing of that. */
+    public static MemberSetup of(Member member, Member.Place place) {
+        Server server = member.server();
+        BsonDocument status = server.run(Server.ADMIN, Server.command("serverStatus"));
+        BsonDocument storage = server.run(Server.ADMIN, Server.command("getCmdLineOpts"))
+                .getDocument("parsed")
+                .getDocument("storage", new BsonDocument());
+        if (!status.getDocument("storageEngine").getString("name").getValue().equals("wiredTiger")) {
+            throw new Refused("its storage engine is not WiredTiger");
+        }
+        long pid = status.getNumber("pid").longValue();
+        Path folder = Path.of(
+                storage.getString("dbPath", new BsonString(DEFAULT_FOLDER)).getValue());
+        try {
+            Path found = requireOwnFolder(folder, pid);
+            requireWritableFormat(server);
+            requireRightToStop(member);
+            MongoMemberServer.forShutdown(member);
+            return new MemberSetup(
+                    member.host(),
+                    place.group(),
+                    place.seeds(),
+                    place.configSeeds(),
+                    found.toString(),
+                    compressor(storage));
+        } catch (Refused refusal) {
+            if (server.run(Server.ADMIN, Server.command("serverStatus"))
+                            .getNumber("pid")
+                            .longValue()
+                    != pid) {
+                throw new IllegalStateException("its member restarted while it was inspected", refusal);
+            }
+            throw refusal;
+        }
+    }
+
+    private static Path requireOwnFolder(Path given, long pid) {
+        // A relative path is so to the server's working folder.
+        Path folder = Path.of("/proc/" + pid + "/cwd").resolve(given);
+        Path lock = folder.resolve(LOCK_FILE);
+        try {
+            if (!Files.isReadable(lock) || !Files.readString(lock).strip().equals(Long.toString(pid))) {
+                throw new Refused("its agent cannot read its data folder " + given
+                        + "; run the agent on the same machine and volume, as mongod's user");
+            }
+            if (!Files.isWritable(folder) || !Files.isWritable(lock)) {
+                throw new Refused(
+                        "its agent cannot write its data folder " + given + "; run the agent as mongod's user");
+            }
+            requireOneFilesystem(folder);
+            return folder.toRealPath();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Files go in by renaming. */
+    private static void requireOneFilesystem(Path folder) throws IOException {
+        Object device = Files.getAttribute(folder, "unix:dev");
+        try (Stream<Path> entries = Files.list(folder)) {
+            for (Path entry : entries.filter(Files::isDirectory).toList()) {
+                String name = entry.getFileName().toString();
+                if (!NO_TABLES.contains(name)
+                        && !name.startsWith("cutline.")
+                        && !Files.getAttribute(entry, "unix:dev").equals(device)) {
+                    throw new Refused(entry + " is on another filesystem than the rest of its data folder");
+                }
+            }
+        }
+    }
+
+    private static void requireRightToStop(Member member) {
+        BsonDocument ask = Server.command("connectionStatus").append("showPrivileges", BsonBoolean.TRUE);
+        boolean may = !member.connector().logsIn()
+                || member
+                        .server()
+                        .run(Server.ADMIN, ask)
+                        .getDocument("authInfo")
+                        .getArray("authenticatedUserPrivileges")
+                        .stream()
+                        .flatMap(privilege -> privilege.asDocument().getArray("actions").stream())
+                        .anyMatch(action -> List.of("shutdown", "anyAction")
+                                .contains(action.asString().getValue()));
+        if (!may) {
+            throw new Refused("its agent's user may not shut it down; give it this release's role cutlineRestore");
+        }
+    }
+
+    /** Encryption at rest, and the like, show on every table. */
+    private static void requireWritableFormat(Server server) {
+        String config = MongoMemberServer.storageStats(server, "local", "startup_log")
+                .getDocument("wiredTiger")
+                .getString("creationString")
+                .getValue();
+        TableConfig.parse(config).whyNotRecords().ifPresent(why -> {
+            throw new Refused("its tables cannot be written: " + why);
+        });
+    }
+
+    private static String compressor(BsonDocument storage) {
+        BsonDocument tables = storage.getDocument("wiredTiger", new BsonDocument());
+        BsonDocument collections = tables.getDocument("collectionConfig", new BsonDocument());
+        if (collections.containsKey("configString")
+                || tables.getDocument("indexConfig", new BsonDocument()).containsKey("configString")) {
+            throw new Refused("it has its own configString for collections or indexes");
+        }
+        String name = collections
+                .getString("blockCompressor", new BsonString("snappy"))
+                .getValue();
+        return Optional.of(name)
+                .filter(known -> Compressor.find(known).isPresent())
+                .orElseThrow(() -> new Refused("its compressor, " + name + ", cannot be written"));
+    }
+}

@@ -1,0 +1,241 @@
+package cutline.restore.files.member;
+
+import com.google.common.collect.Comparators;
+import cutline.archive.Group;
+import cutline.base.Clock;
+import cutline.base.Failure;
+import cutline.control.Control;
+import cutline.filebuild.BuildRequest;
+import cutline.filebuild.BuiltFiles;
+import cutline.restore.files.AdoptionOrder;
+import cutline.restore.files.FilesRows;
+import cutline.restore.files.MemberReport.Stage;
+import cutline.restore.files.RestartOrder;
+import cutline.restore.files.member.MemberServer.Condition;
+import cutline.restore.files.member.MemberServer.TripwireDocument;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One member's part in a restore that is running. Each step works out the stage from the member, its folder and the rows,
+ * never from the stage before, since a member can be emptied, synced afresh or given an old disk at any time.
+ *
+ * <pre>
+ * BUILDING    it has no files yet
+ * BUILT       it has files, and the tripwire is not committed on it
+ * READY       it has files and the committed tripwire, and waits for its turn to stop
+ * RESTARTING  from then until it serves again; see {@link MemberRestart}
+ * VERIFIED    its own build had the group's digest, it has no ballast, and it passed {@link AdoptionChecks}
+ * UNABLE      it may not be restarted, its build differs from the group's, or its restarts did not help
+ * FAILED      the build was refused, or the check failed
+ * </pre>
+ */
+final class MemberPart implements AutoCloseable {
+    private static final Duration SHORTEST_PAUSE = Duration.ofMillis(10);
+    private static final Duration LONGEST_PAUSE = Duration.ofSeconds(1);
+
+    /** So a wait is noticed to be over within this share of its length, at few reads of the control rows. */
+    private static final int PAUSES_IN_A_WAIT = 20;
+
+    private final String operation;
+    private final Control control;
+    private final Group group;
+    private final FilesRows rows;
+    private final MemberServer server;
+    private final MemberDisk disk;
+    private final MemberRestart restart;
+    private final MemberBuild build;
+    private final MemberReporter reporter;
+    private @Nullable BuildRequest request;
+    private @Nullable AdoptionOrder order;
+    private boolean agreed;
+    private boolean kept;
+    private Optional<String> verifiedRun = Optional.empty();
+
+    MemberPart(String operation, MemberDuty.Setting setting, MemberRestart restart, Clock clock) {
+        this.operation = operation;
+        this.control = setting.control();
+        this.group = setting.group();
+        this.rows = new FilesRows(control, operation, group);
+        this.server = setting.server();
+        this.disk = setting.disk();
+        this.restart = restart;
+        this.build = new MemberBuild(operation, disk, clock);
+        this.reporter = new MemberReporter(setting.host(), rows, disk, clock);
+    }
+
+    String operation() {
+        return operation;
+    }
+
+    boolean isBuilding() {
+        return build.isRunning();
+    }
+
+    /** Returns how long to pause before the next step. */
+    Duration step(Optional<Condition> member) {
+        if (request == null) {
+            request = rows.buildRequest().value().orElse(null);
+        }
+        if (request != null) {
+            if (!reporter.isFinal()) {
+                advance(request, member);
+            }
+            reporter.sendIfDue();
+        }
+        return build.isRunning()
+                ? Duration.ZERO
+                : Comparators.min(
+                        LONGEST_PAUSE,
+                        Comparators.max(SHORTEST_PAUSE, reporter.timeInStage().dividedBy(PAUSES_IN_A_WAIT)));
+    }
+
+    @Override
+    public void close() {
+        build.close();
+    }
+
+    private void advance(BuildRequest wanted, Optional<Condition> member) {
+        Optional<String> obstacle = server.obstacle();
+        if (obstacle.isPresent()) {
+            build.close();
+            reporter.enter(Stage.UNABLE, obstacle.get());
+            return;
+        }
+        if (order == null) {
+            order = rows.adoption().value().orElse(null);
+        }
+        AdoptionOrder ordered = order;
+        boolean serving = member.filter(Condition::serving).isPresent();
+        reporter.observe(member, ordered);
+        if (restart.isUnderWay() || (member.isEmpty() && reporter.isIn(Stage.RESTARTING))) {
+            reporter.enter(Stage.RESTARTING, "");
+        } else if (ordered != null
+                && member.filter(now -> now.servesAt(ordered.laidAt())).isPresent()) {
+            advanceAtTripwire(wanted, ordered, member.orElseThrow());
+        } else if (disk.hasBuilt(operation) || ordered == null || serving || build.isRunning()) {
+            if (prepareFiles(wanted)) {
+                reporter.enter(Stage.BUILT, "");
+            }
+        } else if (!reporter.isIn(Stage.RESTARTING)) {
+            // It may have taken its files already, or be copying a member that has.
+            reporter.enter(Stage.BUILDING, member.isEmpty() ? "it is down" : "it is syncing or recovering");
+        }
+    }
+
+    private void advanceAtTripwire(BuildRequest wanted, AdoptionOrder ordered, Condition member) {
+        Optional<String> run = disk.run();
+        TripwireDocument tripwire = reporter.isIn(Stage.VERIFIED) && run.equals(verifiedRun)
+                ? TripwireDocument.WITHOUT_BALLAST
+                : server.tripwire(operation);
+        switch (tripwire) {
+            case ABSENT -> build.close(); // The restore is ending.
+            case WITHOUT_BALLAST -> {
+                // One that was synced from a peer builds too, or a majority could rest on one member's flawed build.
+                kept = kept || disk.order(operation).isPresent();
+                if (kept || prepareFiles(wanted)) {
+                    verify(ordered, run);
+                }
+            }
+            case WITH_BALLAST -> {
+                if (!prepareFiles(wanted)) {
+                    return;
+                }
+                if (member.hasCommitted(ordered.laidAt())) {
+                    stopInTurn(ordered);
+                } else {
+                    reporter.enter(Stage.BUILT, "");
+                }
+            }
+        }
+    }
+
+    /** True once the member has files that its group has agreed on. */
+    private boolean prepareFiles(BuildRequest wanted) {
+        if (build.isRunning() || !disk.hasBuilt(operation)) {
+            agreed = false;
+            kept = false;
+            if (!buildOn(wanted)) {
+                return false;
+            }
+        }
+        if (!agreed && !agree()) {
+            return false;
+        }
+        if (order != null && !kept) {
+            disk.keep(order);
+            kept = true;
+        }
+        return true;
+    }
+
+    private boolean buildOn(BuildRequest wanted) {
+        try {
+            boolean finished = build.advance(wanted);
+            reporter.observe(build.progress());
+            reporter.enter(Stage.BUILDING, build.note());
+            return finished;
+        } catch (Failure refusal) {
+            reporter.end(Stage.FAILED, String.valueOf(refusal.getMessage()));
+            return false;
+        }
+    }
+
+    private boolean agree() {
+        Optional<BuiltFiles> own = disk.built(operation);
+        agreed = own.isPresent()
+                && rows.built().fix(own::get).digest().equals(own.get().digest());
+        if (!agreed) {
+            disk.discard(operation);
+            own.ifPresent(_ -> reporter.end(Stage.UNABLE, "its files differ from those that another member built"));
+        }
+        return agreed;
+    }
+
+    private void stopInTurn(AdoptionOrder ordered) {
+        if (restart.hasGivenUp(operation)) {
+            reporter.enter(Stage.UNABLE, restart.lastMiss(operation));
+            return;
+        }
+        reporter.enter(Stage.READY, restart.lastMiss(operation));
+        if (!restart.mayStop(operation)) {
+            return;
+        }
+        RestartOrder turns = rows.restarts();
+        if (turns.mayStop().contains(reporter.host()) || MissedRestores.mayBeArmed(control, group, ordered)) {
+            reporter.enter(Stage.RESTARTING, "");
+            if (!turns.together()) {
+                reporter.sendIfDue();
+            }
+            restart.stop(operation, !turns.together());
+        }
+    }
+
+    private void verify(AdoptionOrder ordered, Optional<String> run) {
+        build.close();
+        long round = rows.restarts().round();
+        if (reporter.isVerifiedIn(round) && run.equals(verifiedRun)) {
+            return;
+        }
+        Optional<BuiltFiles> built = rows.built().value();
+        if (built.isEmpty()) {
+            return;
+        }
+        AdoptionChecks.Verdict verdict = new AdoptionChecks(ordered, built.get()).verify(server);
+        // What two runs have answered may be of two different disks.
+        if (server.tripwire(operation) != TripwireDocument.WITHOUT_BALLAST
+                || !disk.run().equals(run)) {
+            verifiedRun = Optional.empty();
+            return;
+        }
+        switch (verdict) {
+            case AdoptionChecks.Right _ -> {
+                verifiedRun = run;
+                reporter.verified(round);
+            }
+            case AdoptionChecks.Wrong(String how) -> reporter.end(Stage.FAILED, how);
+            case AdoptionChecks.Gone _ -> {} // The switch has begun, or the restore has failed.
+        }
+    }
+}

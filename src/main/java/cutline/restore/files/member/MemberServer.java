@@ -1,0 +1,61 @@
+package cutline.restore.files.member;
+
+import cutline.base.ClusterTime;
+import cutline.restore.files.AdoptionOrder.Destination;
+import cutline.wiredtiger.swap.StoredCollection;
+import java.util.Optional;
+import java.util.concurrent.Future;
+
+/** The {@code mongod} that an agent stands beside. Every call ends within a bounded time. */
+public interface MemberServer {
+    /**
+     * @param serving it is a primary or a secondary
+     * @param syncing it is in an initial sync
+     * @param committed the newest write that it has applied and knows a majority to hold
+     */
+    record Condition(boolean serving, boolean syncing, ClusterTime applied, ClusterTime committed) {
+        boolean servesAt(ClusterTime time) {
+            return serving && !time.isAfter(applied);
+        }
+
+        boolean hasCommitted(ClusterTime time) {
+            return serving && !time.isAfter(committed);
+        }
+    }
+
+    record Holding(long documents, long bytes, StoredCollection stored) {}
+
+    enum TripwireDocument {
+        ABSENT,
+        WITH_BALLAST,
+        WITHOUT_BALLAST
+    }
+
+    /** Why the agent must leave this member and its folder alone. */
+    Optional<String> obstacle();
+
+    /** Empty if it does not answer. */
+    Optional<Condition> condition();
+
+    TripwireDocument tripwire(String operation);
+
+    /** Empty unless it has a collection of that name and UUID. */
+    Optional<Holding> holding(Destination collection);
+
+    /**
+     * Asks it to shut down, and returns at once. The result is its reason for refusing. With none, it may stop now, later
+     * or never. Cancelling withdraws a request that has not been sent.
+     *
+     * @param handOver whether a primary first waits for a successor
+     */
+    Future<Optional<String>> shutDown(boolean handOver);
+
+    /** Has it started, unless a supervisor does that. Returns at once. */
+    void start();
+
+    /** By the configuration on its group's primary, since the member itself may be down. */
+    boolean isDelayed();
+
+    /** Whether its group's primary got a new write acknowledged by a majority. */
+    boolean commitWrite();
+}

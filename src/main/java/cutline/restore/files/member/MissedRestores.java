@@ -1,0 +1,201 @@
+package cutline.restore.files.member;
+
+import cutline.archive.Group;
+import cutline.base.ClusterTime;
+import cutline.base.Refused;
+import cutline.control.Control;
+import cutline.restore.files.AdoptionOrder;
+import cutline.restore.files.ArmNotice;
+import cutline.restore.files.FilesRows;
+import cutline.restore.files.member.MemberDisk.Locked;
+import cutline.restore.files.member.MemberServer.Condition;
+import cutline.restore.files.member.MemberServer.TripwireDocument;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings back a member that a restore went on without. The armed tripwire makes it exit rather than serve the wrong data.
+ *
+ * <ol>
+ *   <li>If it has built files, they outlive the restore, and it takes them once it has the tripwire.
+ *   <li>If it has crashed and cannot take them, it is started once more, since the arm may never have landed.
+ *   <li>If it crashes again, its files are set aside and it syncs afresh. They are deleted once it is a secondary.
+ * </ol>
+ *
+ * A member that was shut down cleanly is left alone: someone wants it down.
+ */
+final class MissedRestores {
+    private static final Logger LOG = LoggerFactory.getLogger(MissedRestores.class);
+    private static final Duration LOCK_WAIT = Duration.ofSeconds(2);
+
+    private enum Remedy {
+        NONE,
+        /** It has new files or an empty folder. */
+        RESTART,
+        TRY_ONCE_MORE
+    }
+
+    /** A crash for which nothing is left to do. */
+    private record Settled(String run, ArmNotice notice) {}
+
+    private final Control control;
+    private final Group group;
+    private final MemberServer server;
+    private final MemberDisk disk;
+    private final MemberRestart restart;
+    private @Nullable Settled settled;
+    private @Nullable String firstCrash;
+    private volatile @Nullable String trouble;
+
+    MissedRestores(MemberDuty.Setting setting, MemberRestart restart) {
+        this.control = setting.control();
+        this.group = setting.group();
+        this.server = setting.server();
+        this.disk = setting.disk();
+        this.restart = restart;
+    }
+
+    static boolean mayBeArmed(Control control, Group group, AdoptionOrder order) {
+        return FilesRows.armNotice(control, group)
+                .filter(notice -> !order.laidAt().isAfter(notice.laidAt()))
+                .isPresent();
+    }
+
+    /** Why the member is down, if a restore is the reason. */
+    Optional<String> trouble() {
+        return Optional.ofNullable(trouble);
+    }
+
+    /** Takes or discards the files of restores that have ended. Returns those that it discarded. */
+    List<String> settleFiles(List<String> ended, Optional<Condition> member) {
+        List<String> useless =
+                ended.stream().filter(operation -> !takeLate(operation, member)).toList();
+        useless.forEach(disk::discard);
+        return useless;
+    }
+
+    void noteServing() {
+        trouble = null;
+        firstCrash = null;
+        disk.discardAside();
+    }
+
+    /** For a member that does not answer. */
+    void mendIfCrashed(boolean filesAreComing) {
+        Optional<String> run = disk.run();
+        Optional<ArmNotice> notice = run.flatMap(_ -> FilesRows.armNotice(control, group));
+        if (notice.isEmpty() || new Settled(run.orElseThrow(), notice.get()).equals(settled)) {
+            return;
+        }
+        disk.createSideFolder();
+        Remedy remedy = Remedy.NONE;
+        Optional<Locked> locked = disk.lock(LOCK_WAIT);
+        if (locked.isPresent()) {
+            try (Locked folder = locked.get()) {
+                remedy = disk.run()
+                        .map(crashed -> mend(folder, new Settled(crashed, notice.get()), filesAreComing))
+                        .orElse(Remedy.NONE);
+            }
+        }
+        switch (remedy) {
+            case RESTART -> restart.start();
+            case TRY_ONCE_MORE -> server.start();
+            case NONE -> {}
+        }
+        disk.tidy();
+    }
+
+    /** Whether the member may still need these files. */
+    private boolean takeLate(String operation, Optional<Condition> member) {
+        Optional<AdoptionOrder> order =
+                disk.order(operation).filter(kept -> disk.hasBuilt(operation) && mayBeArmed(control, group, kept));
+        if (order.isEmpty()) {
+            return false;
+        }
+        ClusterTime laidAt = order.get().laidAt();
+        if (member.filter(now -> now.servesAt(laidAt)).isEmpty()) {
+            return true;
+        }
+        if (server.tripwire(operation) != TripwireDocument.WITH_BALLAST) {
+            return false;
+        }
+        if (member.orElseThrow().hasCommitted(laidAt) && server.obstacle().isEmpty() && restart.mayStop(operation)) {
+            restart.stop(operation, true);
+        }
+        return true;
+    }
+
+    private Remedy mend(Locked folder, Settled crash, boolean filesAreComing) {
+        if (disk.isBarred() || !hasMissed(folder, crash.notice())) {
+            settled = crash;
+            return Remedy.NONE;
+        }
+        String missed = "its member missed restore " + crash.notice().operation();
+        disk.noteStop(crash.run());
+        if (restart.adopt(folder)) {
+            settled = crash;
+            return Remedy.RESTART;
+        }
+        disk.forgetStop();
+        if (filesAreComing) {
+            return Remedy.NONE;
+        }
+        if (firstCrash == null || firstCrash.equals(crash.run())) {
+            firstCrash = crash.run();
+            settled = crash;
+            report(missed + " and is down; once it is started, it will be synced afresh");
+            return Remedy.TRY_ONCE_MORE;
+        }
+        Optional<String> obstacle = whyNotSetAside();
+        if (obstacle.isPresent()) {
+            report(missed + " and exits at each start. " + obstacle.get());
+            return Remedy.NONE;
+        }
+        disk.noteStop(crash.run());
+        folder.setAside();
+        settled = crash;
+        report(missed + ", and is being synced afresh; its old files are kept in its data folder until then");
+        return Remedy.RESTART;
+    }
+
+    private boolean hasMissed(Locked folder, ArmNotice notice) {
+        try {
+            ClusterTime checkpoint = folder.checkpointTime();
+            // With no checkpoint it is in an initial sync, which it begins again by itself.
+            return checkpoint.isAfter(ClusterTime.MIN)
+                    && !folder.hasUnstartedSwap()
+                    && folder.groupId().equals(Optional.of(group.id()))
+                    && (notice.laidAt().isAfter(checkpoint) || folder.hasBallast(notice.operation()));
+        } catch (Refused unreadable) {
+            return false;
+        }
+    }
+
+    /** The caller holds the lock, so the member has no part in the write. */
+    private Optional<String> whyNotSetAside() {
+        // From 8.0 on a member acknowledges writes before it applies them, so it may hold the only other copy of some.
+        if (!server.commitWrite()) {
+            return Optional.of("It may hold acknowledged writes, so it is synced afresh only once the other members"
+                    + " can commit a write without it");
+        }
+        if (server.isDelayed()) {
+            return Optional.of("Syncing it afresh would end its delayed copy; to do that, empty its data folder");
+        }
+        if (!disk.hasRoomForCopy()) {
+            return Optional.of(
+                    "Its disk has no room to sync afresh beside its old files; add some, or empty its data folder");
+        }
+        return Optional.empty();
+    }
+
+    private void report(String what) {
+        if (!what.equals(trouble)) {
+            LOG.warn(what);
+        }
+        trouble = what;
+    }
+}

@@ -1,0 +1,222 @@
+package cutline.restore.files.member;
+
+import com.google.common.collect.Comparators;
+import com.google.common.net.HostAndPort;
+import com.mongodb.MongoCommandException;
+import com.mongodb.MongoException;
+import com.mongodb.ServerAddress;
+import cutline.base.Refused;
+import cutline.bson.RawDocument;
+import cutline.mongo.ErrorCodes;
+import cutline.mongo.Member;
+import cutline.mongo.MemberSettings;
+import cutline.mongo.MemberStatus;
+import cutline.mongo.NoOp;
+import cutline.mongo.RawCursor;
+import cutline.mongo.Server;
+import cutline.restore.files.AdoptionOrder.Destination;
+import cutline.restore.files.Tripwire;
+import cutline.restore.plan.Name;
+import cutline.wiredtiger.swap.StoredCollection;
+import java.net.InetAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
+import org.bson.BsonArray;
+import org.bson.BsonBoolean;
+import org.bson.BsonDocument;
+import org.bson.BsonString;
+import org.bson.BsonValue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A real {@code mongod}, as {@link MemberDuty} uses it. */
+public final class MongoMemberServer implements MemberServer {
+    private static final Logger LOG = LoggerFactory.getLogger(MongoMemberServer.class);
+    private static final Duration PROBE = Duration.ofSeconds(2);
+    private static final Duration COMMIT_LIMIT = Duration.ofSeconds(5);
+    private static final String STEP_DOWN = "{replSetStepDown: 30, secondaryCatchUpPeriodSecs: 10}";
+    private static final String SHUT_DOWN = "{shutdown: 1, timeoutSecs: 0}";
+
+    private final Member member;
+    private final Member.Place place;
+    private final Supervision supervision;
+    private final Supplier<Optional<String>> obstacle;
+
+    public MongoMemberServer(
+            Member member, Member.Place place, Supervision supervision, Supplier<Optional<String>> obstacle) {
+        this.member = member;
+        this.place = place;
+        this.supervision = supervision;
+        this.obstacle = obstacle;
+    }
+
+    /** Without logins, a server takes {@code shutdown} only over loopback. */
+    static Server forShutdown(Member member) {
+        ServerAddress address = new ServerAddress(member.address());
+        if (member.connector().logsIn()
+                || List.of("localhost", "127.0.0.1", "::1").contains(address.getHost())) {
+            return member.server();
+        }
+        String loopback = HostAndPort.fromParts(InetAddress.getLoopbackAddress().getHostAddress(), address.getPort())
+                .toString();
+        Server local = member.connector().direct(loopback);
+        BsonValue process = processOf(member.server());
+        try {
+            if (processOf(local).equals(process)) {
+                return local;
+            }
+        } catch (MongoException e) {
+            LOG.debug("nothing answers at {}", loopback, e);
+        }
+        throw new Refused("without logins it can be stopped only over loopback, and it does not answer at " + loopback);
+    }
+
+    static BsonDocument storageStats(Server server, String db, String collection) {
+        return aggregate(server, new Name(db, collection), "{$collStats: {storageStats: {}}}")
+                .orElseThrow()
+                .getDocument("storageStats");
+    }
+
+    @Override
+    public Optional<String> obstacle() {
+        return obstacle.get();
+    }
+
+    @Override
+    public Optional<Condition> condition() {
+        try {
+            MemberStatus status =
+                    MemberStatus.parse(member.server().run(Server.ADMIN, Server.command("replSetGetStatus"), PROBE));
+            return Optional.of(new Condition(
+                    status.isReadable(),
+                    status.state().equals("STARTUP2"),
+                    status.applied(),
+                    Comparators.min(status.applied(), status.committed())));
+        } catch (MongoException e) {
+            return Optional.empty();
+        }
+    }
+
+    @Override
+    public TripwireDocument tripwire(String operation) {
+        String ballast = "{$project: {has: {$eq: [{$type: '$%s'}, 'binData']}}}".formatted(Tripwire.BALLAST);
+        return aggregate(member.server(), Tripwire.name(operation), ballast)
+                .map(document -> document.getBoolean("has").getValue()
+                        ? TripwireDocument.WITH_BALLAST
+                        : TripwireDocument.WITHOUT_BALLAST)
+                .orElse(TripwireDocument.ABSENT);
+    }
+
+    @Override
+    public Optional<Holding> holding(Destination collection) {
+        Name name = collection.name();
+        try {
+            BsonDocument stats = storageStats(member.server(), name.db(), name.collection());
+            BsonDocument counted = stats.getDocument("timeseries", stats);
+            long documents = counted.getNumber(counted.containsKey("bucketCount") ? "bucketCount" : "count")
+                    .longValue();
+            // Read last: if it still has its name, it had it when it was counted.
+            return aggregate(member.server(), name, "{$listCatalog: {}}")
+                    .map(entry -> StoredCollection.of(entry.getDocument("md")))
+                    .filter(stored -> stored.uuid().equals(collection.uuid()))
+                    .map(stored ->
+                            new Holding(documents, stats.getNumber("size").longValue(), stored));
+        } catch (MongoCommandException e) {
+            if (e.getCode() == ErrorCodes.NAMESPACE_NOT_FOUND) {
+                return Optional.empty();
+            }
+            throw e;
+        }
+    }
+
+    @Override
+    public Future<Optional<String>> shutDown(boolean handOver) {
+        CompletableFuture<Optional<String>> reply = new CompletableFuture<>();
+        Thread.startVirtualThread(() -> reply.complete(refusalToStop(handOver, reply)));
+        return reply;
+    }
+
+    @Override
+    public void start() {
+        supervision.start();
+    }
+
+    @Override
+    public boolean isDelayed() {
+        return MemberSettings.of(place.primary(), PROBE).stream()
+                .anyMatch(settings -> settings.host().equals(member.host()) && settings.delaySeconds() > 0);
+    }
+
+    @Override
+    public boolean commitWrite() {
+        BsonDocument note = NoOp.command().append("writeConcern", new BsonDocument("w", new BsonString("majority")));
+        try {
+            return !place.primary().run(Server.ADMIN, note, COMMIT_LIMIT).containsKey("writeConcernError");
+        } catch (MongoException e) {
+            return false;
+        }
+    }
+
+    private Optional<String> refusalToStop(boolean handOver, Future<?> wanted) {
+        Server server;
+        try {
+            server = forShutdown(member);
+            if (handOver && member.status().isPrimary() && hasSuccessor()) {
+                server.run(Server.ADMIN, BsonDocument.parse(STEP_DOWN));
+            }
+        } catch (RuntimeException e) {
+            return Optional.of(reason(e));
+        }
+        if (wanted.isCancelled()) {
+            return Optional.empty();
+        }
+        try {
+            // Unforced, it is refused during any index build (117), which resumes after a clean stop, and on a lone
+            // primary.
+            server.run(Server.ADMIN, BsonDocument.parse(SHUT_DOWN).append("force", BsonBoolean.TRUE));
+        } catch (MongoCommandException e) {
+            if (e.getCode() == ErrorCodes.UNAUTHORIZED) {
+                return Optional.of(reason(e));
+            }
+            LOG.debug("the reply to shutdown", e);
+        } catch (RuntimeException connectionClosed) {
+            LOG.debug("no reply to shutdown", connectionClosed);
+        }
+        return Optional.empty();
+    }
+
+    /** Whether another member may be elected. */
+    private boolean hasSuccessor() {
+        BsonArray members = member.server()
+                .run(Server.ADMIN, Server.command("replSetGetConfig"))
+                .getDocument("config")
+                .getArray("members");
+        return members.stream()
+                .map(BsonValue::asDocument)
+                .anyMatch(other -> !other.getString("host").getValue().equals(member.host())
+                        && other.getNumber("priority").doubleValue() > 0);
+    }
+
+    private static String reason(RuntimeException e) {
+        return e instanceof MongoCommandException refusal ? refusal.getErrorMessage() : String.valueOf(e.getMessage());
+    }
+
+    private static BsonValue processOf(Server server) {
+        return server.run(Server.ADMIN, Server.command("hello"), PROBE)
+                .getDocument("topologyVersion")
+                .getObjectId("processId");
+    }
+
+    private static Optional<BsonDocument> aggregate(Server server, Name name, String stage) {
+        BsonDocument command = new BsonDocument("aggregate", new BsonString(name.collection()))
+                .append("pipeline", new BsonArray(List.of(BsonDocument.parse(stage))))
+                .append("cursor", new BsonDocument());
+        try (RawCursor cursor = server.open(name.db(), command)) {
+            return cursor.batchInPlace().stream().findFirst().map(RawDocument::decode);
+        }
+    }
+}

@@ -1,0 +1,350 @@
+package cutline.sim;
+
+import cutline.base.ClusterTime;
+import cutline.base.Refused;
+import cutline.filebuild.BuildProgress;
+import cutline.filebuild.BuildRequest;
+import cutline.filebuild.BuiltCollection;
+import cutline.filebuild.BuiltFiles;
+import cutline.restore.files.AdoptionOrder;
+import cutline.restore.files.Tripwire;
+import cutline.restore.files.member.MemberDisk;
+import cutline.restore.files.member.MemberServer.TripwireDocument;
+import cutline.restore.plan.Name;
+import cutline.sim.ReplicatedData.Documents;
+import cutline.wiredtiger.swap.StoredCollection;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.bson.BsonDocument;
+
+/** A member's data folder as its agent reaches it. The agent may be paused or killed before any change to it. */
+record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implements MemberDisk {
+    static final long DOCUMENTS = 1000;
+    /** A restart is a few steps long, and is where the races are. */
+    static final int RISK = 15;
+
+    private static final int BUILD_STEPS = 8;
+
+    /** @param documents null once they have been moved into place */
+    record Files(int steps, BuiltFiles built, Documents documents, AdoptionOrder order) {}
+
+    /** All but the server's own data. Emptying the folder replaces this object, and so the lock too. */
+    static final class Folder {
+        String run;
+        boolean swappedSinceStart;
+        /** The restore being swapped in, or empty while the files are being set aside. Null if the barrier is down. */
+        String barrier;
+
+        private SimProcess lockedBy;
+        private boolean hasSide;
+        private String stoppedRun;
+        private boolean hasAside;
+        private final TreeMap<String, Files> files = new TreeMap<>();
+
+        boolean isLocked() {
+            return lockedBy != null && !lockedBy.hasCrashed();
+        }
+
+        boolean hasSide() {
+            return hasSide;
+        }
+
+        Folder copy() {
+            Folder copy = new Folder();
+            copy.run = run;
+            copy.swappedSinceStart = swappedSinceStart;
+            copy.barrier = barrier;
+            copy.hasSide = hasSide;
+            copy.stoppedRun = stoppedRun;
+            copy.hasAside = hasAside;
+            copy.files.putAll(files);
+            return copy;
+        }
+    }
+
+    static Name staging(String restore) {
+        return new Name("shop", restore);
+    }
+
+    static UUID uuid(Name name) {
+        return UUID.nameUUIDFromBytes(name.toString().getBytes(StandardCharsets.UTF_8));
+    }
+
+    static Optional<StoredCollection> stored(ReplicatedData data, Name name) {
+        boolean exists = name.db().equals("admin")
+                ? data.tripwires().containsKey(name.collection().replace(Tripwire.PREFIX, ""))
+                : data.staging().containsKey(name.collection());
+        return Optional.of(new StoredCollection(uuid(name), new BsonDocument(), List.of()))
+                .filter(_ -> exists);
+    }
+
+    @Override
+    public Optional<String> run() {
+        return Optional.ofNullable(member.folder.run);
+    }
+
+    @Override
+    public long lastWrite() {
+        return member.state == FakeMongod.State.DOWN || member.isFrozen()
+                ? 0
+                : world.uptime().toSeconds();
+    }
+
+    @Override
+    public boolean isBarred() {
+        return member.folder.barrier != null;
+    }
+
+    @Override
+    public Optional<Locked> lock(Duration patience) {
+        Duration began = world.uptime();
+        process.mayBeStruck(1);
+        while (member.state != FakeMongod.State.DOWN || member.folder.isLocked()) {
+            if (world.since(began).compareTo(patience) >= 0) {
+                return Optional.empty();
+            }
+            process.sleep(Duration.ofMillis(90));
+        }
+        member.folder.lockedBy = process;
+        return Optional.of(new Held(member.folder, this));
+    }
+
+    @Override
+    public boolean hasSideFolder() {
+        return member.folder.hasSide;
+    }
+
+    @Override
+    public void createSideFolder() {
+        member.folder.hasSide = true;
+    }
+
+    @Override
+    public List<String> restores() {
+        return List.copyOf(member.folder.files.keySet());
+    }
+
+    @Override
+    public RunningBuild build(String operation, BuildRequest request) {
+        side().files.putIfAbsent(operation, new Files(0, null, null, null));
+        return new RunningBuild() {
+            @Override
+            public BuildProgress progress() {
+                int steps = files(operation).map(Files::steps).orElse(0);
+                return new BuildProgress(steps, BUILD_STEPS, steps);
+            }
+
+            @Override
+            public Optional<BuiltFiles> await(Duration patience) {
+                process.sleep(patience);
+                Files files = files(operation).orElseThrow(FakeMemberDisk::gone);
+                if (files.built() == null && world.strikes(member.buildPace)) {
+                    side().files
+                            .put(
+                                    operation,
+                                    files.steps() < BUILD_STEPS
+                                            ? new Files(files.steps() + 1, null, null, null)
+                                            : finished(operation));
+                }
+                return built(operation);
+            }
+
+            @Override
+            public void close() {}
+        };
+    }
+
+    @Override
+    public boolean hasBuilt(String operation) {
+        return built(operation).isPresent();
+    }
+
+    @Override
+    public Optional<BuiltFiles> built(String operation) {
+        return files(operation).map(Files::built);
+    }
+
+    @Override
+    public void keep(AdoptionOrder order) {
+        Folder folder = side();
+        Files files = files(order.operation()).orElseThrow(FakeMemberDisk::gone);
+        folder.files.put(order.operation(), new Files(files.steps(), files.built(), files.documents(), order));
+    }
+
+    @Override
+    public Optional<AdoptionOrder> order(String operation) {
+        return files(operation).map(Files::order);
+    }
+
+    @Override
+    public void discardBuild(String operation) {
+        process.mayBeStruck(RISK);
+        member.folder.files.computeIfPresent(operation, (_, files) -> new Files(0, null, null, files.order()));
+    }
+
+    @Override
+    public void discard(String operation) {
+        process.mayBeStruck(RISK);
+        member.folder.files.remove(operation);
+    }
+
+    @Override
+    public void tidy() {
+        Folder folder = member.folder;
+        folder.hasSide &= !folder.files.isEmpty() || folder.stoppedRun != null || folder.hasAside;
+    }
+
+    @Override
+    public Optional<String> stoppedRun() {
+        return Optional.ofNullable(member.folder.stoppedRun);
+    }
+
+    @Override
+    public void noteStop(String run) {
+        process.mayBeStruck(RISK);
+        side().stoppedRun = run;
+    }
+
+    @Override
+    public void forgetStop() {
+        process.mayBeStruck(RISK);
+        member.folder.stoppedRun = null;
+    }
+
+    @Override
+    public boolean hasRoomForCopy() {
+        return true;
+    }
+
+    @Override
+    public void discardAside() {
+        if (member.folder.hasAside) {
+            world.files.invariants.discardsAside(member);
+            member.folder.hasAside = false;
+        }
+    }
+
+    private Files finished(String operation) {
+        Documents documents = world.files.flawedWriters.contains(operation)
+                ? Documents.INCOMPLETE
+                : world.strikes(world.lastingErrors) ? Documents.ALTERED : Documents.EXACT;
+        String digest = documents == Documents.ALTERED ? "altered by " + member.host : operation;
+        List<BuiltCollection> collections = List.of("data", "tripwire").stream()
+                .map(name -> new BuiltCollection(
+                        name,
+                        DOCUMENTS,
+                        DOCUMENTS,
+                        "",
+                        new BuiltCollection.BuiltTable("", "", 0, 0),
+                        List.of(),
+                        List.of(),
+                        List.of()))
+                .toList();
+        return new Files(BUILD_STEPS, new BuiltFiles(digest, collections), documents, null);
+    }
+
+    private Optional<Files> files(String operation) {
+        return Optional.ofNullable(member.folder.files.get(operation));
+    }
+
+    private Folder side() {
+        process.mayBeStruck(1);
+        if (!member.folder.hasSide) {
+            throw gone();
+        }
+        return member.folder;
+    }
+
+    private static RuntimeException gone() {
+        return new UncheckedIOException(World.INJECTED, new IOException());
+    }
+
+    /** As with the real folder, no change goes through once the locked {@code mongod.lock} has been deleted. */
+    private record Held(Folder folder, FakeMemberDisk disk) implements Locked {
+        @Override
+        public void finishBegun() {
+            FakeMongod member = member();
+            String restore = folder.barrier;
+            if (restore == null) {
+                return;
+            }
+            if (restore.isEmpty()) {
+                member.forgetData();
+            } else {
+                Files files = disk.files(restore).orElseThrow(FakeMemberDisk::gone);
+                // Tables that were created after the checkpoint are thrown away at the start, and created again.
+                if (member.disk.staging().containsKey(restore)) {
+                    member.disk = member.disk.with(restore, files.documents(), TripwireDocument.WITHOUT_BALLAST);
+                }
+                folder.files.put(restore, new Files(files.steps(), files.built(), null, files.order()));
+                folder.swappedSinceStart = true;
+                member.seenOnDisk = member.disk;
+            }
+            folder.barrier = null;
+        }
+
+        @Override
+        public ClusterTime checkpointTime() {
+            FakeMongod member = member();
+            return member.timeAt(member.checkpoint);
+        }
+
+        @Override
+        public boolean hasUnstartedSwap() {
+            return folder.swappedSinceStart;
+        }
+
+        @Override
+        public boolean hasBallast(String operation) {
+            return member().seenOnDisk.tripwire(operation) == TripwireDocument.WITH_BALLAST;
+        }
+
+        @Override
+        public Optional<StoredCollection> collection(Name name) {
+            return stored(member().seenOnDisk, name);
+        }
+
+        @Override
+        public Optional<String> groupId() {
+            return Optional.of(disk.world.config().group.id());
+        }
+
+        @Override
+        public void swap(AdoptionOrder order, BuiltFiles built) {
+            FakeMongod member = member();
+            if (disk.files(order.operation()).map(Files::documents).isEmpty()) {
+                throw new Refused("the files are gone");
+            }
+            disk.world.files.invariants.swaps(member, order.operation());
+            folder.barrier = order.operation();
+            finishBegun();
+        }
+
+        @Override
+        public void setAside() {
+            disk.world.files.invariants.setsAside(member());
+            folder.barrier = "";
+            folder.hasAside = true;
+            finishBegun();
+        }
+
+        @Override
+        public void close() {
+            folder.lockedBy = null;
+        }
+
+        private FakeMongod member() {
+            disk.process.mayBeStruck(RISK);
+            if (!disk.member.folder.equals(folder)) {
+                throw gone();
+            }
+            return disk.member;
+        }
+    }
+}

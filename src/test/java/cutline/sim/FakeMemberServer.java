@@ -1,0 +1,98 @@
+package cutline.sim;
+
+import cutline.restore.files.AdoptionOrder.Destination;
+import cutline.restore.files.Tripwire;
+import cutline.restore.files.member.MemberServer;
+import cutline.sim.ReplicatedData.Documents;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
+
+/** A member as its agent reaches it. */
+record FakeMemberServer(World world, FakeMongod member, SimProcess process) implements MemberServer {
+    @Override
+    public Optional<String> obstacle() {
+        return Optional.empty();
+    }
+
+    @Override
+    public Optional<Condition> condition() {
+        process.mayBeStruck(1);
+        if (!member.answers()) {
+            process.sleep(Duration.ofMillis(500));
+            return Optional.empty();
+        }
+        return Optional.of(new Condition(
+                member.serves(),
+                !member.serves(),
+                member.timeAt(member.oplog.size()),
+                member.timeAt(member.committed())));
+    }
+
+    @Override
+    public TripwireDocument tripwire(String operation) {
+        return read(() -> member.data.tripwire(operation));
+    }
+
+    @Override
+    public Optional<Holding> holding(Destination collection) {
+        String restore = collection.name().collection().replace(Tripwire.PREFIX, "");
+        return read(() -> FakeMemberDisk.stored(member.data, collection.name()).map(stored -> {
+            Documents documents = member.data.staging().get(restore);
+            boolean whole = documents == Documents.EXACT || documents == Documents.ALTERED;
+            return new Holding(whole ? FakeMemberDisk.DOCUMENTS : 1, FakeMemberDisk.DOCUMENTS, stored);
+        }));
+    }
+
+    /** A request that was not refused may be lost, or be carried out when a frozen server wakes. */
+    @Override
+    public Future<Optional<String>> shutDown(boolean handOver) {
+        process.mayBeStruck(FakeMemberDisk.RISK);
+        if (world.strikes(world.requestFaults * 5)) {
+            return CompletableFuture.completedFuture(Optional.of("refused").filter(_ -> world.random.nextBoolean()));
+        }
+        CompletableFuture<Optional<String>> reply = new CompletableFuture<>();
+        Duration delay = world.upToSeconds(world.strikes(world.requestFaults * 10) ? 25 : 1);
+        String run = member.folder.run;
+        world.scheduler.spawn(() -> {
+            world.sleep(delay);
+            while (member.isFrozen() && member.state != FakeMongod.State.DOWN) {
+                world.sleep(Duration.ofMillis(100));
+            }
+            // Only a live agent's driver can take it to a later run.
+            if (member.answers() && (member.folder.run.equals(run) || !(process.hasCrashed() || reply.isCancelled()))) {
+                member.shutDown();
+            }
+            reply.complete(Optional.empty());
+        });
+        return reply;
+    }
+
+    @Override
+    public void start() {
+        process.mayBeStruck(FakeMemberDisk.RISK);
+        if (!world.files.supervised) {
+            member.start();
+        }
+    }
+
+    @Override
+    public boolean isDelayed() {
+        return false;
+    }
+
+    @Override
+    public boolean commitWrite() {
+        return world.files.commit(process);
+    }
+
+    private <T> T read(Supplier<T> request) {
+        process.mayBeStruck(1);
+        if (!member.serves()) {
+            throw FakeReplicaSet.lost();
+        }
+        return request.get();
+    }
+}

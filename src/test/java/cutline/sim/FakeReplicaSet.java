@@ -1,0 +1,153 @@
+package cutline.sim;
+
+import com.mongodb.MongoException;
+import cutline.sim.ReplicatedData.Entry;
+import cutline.sim.ReplicatedData.Kind;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Three members that replicate, elect and roll back, for restores by files. */
+final class FakeReplicaSet {
+    static final int MAJORITY = 2;
+    private static final Duration TICK = Duration.ofMillis(100);
+    private static final int TICKS_TO_WAIT = 50;
+    private static final Comparator<FakeMongod> FRESHNESS = Comparator.<FakeMongod>comparingInt(member ->
+                    member.oplog.isEmpty() ? 0 : member.oplog.getLast().term())
+            .thenComparingInt(member -> member.oplog.size());
+
+    final List<FakeMongod> members;
+    final List<Entry> committed = new ArrayList<>();
+    final NoMemberServesWrongData invariants = new NoMemberServesWrongData(this);
+    /** Otherwise only its agent's start command starts a member that has exited by itself. */
+    final boolean supervised;
+    /** As on a config shard, where stopping the members takes the control rows away. */
+    final boolean holdsControlRows;
+
+    /** Whether each decided restore goes on to the switch. */
+    final Map<String, Boolean> switches = new HashMap<>();
+
+    final Map<String, String> reasons = new HashMap<>();
+    /** The restores whose files are equally wrong on every member. */
+    final Set<String> flawedWriters = new HashSet<>();
+
+    private final World world;
+    private FakeMongod primary;
+    private int term;
+    private int time;
+
+    FakeReplicaSet(World world) {
+        this.world = world;
+        this.members = IntStream.range(0, 3)
+                .mapToObj(i -> new FakeMongod(world, this, "member" + i))
+                .toList();
+        this.supervised = world.random.nextBoolean();
+        this.holdsControlRows = world.strikes(0.3);
+    }
+
+    void run() {
+        while (true) {
+            world.sleep(TICK);
+            members.forEach(this::tick);
+            if (primary() == null && world.strikes(0.2)) {
+                elect(anyMember());
+            }
+        }
+    }
+
+    FakeMongod anyMember() {
+        return members.get(world.random.nextInt(members.size()));
+    }
+
+    /** Null if there is none. */
+    FakeMongod primary() {
+        if (primary != null
+                && (!primary.serves()
+                        || members.stream().filter(FakeMongod::answers).count() < MAJORITY)) {
+            primary = null;
+        }
+        return primary;
+    }
+
+    void awaitPrimary(SimProcess process) {
+        for (int i = 0; i < TICKS_TO_WAIT && primary() == null; i++) {
+            process.sleep(TICK);
+        }
+    }
+
+    void stepDown() {
+        primary = null;
+    }
+
+    Entry append(Kind kind, String restore) {
+        FakeMongod writer = primary;
+        Entry entry = new Entry(++time, term, kind, restore);
+        writer.oplog.add(entry);
+        writer.become(writer.data.after(entry));
+        return entry;
+    }
+
+    /** Waits a while for a majority to hold all that the primary has. */
+    boolean commit(SimProcess process) {
+        awaitPrimary(process);
+        Optional<Entry> entry = process.call(
+                () -> Optional.ofNullable(primary()).map(_ -> append(Kind.OTHER, "")), FakeReplicaSet::lost);
+        for (int i = 0; i < TICKS_TO_WAIT && entry.isPresent() && !committed.contains(entry.get()); i++) {
+            process.sleep(TICK);
+        }
+        return entry.filter(committed::contains).isPresent();
+    }
+
+    static RuntimeException lost() {
+        return new MongoException(World.INJECTED);
+    }
+
+    void advanceCommitPoint() {
+        for (int count = primary.oplog.size(); count > committed.size(); count--) {
+            int wanted = count;
+            if (primary.oplog.get(count - 1).term() == term
+                    && members.stream()
+                                    .filter(member -> member.holds(wanted, primary.oplog))
+                                    .count()
+                            >= MAJORITY) {
+                committed.addAll(primary.oplog.subList(committed.size(), count));
+            }
+        }
+    }
+
+    boolean othersHoldAllCommitted(FakeMongod member) {
+        return members.stream().allMatch(other -> other.equals(member) || other.holds(committed.size(), committed));
+    }
+
+    private void tick(FakeMongod member) {
+        member.tick();
+        if (member.serves() && primary() != null && !member.equals(primary) && world.strikes(member.pace)) {
+            member.follow(primary);
+        }
+        if (member.serves() && world.strikes(0.01)) {
+            member.takeCheckpoint();
+        }
+        if (supervised && !member.isFrozen() && world.strikes(0.3)) {
+            member.start();
+        }
+    }
+
+    private void elect(FakeMongod candidate) {
+        long votes = members.stream()
+                .filter(voter -> voter.answers() && FRESHNESS.compare(candidate, voter) >= 0)
+                .count();
+        if (candidate.serves() && votes >= MAJORITY) {
+            invariants.elected(candidate);
+            primary = candidate;
+            term++;
+            append(Kind.OTHER, "");
+        }
+    }
+}

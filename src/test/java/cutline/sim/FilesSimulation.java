@@ -1,0 +1,206 @@
+package cutline.sim;
+
+import cutline.control.Operation;
+import cutline.control.Result;
+import cutline.sim.FakeMongod.State;
+import cutline.sim.ReplicatedData.Kind;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.bson.BsonDocument;
+
+/**
+ * One seeded run of restores by files on a group of three, with the real holder's steps and the real member's duty. Agents and
+ * members are killed and frozen, primaries change, restores are cancelled, files are flawed, and one member's disk is emptied
+ * or put back. In the calm, every member must come back with nothing left in its folder, and a restore must stop none.
+ */
+public final class FilesSimulation {
+    private static final Duration STORM = Duration.ofMinutes(2);
+    /** The longest pause, freeze or late request. */
+    private static final Duration SETTLING = Duration.ofSeconds(60);
+
+    private static final Duration LONGEST_RECOVERY = Duration.ofMinutes(10);
+    private static final Duration SECOND = Duration.ofSeconds(1);
+
+    private final World world;
+    private final FakeReplicaSet set;
+    private boolean storming = true;
+    private boolean lostADisk;
+    private Runnable oldDisk;
+    private int restores;
+
+    /** See {@link Simulation.Seeds}. */
+    public static final class Seeds implements LongConsumer {
+        @Override
+        public void accept(long seed) {
+            FilesSimulation simulation = new FilesSimulation(seed);
+            simulation.world.run(simulation::run);
+        }
+    }
+
+    private FilesSimulation(long seed) {
+        this.world = new World(seed);
+        this.set = new FakeReplicaSet(world);
+        world.files = set;
+    }
+
+    private void run() {
+        world.scheduler.spawn(set::run);
+        for (FakeMongod member : set.members) {
+            SimAgent.keepRunning(world, world.config(), member.host, true);
+        }
+        await("a first checkpoint", () -> {
+            set.members.forEach(FakeMongod::takeCheckpoint);
+            return set.members.stream().allMatch(member -> member.checkpoint > 0);
+        });
+        storm();
+        calmDown();
+    }
+
+    private void storm() {
+        world.requestFaults = world.random.nextDouble(0.01);
+        world.processFaults = world.random.nextDouble(0.002);
+        world.lastingErrors = world.random.nextBoolean() ? 0 : world.random.nextDouble(0.2);
+        repeat(1, this::writeAsClient);
+        repeat(4, this::startRestore);
+        repeat(world.random.nextInt(30, 300), this::cancel);
+        repeat(world.random.nextInt(10, 100), this::strikeMember);
+        if (world.random.nextBoolean()) {
+            repeat(world.random.nextInt(20, 100), () -> loseDisk(set.members.getFirst()));
+        }
+        world.sleep(STORM);
+    }
+
+    private void repeat(int longestGapSeconds, Runnable action) {
+        Supplier<Duration> gap = () -> world.upToSeconds(longestGapSeconds);
+        world.scheduler.spawn(() -> {
+            for (world.sleep(gap.get()); storming; world.sleep(gap.get())) {
+                action.run();
+            }
+        });
+    }
+
+    private void writeAsClient() {
+        if (set.primary() != null) {
+            set.append(Kind.OTHER, "");
+        }
+    }
+
+    private void startRestore() {
+        if (world.control.operations().running().isEmpty()) {
+            String id = "restore%03d".formatted(restores++);
+            if (world.strikes(world.lastingErrors)) {
+                set.flawedWriters.add(id);
+            }
+            world.control
+                    .operations()
+                    .start(new Operation(id, Operation.Kind.RESTORE, "client", world.now(), new BsonDocument(), null));
+        }
+    }
+
+    private void cancel() {
+        world.control.operations().running().ifPresent(running -> set.switches.putIfAbsent(running.id(), false));
+    }
+
+    private void strikeMember() {
+        FakeMongod member = set.anyMember();
+        switch (world.random.nextInt(5)) {
+            case 0 -> set.stepDown();
+            case 1 -> member.pace = world.random.nextDouble(0.01, 1);
+            case 2 -> member.frozenUntil = world.uptime().plus(world.upToSeconds(60));
+            default -> {
+                member.kill();
+                startAfter(member, world.upToSeconds(world.random.nextBoolean() ? 3 : 60));
+            }
+        }
+    }
+
+    /** Only while the others hold all that is committed, so that the loss of a write would be the protocol's. */
+    private void loseDisk(FakeMongod member) {
+        if (oldDisk == null || world.strikes(0.2)) {
+            oldDisk = member.copyFolder();
+        } else if (set.othersHoldAllCommitted(member)) {
+            lostADisk = true;
+            member.kill();
+            if (world.random.nextBoolean()) {
+                oldDisk.run();
+            } else {
+                member.forgetData();
+                member.folder = new FakeMemberDisk.Folder();
+            }
+            startAfter(member, world.upToSeconds(5));
+        }
+    }
+
+    /** The operator starts it once, and again only if the folder was in use. */
+    private void startAfter(FakeMongod member, Duration delay) {
+        member.frozenUntil = set.supervised ? world.uptime().plus(delay) : Duration.ZERO;
+        world.scheduler.spawn(() -> {
+            world.sleep(delay);
+            while (!member.start()) {
+                world.sleep(SECOND);
+            }
+        });
+    }
+
+    private void calmDown() {
+        storming = false;
+        world.requestFaults = 0;
+        world.processFaults = 0;
+        world.lastingErrors = 0;
+        set.members.forEach(member -> member.pace = 1);
+        world.sleep(SETTLING);
+        await("the members' return", () -> isAtRest() || isBeyondHelp());
+        if (isBeyondHelp()) {
+            return;
+        }
+
+        FakeMongod slow = set.anyMember();
+        slow.buildPace = 0.05;
+        set.members.forEach(member -> member.crashesAtAnArm = 0);
+        startRestore();
+        String id = world.control.operations().running().orElseThrow().id();
+        await(id, this::isAtRest);
+        Result result = world.control.operations().result(id).orElseThrow();
+        Violation.unless(result.done(), this, "%s failed in the calm: %s", id, set.reasons.get(id));
+        for (FakeMongod member : set.members) {
+            Violation.unless(member.crashesAtAnArm == 0, this, "the arm stopped %s, which was at work", member.host);
+            Violation.unless(member.data.liveFrom().equals(id), this, "%s lacks the restored data", member.host);
+        }
+    }
+
+    private boolean isAtRest() {
+        return world.control.operations().running().isEmpty()
+                && set.members.stream()
+                        .allMatch(member -> member.serves()
+                                && member.holds(set.committed.size(), set.committed)
+                                && !member.folder.hasSide());
+    }
+
+    /** One member was left behind and another lost its disk: no majority is left, and the agents rightly wait. */
+    private boolean isBeyondHelp() {
+        return lostADisk
+                && set.members.stream().filter(FakeMongod::exitsAtEachStart).count() >= FakeReplicaSet.MAJORITY;
+    }
+
+    private void await(String what, BooleanSupplier condition) {
+        Duration began = world.uptime();
+        while (!condition.getAsBoolean()) {
+            if (world.since(began).compareTo(LONGEST_RECOVERY) >= 0) {
+                Violation.unless(false, this, "%s is stuck: %s", what, describe());
+            }
+            world.sleep(SECOND);
+        }
+    }
+
+    private String describe() {
+        return world.control.operations().running().map(Operation::id).orElse("no restore") + " runs; "
+                + set.members.stream()
+                        .map(member -> member.host + " " + member.state
+                                + (member.state == State.DOWN && member.exitsAtEachStart() ? " by an arm" : "")
+                                + (member.folder.hasSide() ? " with a side folder" : ""))
+                        .collect(Collectors.joining(", "));
+    }
+}

@@ -1,0 +1,148 @@
+package cutline.sim;
+
+import cutline.base.ClusterTime;
+import cutline.base.Failure;
+import cutline.control.Operation;
+import cutline.control.Result;
+import cutline.filebuild.BuildRequest;
+import cutline.filebuild.BuiltFiles;
+import cutline.job.Hold;
+import cutline.job.Job;
+import cutline.restore.files.AdoptionOrder;
+import cutline.restore.files.AdoptionOrder.Destination;
+import cutline.restore.files.FilesRows;
+import cutline.restore.files.GroupAdoption;
+import cutline.restore.files.StagedGroup;
+import cutline.restore.files.Tripwire;
+import cutline.restore.files.member.MemberServer.TripwireDocument;
+import cutline.restore.plan.Name;
+import cutline.sim.ReplicatedData.Entry;
+import cutline.sim.ReplicatedData.Kind;
+import cutline.store.StoreAddress;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.bson.BsonDocument;
+
+/**
+ * The real {@link GroupAdoption} over a {@link FakeReplicaSet}. The switch and the ending around it are one write each here;
+ * {@link RestoreSimulation} runs the real ones.
+ */
+record SimFilesJob(World world, SimProcess process, String id) implements Job, StagedGroup {
+    @Override
+    public void run(Hold hold) {
+        if (!world.files.switches.containsKey(id)) {
+            FilesRows rows = new FilesRows(process.control, id, world.config().group);
+            rows.buildRequest()
+                    .fix(() -> new BuildRequest(new StoreAddress("", "", null), ClusterTime.MIN, null, List.of()));
+            new GroupAdoption(id, rows, this, hold, process).adopt(id.hashCode() % 4 == 0);
+        }
+        end(true);
+    }
+
+    @Override
+    public void fail(Hold hold, Failure failure) {
+        world.files.reasons.putIfAbsent(id, failure.getMessage());
+        end(false);
+    }
+
+    @Override
+    public Membership membership() {
+        if (world.files.switches.containsKey(id)) {
+            throw new Failure("it has been decided");
+        }
+        return onPrimary(primary -> new Membership(
+                world.files.members.stream()
+                        .map(member -> new DataMember(
+                                member.host, true, false, member.equals(primary), member.answers(), true))
+                        .toList(),
+                FakeReplicaSet.MAJORITY));
+    }
+
+    @Override
+    public AdoptionOrder layTripwire(BuiltFiles built) {
+        Entry staged = commit(primary -> find(primary, Kind.STAGE).orElseGet(() -> world.files.append(Kind.STAGE, id)));
+        return new AdoptionOrder(
+                id,
+                built.digest(),
+                ClusterTime.of(staged.time(), 1),
+                List.of(destination("data", FakeMemberDisk.staging(id)), destination("tripwire", Tripwire.name(id))));
+    }
+
+    @Override
+    public void requireUnchanged(AdoptionOrder order) {
+        if (onPrimary(primary -> find(primary, Kind.DROP_TRIPWIRE)).isPresent()) {
+            throw new Failure("a client wrote to the tripwire");
+        }
+    }
+
+    @Override
+    public Arming arm(AdoptionOrder order) {
+        process.mayBeStruck(FakeMemberDisk.RISK * 4);
+        if (world.strikes(world.lastingErrors)) {
+            onPrimary(_ -> world.files.append(Kind.DROP_TRIPWIRE, id));
+        }
+        return commit(primary -> {
+            TripwireDocument tripwire = primary.data.tripwire(id);
+            if (tripwire != TripwireDocument.WITHOUT_BALLAST) {
+                return tripwire == TripwireDocument.ABSENT ? Arming.NOTHING_TO_ARM : Arming.PRIMARY_LACKS_FILES;
+            }
+            if (find(primary, Kind.ARM).isEmpty()) {
+                world.files.invariants.arms(id);
+                world.files.append(Kind.ARM, id);
+                if (world.strikes(world.lastingErrors * 2)) {
+                    world.files.switches.putIfAbsent(id, false);
+                }
+            }
+            return Arming.ARMED;
+        });
+    }
+
+    @Override
+    public void stepDown() {
+        onPrimary(primary -> {
+            world.files.stepDown();
+            return primary;
+        });
+    }
+
+    private void end(boolean wanted) {
+        boolean switches =
+                process.call(() -> world.files.switches.computeIfAbsent(id, _ -> wanted), FakeReplicaSet::lost);
+        commit(_ -> world.files.append(switches ? Kind.RENAME : Kind.DROP_STAGING, id));
+        commit(_ -> world.files.append(Kind.DROP_TRIPWIRE, id));
+        FilesRows.discard(process.control, id);
+        process.control.operations().finish(new Result(id, Operation.Kind.RESTORE, switches, null, null, 0, 0));
+    }
+
+    private Optional<Entry> find(FakeMongod primary, Kind kind) {
+        return primary.oplog.stream()
+                .filter(entry -> entry.kind() == kind && entry.restore().equals(id))
+                .findAny();
+    }
+
+    /** As a write at majority: the reply counts only if the primary that gave it commits all it had. */
+    private <T> T commit(Function<FakeMongod, T> request) {
+        Entry[] newest = new Entry[1];
+        T reply = onPrimary(primary -> {
+            T result = request.apply(primary);
+            newest[0] = primary.oplog.getLast();
+            return result;
+        });
+        if (!world.files.commit(process) || !world.files.committed.contains(newest[0])) {
+            throw FakeReplicaSet.lost();
+        }
+        return reply;
+    }
+
+    /** Like the driver, it waits a while for a primary. */
+    private <T> T onPrimary(Function<FakeMongod, T> request) {
+        world.files.awaitPrimary(process);
+        return process.call(() -> Optional.ofNullable(world.files.primary()).map(request), FakeReplicaSet::lost)
+                .orElseThrow(FakeReplicaSet::lost);
+    }
+
+    private static Destination destination(String built, Name name) {
+        return new Destination(built, name, FakeMemberDisk.uuid(name), new BsonDocument(), List.of());
+    }
+}
