@@ -74,12 +74,14 @@ public record IndexSpec(
         if (parsed.isCollated() && (parsed.isHashed() || parsed.filter() != null)) {
             throw new NotWritable("it is hashed or partial, under a collation");
         }
+        if (parsed.isId() != (parts.size() == 1 && parts.getFirst().path().equals("_id") && !parsed.isHashed())) {
+            throw new NotWritable("it has only the name, or only the key, of the index on _id");
+        }
         return parsed;
     }
 
-    /** The server tells this index by its key, whatever its name. */
     public boolean isId() {
-        return parts.size() == 1 && parts.getFirst().path().equals("_id") && !isHashed();
+        return name.equals("_id_");
     }
 
     public boolean isHashed() {

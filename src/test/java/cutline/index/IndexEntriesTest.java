@@ -86,6 +86,7 @@ class IndexEntriesTest {
             key: {a: 1}, v: 1                              | it is a version 1 index
             key: {a: 'hashed'}, collation: {locale: 'fr'}  | it is hashed or partial, under a collation
             key: {a: 1}, fromTheFuture: true               | it has the option fromTheFuture
+            key: {_id: 2}                                  | it has only the name, or only the key, of the index on _id
             key: {a: 0}                                    | its key has a direction that is neither positive nor negative
             key: {a: 1}, partialFilterExpression: {a: {$geoWithin: {}}} | its partial filter has $geoWithin
             """)
