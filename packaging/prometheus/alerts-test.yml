@@ -29,6 +29,7 @@ tests:
       - {series: 'cutline_history_bad{instance="a",group="s0"}', values: 1x400}
       - {series: 'cutline_last_check_failure_timestamp_seconds{instance="a",group="s0"}', values: 60x400}
       - {series: 'cutline_check_overdue{instance="a",group="s0"}', values: 1x400}
+      - {series: 'cutline_sweep_overdue{instance="a",group="s0"}', values: 1x400}
       - {series: 'cutline_dirty{instance="a",group="s0"}', values: 1x400}
       - {series: 'cutline_log_token{instance="a",group="s0"}', values: 1+1x400}
       - {series: 'cutline_failed_attempts{instance="a",group="s0"}', values: 3x400}
@@ -50,6 +51,7 @@ tests:
           - {labels: '{alertname="CutlineHistoryBad"}', value: 1}
           - {labels: '{alertname="CutlineSelfCheckFailed"}', value: 1}
           - {labels: '{alertname="CutlineSelfCheckOverdue"}', value: 1}
+          - {labels: '{alertname="CutlineGarbageNotDeleted"}', value: 1}
           - {labels: '{alertname="CutlineRestoreUnfinished"}', value: 1}
           - {labels: '{alertname="CutlineFrequentTakeovers"}', value: 1}
           - {labels: '{alertname="CutlineJobKeepsFailing"}', value: 1}

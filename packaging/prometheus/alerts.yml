@@ -63,6 +63,14 @@ groups:
           summary: "{{ $labels.group }} is no longer being checked."
           action: "Unless a restore is running, read the log of the agent that holds its compaction."
 
+      - alert: CutlineGarbageNotDeleted
+        expr: max without (instance) (cutline_sweep_overdue) == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Old objects of {{ $labels.group }} are not being deleted."
+          action: "Unless a restore is running, see 'cutline events', and check that the credentials allow deletes."
+
       - alert: CutlineRestoreUnfinished
         expr: max without (instance, group) (cutline_dirty) == 1
         for: 15m

@@ -48,6 +48,23 @@ public record LogState(
         return Duration.ofSeconds(seconds > LogClock.TOLERANCE_SECONDS ? seconds : 0);
     }
 
+    /** What tells how far the log had got. Every link repeats the rest, which for a config group is kilobytes. */
+    LogState onlyItsEnd() {
+        List<Epoch> last = epochs.reversed().stream()
+                .limit(1)
+                .map(epoch -> new Epoch(epoch.number(), epoch.start(), epoch.settled(), List.of(), epoch.endReason()))
+                .toList();
+        return new LogState(last, position, storedBytes, after, null);
+    }
+
+    /** The last one stays, as the next takes its number from it. */
+    public LogState withoutEpochsBefore(ClusterTime floor) {
+        List<Epoch> kept = epochs.stream()
+                .filter(epoch -> !epoch.settled().isBefore(floor) || epoch.equals(epochs.getLast()))
+                .toList();
+        return new LogState(kept, position, storedBytes, after, clock);
+    }
+
     public long nextEpochNumber() {
         return epochs.isEmpty() ? 1 : epochs.getLast().number() + 1;
     }

@@ -19,7 +19,7 @@ public record Slice(long link, ClusterTime settled, List<RunRef> runs) {
         List<Slice> slices = new ArrayList<>();
         long expected = merged.nextLogLink();
         ClusterTime settled = merged.reached();
-        for (Link<LogState, RunRef> link : log.readableBetween(expected, last)) {
+        for (Link<LogState, RunRef> link : log.readableBetween(expected, last, LogState::onlyItsEnd)) {
             List<RunRef> runs = new ArrayList<>(link.entries());
             ClusterTime after = link.state().after();
             // Once a bucket has been put back, link numbers are used again, and the layers may count the lost ones.

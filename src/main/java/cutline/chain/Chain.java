@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 
 /**
@@ -25,6 +27,7 @@ public final class Chain<S extends Record, E extends Record> {
     public static final String SLOTS = "/slots/";
 
     static final int SLOTS_AHEAD = 8;
+    private static final int LINKS_IN_A_PAGE = 256;
     private static final byte[] PLUG = new byte[0];
     private static final String UNREADABLE = "the holder of a damaged link";
 
@@ -94,10 +97,37 @@ public final class Chain<S extends Record, E extends Record> {
         return found;
     }
 
-    /** As {@link #between}, but it leaves out the links that are missing or damaged. */
-    public List<Link<S, E>> readableBetween(long from, Link<S, E> last) {
+    /** As {@link #between}, holding a few links at a time. */
+    public void forEachBetween(long from, Link<S, E> last, Consumer<Link<S, E>> action) {
+        long next = from;
+        // Each page is read with the next one's first link, so that the check of neighbours misses no pair.
+        for (; last.index() - next > LINKS_IN_A_PAGE; next += LINKS_IN_A_PAGE) {
+            between(next, link(next + LINKS_IN_A_PAGE))
+                    .subList(0, LINKS_IN_A_PAGE)
+                    .forEach(action);
+        }
+        between(next, last).forEach(action);
+    }
+
+    /** As {@link #between}, but it leaves out the links that are missing or damaged, and keeps only what is {@code wanted} of each state. */
+    public List<Link<S, E>> readableBetween(long from, Link<S, E> last, UnaryOperator<S> wanted) {
         Deque<Link<S, E>> found = new ArrayDeque<>(last.index() >= from ? List.of(last) : List.of());
-        store.each(LongStream.range(from, last.index()).boxed().toList(), this::readableLink).reversed().stream()
+        store
+                .each(
+                        LongStream.range(from, last.index()).boxed().toList(),
+                        index -> readableLink(index)
+                                .map(link -> new Link<>(
+                                        link.index(),
+                                        link.token(),
+                                        "",
+                                        link.seal(),
+                                        link.appends(),
+                                        link.nextSlot(),
+                                        List.of(),
+                                        wanted.apply(link.state()),
+                                        link.entries())))
+                .reversed()
+                .stream()
                 .flatMap(Optional::stream)
                 .forEachOrdered(link -> {
                     Link<S, E> next = found.getFirst();

@@ -11,6 +11,7 @@ import cutline.job.ReportingStore;
 import cutline.job.Site;
 import cutline.retention.Retention;
 import cutline.selfcheck.SelfCheck;
+import cutline.store.StoreUnavailable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,22 +63,31 @@ public final class CompactionJob implements Job {
                 PIECE_BYTES,
                 PIECES_AT_ONCE,
                 other -> new Archive(new ReportingStore(site.archive(other).store(), hold)));
-        Retention retention = new Retention(reporting, site.group());
+        Retention retention = new Retention(reporting, site.group(), hold::pause);
         SelfCheck check = new SelfCheck(site, initial.store(), hold, this::retain);
         List<Runnable> loops = new ArrayList<>(List.of(
                 () -> repeat(hold, check, "merge the log", () -> merger.step(tiers()), () -> tiers().small()),
                 () -> repeat(hold, check, "write a new image", bases::step, () -> tiers().small()),
-                () -> repeat(hold, check, "remove old objects", () -> retain(retention), () -> tiers().grace())));
+                () -> repeat(
+                        hold, check, "remove old objects", () -> retain(retention, check), () -> tiers().grace())));
         loops.addAll(check.loops());
         Parallel.forEach(loops.size(), loops, Runnable::run);
     }
 
-    private boolean retain(Retention retention) {
-        if (site.group().leads()) {
-            archive.ledger().unpinEnded(site.control().operations()::hasEnded);
+    /** A store that refuses deletes must not end the turn: a successor would wait out a new grace period. */
+    private boolean retain(Retention retention, SelfCheck check) {
+        try {
+            if (site.group().leads()) {
+                archive.ledger().unpinEnded(site.control().operations()::hasEnded);
+            }
+            Retention.Round round = retention.round(retain());
+            if (round == Retention.Round.FINISHED) {
+                check.noteGarbageGone();
+            }
+            return round == Retention.Round.UNFINISHED;
+        } catch (StoreUnavailable refused) {
+            throw new Failure(String.valueOf(refused.getMessage()), refused);
         }
-        retention.round(retain());
-        return false;
     }
 
     /** Takes steps while they find work, and rests in between. Damage that stops one loop must not stop the others. */

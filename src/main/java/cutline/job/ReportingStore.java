@@ -27,6 +27,11 @@ public record ReportingStore(ObjectStore store, Hold hold) implements ObjectStor
     }
 
     @Override
+    public List<Listed> listAfter(String prefix, String key, int limit) {
+        return answered(store.listAfter(prefix, key, limit));
+    }
+
+    @Override
     public void delete(String key) {
         store.delete(key);
         hold.progressed();

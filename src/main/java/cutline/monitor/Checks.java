@@ -8,6 +8,7 @@ import cutline.archive.ArchiveView;
 import cutline.archive.GroupView;
 import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
+import cutline.compaction.Tiers;
 import cutline.control.Lease;
 import cutline.control.Settings;
 import cutline.selfcheck.CheckProgress;
@@ -29,25 +30,34 @@ import org.jspecify.annotations.Nullable;
  * @param readThrough every group's objects from before this have been read; null until each has finished a pass
  * @param comparedAt the oldest of the groups' last comparisons with the cluster; null until each has had one
  * @param overdue the names of the groups whose checks have stopped
+ * @param unswept the names of the groups whose garbage is not going
  */
 public record Checks(
         List<Withdrawal> unmended,
         List<Withdrawal> withdrawn,
         @Nullable ClusterTime readThrough,
         @Nullable ClusterTime comparedAt,
-        List<String> overdue) {
-    public static final Checks NONE = new Checks(List.of(), List.of(), null, null, List.of());
+        List<String> overdue,
+        List<String> unswept) {
+    public static final Checks NONE = new Checks(List.of(), List.of(), null, null, List.of(), List.of());
 
     /** How long a withdrawal is news after its group has a sound image again. */
     static final Duration RECENT = Duration.ofDays(1);
 
+    /** A whole image takes about an hour to delete. */
+    private static final Duration SLOWEST_SWEEP = Duration.ofHours(2);
+
     static Checks of(ArchiveView view, List<GroupView> today, List<Lease> leases, Settings settings) {
         List<Optional<CheckProgress>> progress = new ArrayList<>();
         List<String> overdue = new ArrayList<>();
+        List<String> unswept = new ArrayList<>();
         for (GroupView group : today) {
             progress.add(progressOf(group, leases, settings));
             if (isOverdue(progress.getLast(), group, settings)) {
                 overdue.add(group.group().name());
+            }
+            if (isUnswept(progress.getLast(), group, settings)) {
+                unswept.add(group.group().name());
             }
         }
         return new Checks(
@@ -57,7 +67,8 @@ public record Checks(
                 view.withdrawn(),
                 oldest(progress, CheckProgress::readThrough),
                 oldest(progress, CheckProgress::comparedAt),
-                overdue);
+                overdue,
+                unswept);
     }
 
     static Optional<CheckProgress> progressOf(GroupView group, List<Lease> leases, Settings settings) {
@@ -70,6 +81,12 @@ public record Checks(
 
     static boolean isOverdue(Optional<CheckProgress> progress, GroupView group, Settings settings) {
         return progress.filter(saved -> saved.isOverdue(group.log().settled(), settings.retain()))
+                .isPresent();
+    }
+
+    static boolean isUnswept(Optional<CheckProgress> progress, GroupView group, Settings settings) {
+        Duration allowed = Tiers.of(settings.retain()).grace().multipliedBy(2).plus(SLOWEST_SWEEP);
+        return progress.filter(saved -> saved.unsweptFor(group.log().settled()).compareTo(allowed) > 0)
                 .isPresent();
     }
 
@@ -94,6 +111,11 @@ public record Checks(
             findings.add(warning(
                     "The self-check of " + some(overdue) + " is overdue.",
                     "The log of the agent that holds its compaction says why."));
+        }
+        if (!unswept.isEmpty() && status.running() == null) {
+            findings.add(warning(
+                    "Old objects of " + some(unswept) + " are not being deleted.",
+                    "'cutline events' says why. Check that the credentials allow deletes."));
         }
         return findings;
     }

@@ -195,6 +195,10 @@ public final class Metrics {
                 "check_overdue",
                 "Whether the group's self-check has stopped.",
                 Checks.isOverdue(progress, view, settings));
+        flag(
+                "sweep_overdue",
+                "Whether the group's old objects are not being deleted.",
+                Checks.isUnswept(progress, view, settings));
         gauge(
                 "store_check_timestamp_seconds",
                 "All of the group's objects from before this have been read; 0 before the first pass ends.",

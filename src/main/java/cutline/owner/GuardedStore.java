@@ -34,6 +34,11 @@ public record GuardedStore(ObjectStore store, Runnable guard) implements ObjectS
     }
 
     @Override
+    public List<Listed> listAfter(String prefix, String key, int limit) {
+        return store.listAfter(prefix, key, limit);
+    }
+
+    @Override
     public void close() {
         store.close();
     }

@@ -1,10 +1,8 @@
 package cutline.retention;
 
 import cutline.archive.Archive;
-import cutline.archive.Group;
 import cutline.archive.LedgerState;
-import cutline.store.ObjectStore.Listed;
-import java.util.List;
+import java.util.function.Function;
 
 /**
  * Removes garbage from every group at an operator's request, with no grace period.
@@ -14,52 +12,46 @@ import java.util.List;
 public record Removal(long bytes, long laterBytes) {
     /** What would go, in time, if the ledger were {@code ledger}. It removes nothing. */
     public static Removal predict(Archive archive, LedgerState ledger) {
-        return new Removal(
-                ledger.groups().stream()
-                        .mapToLong(group -> bytes(new Sweep(archive, group).predict(ledger)))
-                        .sum(),
-                0);
+        return inEachGroup(archive, ledger, sweep -> {
+            Sweep.Found found = sweep.find(() -> ledger);
+            return new Removal(
+                    found.now().bytes(archive.store()) + found.later().bytes(archive.store()), 0);
+        });
     }
 
     public static Removal ofGarbage(Archive archive) {
-        long bytes = 0;
-        for (Group group : archive.contents().groups()) {
-            bytes += delete(archive, new Sweep(archive, group).find());
-        }
-        return new Removal(bytes, predict(archive, archive.contents()).bytes());
+        return inEachGroup(archive, archive.contents(), sweep -> {
+            Sweep.Found found = sweep.find(archive::contents);
+            return delete(archive, found.now())
+                    .plus(new Removal(0, found.later().bytes(archive.store())));
+        });
     }
 
     /** What is left of one backup that the ledger no longer lists. */
     public static Removal ofBackup(Archive archive, String backup) {
-        long bytes = 0;
-        for (Group group : archive.contents().groups()) {
-            Garbage all = new Sweep(archive, group).find();
-            bytes += delete(archive, new Garbage(ofBackup(all.objects(), backup, group), all.pins()));
-        }
-        return new Removal(bytes, 0);
+        return inEachGroup(
+                archive, archive.contents(), sweep -> delete(archive, sweep.findOfBackup(backup, archive::contents)));
     }
 
     /** What {@link #ofBackup(Archive, String)} would remove if the ledger were {@code ledger}. */
     public static Removal predictOfBackup(Archive archive, LedgerState ledger, String backup) {
-        return new Removal(
-                ledger.groups().stream()
-                        .mapToLong(group -> bytes(ofBackup(new Sweep(archive, group).predict(ledger), backup, group)))
-                        .sum(),
-                0);
+        return inEachGroup(
+                archive,
+                ledger,
+                sweep -> new Removal(sweep.findOfBackup(backup, () -> ledger).bytes(archive.store()), 0));
     }
 
-    private static List<Listed> ofBackup(List<Listed> objects, String backup, Group group) {
-        String prefix = Archive.imageFolder(backup, group.id()) + "/";
-        return objects.stream()
-                .filter(object -> object.key().startsWith(prefix))
-                .toList();
+    private static Removal inEachGroup(Archive archive, LedgerState ledger, Function<Sweep, Removal> work) {
+        return archive.store().each(ledger.groups(), group -> work.apply(new Sweep(archive, group))).stream()
+                .reduce(new Removal(0, 0), Removal::plus);
     }
 
-    private static long delete(Archive archive, Garbage garbage) {
-        return garbage.tryDelete(archive) ? bytes(garbage.objects()) : 0;
+    private static Removal delete(Archive archive, Garbage garbage) {
+        long size = garbage.bytes(archive.store());
+        return garbage.tryDelete(archive, DeletePace.ofCommand()) ? new Removal(size, 0) : new Removal(0, size);
     }
 
-    private static long bytes(List<Listed> objects) {
-        return objects.stream().mapToLong(Listed::size).sum();
+    private Removal plus(Removal other) {
+        return new Removal(bytes + other.bytes, laterBytes + other.laterBytes);
     }
 }

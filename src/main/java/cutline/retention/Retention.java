@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * One group's share of retention, in rounds. A round deletes what both it and the last one found to be garbage, so
@@ -24,32 +25,61 @@ public final class Retention {
     private final Group group;
     private final Map<Group, Sweep> sweeps = new HashMap<>();
     private final Map<Group, Garbage> found = new LinkedHashMap<>();
+    private final Set<Group> unfinished = new LinkedHashSet<>();
+    private final DeletePace pace;
 
-    public Retention(Archive archive, Group group) {
-        this.archive = archive;
-        this.group = group;
+    public enum Round {
+        /** All that was due is gone. */
+        FINISHED,
+        /** More is due than one round deletes. The next need not wait, and takes up no new garbage before that is gone. */
+        UNFINISHED,
+        /** A restore may be reading what is due. */
+        HELD
     }
 
-    public void round(Duration retain) {
+    /** Without pauses, for a caller that takes its steps in turn on a clock of its own. */
+    public Retention(Archive archive, Group group) {
+        this(archive, group, _ -> {});
+    }
+
+    public Retention(Archive archive, Group group, Consumer<Duration> sleep) {
+        this.archive = archive;
+        this.group = group;
+        this.pace = DeletePace.ofAgent(sleep);
+    }
+
+    /** What was due stays so if this throws. */
+    public Round round(Duration retain) {
         Set<Group> toSweep = new LinkedHashSet<>(found.keySet());
         toSweep.add(group);
         if (group.leads()) {
             toSweep.addAll(expire(new Expiry(archive, retain)));
         }
-        toSweep.forEach(this::sweep);
+        if (!unfinished.isEmpty()) {
+            toSweep.retainAll(unfinished);
+            unfinished.clear();
+        }
+        List<Round> rounds = toSweep.stream().map(this::sweep).toList();
+        if (rounds.contains(Round.UNFINISHED)) {
+            return Round.UNFINISHED;
+        }
+        return rounds.contains(Round.HELD) ? Round.HELD : Round.FINISHED;
     }
 
-    private void sweep(Group swept) {
-        Garbage earlier = found.getOrDefault(swept, new Garbage(List.of(), List.of()));
+    private Round sweep(Group swept) {
+        Garbage earlier = found.getOrDefault(swept, Garbage.NONE);
         if (earlier.isPinned(archive)) {
-            return;
+            return Round.HELD;
         }
         Garbage now =
                 sweeps.computeIfAbsent(swept, _ -> new Sweep(archive, swept)).find();
-        if (earlier.alsoIn(now).tryDelete(archive)) {
-            Garbage later = now.notIn(earlier);
-            found.compute(swept, (_, _) -> later.objects().isEmpty() ? null : later);
+        if (!earlier.alsoIn(now).tryDelete(archive, pace)) {
+            unfinished.add(swept);
+            return Round.UNFINISHED;
         }
+        Garbage later = now.notIn(earlier);
+        found.compute(swept, (_, _) -> later.isEmpty() ? null : later);
+        return Round.FINISHED;
     }
 
     /** Returns the groups that have gone. */

@@ -1,5 +1,6 @@
 package cutline.retention;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import cutline.archive.Archive;
 import cutline.archive.AwaitedBase;
@@ -11,24 +12,18 @@ import cutline.archive.LedgerState;
 import cutline.archive.LogState;
 import cutline.archive.LostLink;
 import cutline.archive.Manifest;
+import cutline.archive.Pin;
 import cutline.base.Damaged;
 import cutline.chain.Chain;
 import cutline.run.RunRef;
 import cutline.store.MissingObject;
 import cutline.store.ObjectStore;
-import cutline.store.ObjectStore.Listed;
-import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * Finds one group's garbage: what is in its folder, less what is named. The listing comes first. An object in it was
@@ -39,12 +34,17 @@ import java.util.stream.Stream;
 public final class Sweep {
     private static final int MANIFESTS_AT_ONCE = 32;
     private static final int PAGES_AT_ONCE = 32;
+    private static final int LINKS_AT_ONCE = 256;
 
     private final Archive archive;
     private final ObjectStore store;
     private final Group group;
+
     /** Remembered so that each is read only once. */
-    private final Set<String> seals = new HashSet<>();
+    private final NumberedKeys seals = new NumberedKeys();
+
+    /** @param later what will be garbage too once the group's compactor has followed the ledger; never delete it */
+    record Found(Garbage now, Garbage later) {}
 
     public Sweep(Archive archive, Group group) {
         this.archive = archive;
@@ -53,90 +53,104 @@ public final class Sweep {
     }
 
     public Garbage find() {
-        return find(archive::contents, GroupView::layers);
+        NumberedKeys unnamed = listEnded(Archive.groupFolder(group.id()));
+        LedgerState ledger = archive.contents().requireWritable();
+        GroupView view = archive.group(group, ledger).requireSound();
+        dropNamed(unnamed, view, view.layers(), ledger);
+        return garbage(unnamed);
     }
 
-    /** What would be garbage if the ledger were {@code ledger} and the group's compactor had followed. Never delete it. */
-    public List<Listed> predict(LedgerState ledger) {
-        return find(() -> ledger, view -> Needs.of(view, ledger.floor()).trim(view.layers()))
-                .objects();
-    }
-
-    private Garbage find(Supplier<LedgerState> contents, Function<GroupView, Layers> layers) {
-        NavigableMap<String, Listed> unnamed = new TreeMap<>();
-        store.list(Archive.groupFolder(group.id()) + "/").forEach(object -> unnamed.put(object.key(), object));
-        List<Listed> garbage = new ArrayList<>();
-        List<String> chains = new ArrayList<>(List.of(
-                archive.log(group.id()).folder(), archive.layers(group.id()).folder()));
-        List<String> images = imageBackups(unnamed);
-        chains.forEach(folder -> dropPermanent(unnamed, folder));
-        // The link before a tail stands in for it, should that be damaged.
-        chains.forEach(folder -> under(unnamed, folder + Chain.LINKS).pollFirstEntry());
-        images.forEach(backup -> dropPermanent(unnamed, Archive.imageFolder(backup, group.id())));
-
-        // Outcomes before the ledger, so that a backup that ends in between is seen as running.
-        chains.addAll(endedImages(images, unnamed));
+    /** Both from one listing, and one reading of the manifests that stay. */
+    Found find(Supplier<LedgerState> contents) {
+        NumberedKeys unneeded = listEnded(Archive.groupFolder(group.id()));
         LedgerState ledger = contents.get().requireWritable();
         GroupView view = archive.group(group, ledger).requireSound();
-        dropNamed(unnamed, view, layers.apply(view), ledger);
-        for (String folder : chains) {
-            garbage.addAll(under(unnamed, folder + Chain.SLOTS).values());
-            garbage.addAll(withoutSeals(under(unnamed, folder + Chain.LINKS)));
+        Layers kept = Needs.of(view, ledger.floor()).trim(view.layers());
+        dropNamed(unneeded, view, kept, ledger);
+        Garbage all = garbage(unneeded);
+        NumberedKeys unnamed = unneeded.notIn(new NumberedKeys());
+        dropListed(unnamed, view.layers(), manifest -> !kept.manifests().contains(manifest));
+        Garbage now = new Garbage(unnamed, runningRestores());
+        return new Found(now, all.notIn(now));
+    }
+
+    /** Only in the folder of one backup's image, of which nothing but its own base names anything. */
+    Garbage findOfBackup(String backup, Supplier<LedgerState> contents) {
+        NumberedKeys unnamed = listEnded(Archive.imageFolder(backup, group.id()));
+        if (unnamed.isEmpty()) {
+            return Garbage.NONE;
         }
-        return new Garbage(
-                garbage,
-                archive.ledger().read().pins().stream()
-                        .filter(pin -> !AwaitedBase.isName(pin.operation()))
-                        .toList());
+        dropImages(unnamed, contents.get().requireWritable());
+        return garbage(unnamed);
     }
 
-    private List<String> imageBackups(NavigableMap<String, Listed> objects) {
-        String prefix = Archive.imageFolder("", group.id());
-        return under(objects, prefix).keySet().stream()
-                .map(key -> key.substring(prefix.length()).split("/", 2)[0])
-                .distinct()
-                .toList();
+    /** Without what is permanent, and the images of backups that are running. Read the ledger afterwards. */
+    private NumberedKeys listEnded(String folder) {
+        NumberedKeys keys = new NumberedKeys();
+        Set<String> chains = new LinkedHashSet<>();
+        store.forEachUnder(folder + "/", object -> {
+            String key = object.key();
+            int kind = Math.max(key.lastIndexOf(Chain.LINKS), key.lastIndexOf(Chain.SLOTS));
+            boolean isLink = key.startsWith(Chain.LINKS, kind);
+            // Links are listed before slots, and the newest first.
+            boolean isTail = kind > 0 && chains.add(key.substring(0, kind)) && isLink;
+            if (kind > 0 && !isTail && (isLink ? !seals.contains(key) : object.size() > 0)) {
+                keys.add(key);
+            }
+        });
+        for (String standing : List.of(
+                archive.log(group.id()).folder(), archive.layers(group.id()).folder())) {
+            // The link before a tail stands in for it, should that be damaged.
+            keys.removeFirstUnder(standing + Chain.LINKS);
+            chains.remove(standing);
+        }
+        chains.removeIf(chain -> Iterables.isEmpty(keys.under(chain + "/")));
+        // Outcomes before the ledger, so that a backup that ends in between is seen as running.
+        store.each(chains, chain -> Optional.of(chain).filter(Predicate.not(this::isEndedImage)))
+                .forEach(kept -> kept.ifPresent(chain -> keys.removeUnder(chain + "/")));
+        return keys;
     }
 
-    private void dropPermanent(NavigableMap<String, Listed> objects, String chain) {
-        under(objects, chain + Chain.SLOTS).values().removeIf(slot -> slot.size() == 0);
-        SortedMap<String, Listed> links = under(objects, chain + Chain.LINKS);
-        links.pollFirstEntry();
-        links.keySet().removeIf(seals::contains);
+    private boolean isEndedImage(String chain) {
+        String images = Archive.imageFolder("", group.id());
+        return chain.startsWith(images)
+                && archive.outcome(chain.substring(images.length())).isPresent();
     }
 
-    private List<String> endedImages(List<String> backups, NavigableMap<String, Listed> objects) {
-        List<String> withObjects = backups.stream()
-                .filter(backup -> !under(objects, Archive.imageFolder(backup, group.id()) + "/")
-                        .isEmpty())
-                .toList();
-        return store.each(withObjects, archive::outcome).stream()
-                .flatMap(Optional::stream)
-                .map(outcome -> Archive.imageFolder(outcome.id(), group.id()))
-                .toList();
-    }
-
-    private void dropNamed(NavigableMap<String, Listed> objects, GroupView view, Layers layers, LedgerState ledger) {
+    private void dropNamed(NumberedKeys objects, GroupView view, Layers layers, LedgerState ledger) {
         Chain<LogState, RunRef> log = archive.log(group.id());
-        // Links are numbered downwards, so those from nextLogLink on come first.
-        objects.subMap(log.folder() + Chain.LINKS, true, log.linkKey(layers.nextLogLink()), true)
-                .clear();
+        // Links are numbered downwards.
+        String firstUnmerged = log.linkKey(layers.nextLogLink());
+        objects.removeIf(log.folder() + Chain.LINKS, link -> link.compareTo(firstUnmerged) <= 0);
         view.logTail().reserved().forEach(slot -> objects.remove(log.slotKey(slot)));
         view.layersTail()
                 .reserved()
                 .forEach(slot -> objects.remove(archive.layers(group.id()).slotKey(slot)));
         // Not the view's own list, which passes over a link that cannot be read.
-        log.between(layers.nextLogLink(), view.logTail())
-                .forEach(link -> link.entries().forEach(run -> objects.remove(run.object())));
+        log.forEachBetween(
+                layers.nextLogLink(),
+                view.logTail(),
+                link -> link.entries().forEach(run -> objects.remove(run.object())));
+        dropImages(objects, ledger);
+        dropListed(objects, layers, _ -> true);
+    }
 
-        List<String> bases = Stream.concat(
-                        layers.bases().stream(), ledger.backups().stream().flatMap(backup -> backup.bases().stream()))
+    private void dropImages(NumberedKeys objects, LedgerState ledger) {
+        ledger.backups().stream()
+                .flatMap(backup -> backup.bases().stream())
                 .filter(base -> base.group().equals(group.id()))
                 .map(Base::manifest)
+                .filter(manifest -> !Iterables.isEmpty(objects.under(folderOf(manifest))))
+                .forEach(manifest -> dropBase(objects, manifest));
+    }
+
+    private void dropListed(NumberedKeys objects, Layers layers, Predicate<String> wanted) {
+        List<String> bases = layers.bases().stream().map(Base::manifest).toList();
+        bases.stream().filter(wanted).forEach(manifest -> dropBase(objects, manifest));
+        List<String> others = layers.manifests().stream()
+                .filter(wanted)
+                .filter(key -> !bases.contains(key))
                 .toList();
-        bases.forEach(manifest -> dropBase(objects, manifest));
-        List<String> others =
-                layers.manifests().stream().filter(key -> !bases.contains(key)).toList();
         others.forEach(objects::remove);
         for (List<String> some : Lists.partition(others, MANIFESTS_AT_ONCE)) {
             store.each(some, key -> new Manifest(store, key)).forEach(manifest -> dropRuns(objects, manifest));
@@ -144,46 +158,51 @@ public final class Sweep {
     }
 
     /** A base can name only earlier slots of its own chain, so one that cannot be read holds up nothing else. */
-    private void dropBase(NavigableMap<String, Listed> objects, String manifest) {
+    private void dropBase(NumberedKeys objects, String manifest) {
         objects.remove(manifest);
         try {
             dropRuns(objects, new Manifest(store, manifest));
         } catch (Damaged | MissingObject unreadable) {
-            objects.subMap(manifest.substring(0, manifest.lastIndexOf('/') + 1), manifest)
-                    .clear();
+            objects.removeIf(folderOf(manifest), slot -> slot.compareTo(manifest) < 0);
         }
     }
 
-    private void dropRuns(NavigableMap<String, Listed> objects, Manifest manifest) {
+    private void dropRuns(NumberedKeys objects, Manifest manifest) {
         for (List<Manifest.Page> some : Lists.partition(manifest.pages(), PAGES_AT_ONCE)) {
             store.each(some, manifest::listedOn).forEach(runs -> runs.forEach(run -> dropRun(objects, run)));
         }
     }
 
-    private void dropRun(NavigableMap<String, Listed> objects, RunRef run) {
+    private void dropRun(NumberedKeys objects, RunRef run) {
         if (run.isUnread()) {
             Predicate<String> exists = key -> !store.list(key, 1).isEmpty();
-            under(objects, archive.log(group.id()).folder())
-                    .keySet()
-                    .removeIf(new LostLink(store, run).mayNeed(exists));
+            objects.removeIf(archive.log(group.id()).folder() + "/", new LostLink(store, run).mayNeed(exists));
         }
         objects.remove(run.object());
     }
 
-    private List<Listed> withoutSeals(SortedMap<String, Listed> links) {
-        List<String> keys = List.copyOf(links.keySet());
-        List<Boolean> areSeals = store.each(keys, key -> Chain.isSeal(store, key));
-        for (int i = 0; i < keys.size(); i++) {
-            if (areSeals.get(i)) {
-                seals.add(keys.get(i));
-            }
+    /** Takes the seals out of {@code unnamed}. */
+    private Garbage garbage(NumberedKeys unnamed) {
+        Iterable<String> links = Iterables.filter(unnamed.under(""), key -> key.contains(Chain.LINKS));
+        for (List<String> some : Iterables.partition(links, LINKS_AT_ONCE)) {
+            store.each(some, key -> Optional.of(key).filter(link -> Chain.isSeal(store, link))).stream()
+                    .flatMap(Optional::stream)
+                    .forEach(seal -> {
+                        seals.add(seal);
+                        unnamed.remove(seal);
+                    });
         }
-        return links.values().stream()
-                .filter(link -> !seals.contains(link.key()))
+        return new Garbage(unnamed, runningRestores());
+    }
+
+    /** The source of an awaited base is kept by the floor, so its pin holds nothing up. */
+    private List<Pin> runningRestores() {
+        return archive.ledger().read().pins().stream()
+                .filter(pin -> !AwaitedBase.isName(pin.operation()))
                 .toList();
     }
 
-    private static SortedMap<String, Listed> under(NavigableMap<String, Listed> objects, String prefix) {
-        return objects.subMap(prefix, prefix + Character.MAX_VALUE);
+    private static String folderOf(String key) {
+        return key.substring(0, key.lastIndexOf('/') + 1);
     }
 }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param readThrough the start of the last finished pass, which read everything that was stored by then
  * @param comparedAt the last time at which documents were compared with the cluster's
  * @param comparisonDue when comparing last finished, or had to be put off for a good reason
+ * @param sweptAt when retention last deleted all that was due; null until it has
  */
 public record CheckProgress(
         StoreAddress store,
@@ -23,7 +24,8 @@ public record CheckProgress(
         @Nullable Place reading,
         @Nullable ClusterTime readThrough,
         @Nullable ClusterTime comparedAt,
-        ClusterTime comparisonDue) {
+        ClusterTime comparisonDue,
+        @Nullable ClusterTime sweptAt) {
     private static final Duration LONGEST_WITHOUT_COMPARING = Duration.ofMinutes(30);
 
     /** A pass that began at {@code start} has read all before this run, of this page, of this manifest. */
@@ -40,19 +42,28 @@ public record CheckProgress(
                 || logEnd.seconds() - comparisonDue.seconds() > LONGEST_WITHOUT_COMPARING.toSeconds();
     }
 
+    /** How long the log has gone on since retention last deleted all that was due. */
+    public Duration unsweptFor(ClusterTime logEnd) {
+        return Duration.ofSeconds(Math.max(0, logEnd.seconds() - (sweptAt == null ? since : sweptAt).seconds()));
+    }
+
+    CheckProgress swept(ClusterTime time) {
+        return new CheckProgress(store, since, reading, readThrough, comparedAt, comparisonDue, time);
+    }
+
     CheckProgress at(Place place) {
-        return new CheckProgress(store, since, place, readThrough, comparedAt, comparisonDue);
+        return new CheckProgress(store, since, place, readThrough, comparedAt, comparisonDue, sweptAt);
     }
 
     CheckProgress read(ClusterTime through) {
-        return new CheckProgress(store, since, null, through, comparedAt, comparisonDue);
+        return new CheckProgress(store, since, null, through, comparedAt, comparisonDue, sweptAt);
     }
 
     CheckProgress compared(ClusterTime time) {
-        return new CheckProgress(store, since, reading, readThrough, time, time);
+        return new CheckProgress(store, since, reading, readThrough, time, time, sweptAt);
     }
 
     CheckProgress comparisonPutOff(ClusterTime time) {
-        return new CheckProgress(store, since, reading, readThrough, comparedAt, time);
+        return new CheckProgress(store, since, reading, readThrough, comparedAt, time, sweptAt);
     }
 }

@@ -81,6 +81,14 @@ public final class SelfCheck {
         });
     }
 
+    /** The lease has one place for saved progress, so retention's is kept with this. */
+    public void noteGarbageGone() {
+        ClusterTime now = archive.log(site.group().id()).tail().state().settled();
+        if (now.isAfter(ClusterTime.MIN)) {
+            save(now, saved -> saved.swept(now));
+        }
+    }
+
     private void suspect(Failure failure) {
         switch (failure) {
             case Damaged damaged -> suspect(damaged.key());
@@ -187,8 +195,8 @@ public final class SelfCheck {
     }
 
     private synchronized CheckProgress save(ClusterTime now, UnaryOperator<CheckProgress> change) {
-        CheckProgress changed =
-                change.apply(progress != null ? progress : new CheckProgress(address, now, null, null, null, now));
+        CheckProgress changed = change.apply(
+                progress != null ? progress : new CheckProgress(address, now, null, null, null, now, null));
         if (!changed.equals(progress)) {
             progress = changed;
             hold.save(changed);

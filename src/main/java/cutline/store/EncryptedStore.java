@@ -72,6 +72,11 @@ final class EncryptedStore implements ObjectStore {
     }
 
     @Override
+    public List<Listed> listAfter(String prefix, String key, int limit) {
+        return store.listAfter(prefix, key, limit);
+    }
+
+    @Override
     public void delete(String key) {
         store.delete(key);
     }

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -62,8 +63,17 @@ final class MarkedStore implements ObjectStore {
 
     @Override
     public List<Listed> list(String prefix, int limit) {
+        return withoutMark(prefix, limit, most -> checked().list(prefix, most));
+    }
+
+    @Override
+    public List<Listed> listAfter(String prefix, String key, int limit) {
+        return withoutMark(prefix, limit, most -> checked().listAfter(prefix, key, most));
+    }
+
+    private static List<Listed> withoutMark(String prefix, int limit, IntFunction<List<Listed>> listing) {
         boolean mayMeetMark = MARK.startsWith(prefix) && limit < Integer.MAX_VALUE;
-        return checked().list(prefix, mayMeetMark ? limit + 1 : limit).stream()
+        return listing.apply(mayMeetMark ? limit + 1 : limit).stream()
                 .filter(object -> !object.key().equals(MARK))
                 .limit(limit)
                 .toList();

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public interface ObjectStore extends AutoCloseable {
     int SIDE_BY_SIDE_CALLS = 64;
     int READS_BEFORE_BELIEF = 3;
+    int KEYS_IN_A_LISTING = 1000;
 
     /** False means the key was taken, perhaps by an earlier try of this same call. Most callers want {@link #create}. */
     boolean putIfAbsent(String key, byte[] bytes);
@@ -42,6 +44,24 @@ public interface ObjectStore extends AutoCloseable {
 
     default List<Listed> list(String prefix) {
         return list(prefix, Integer.MAX_VALUE);
+    }
+
+    /** The first {@code limit} objects under {@code prefix} whose keys are after {@code key}. A store of any size overrides it. */
+    default List<Listed> listAfter(String prefix, String key, int limit) {
+        return list(prefix).stream()
+                .filter(object -> object.key().compareTo(key) > 0)
+                .limit(limit)
+                .toList();
+    }
+
+    /** Everything under {@code prefix}, in key order, holding one request's worth at a time. */
+    default void forEachUnder(String prefix, Consumer<Listed> action) {
+        List<Listed> page = list(prefix, KEYS_IN_A_LISTING);
+        page.forEach(action);
+        while (page.size() == KEYS_IN_A_LISTING) {
+            page = listAfter(prefix, page.getLast().key(), KEYS_IN_A_LISTING);
+            page.forEach(action);
+        }
     }
 
     default byte[] require(String key) {

@@ -51,6 +51,11 @@ public final class RememberingStore implements ObjectStore {
     }
 
     @Override
+    public List<Listed> listAfter(String prefix, String key, int limit) {
+        return store.listAfter(prefix, key, limit);
+    }
+
+    @Override
     public void delete(String key) {
         store.delete(key);
         known.invalidateAll();

@@ -2,6 +2,7 @@ package cutline.store;
 
 import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Ints;
+import cutline.store.ObjectStore.Listed;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,6 +12,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -24,7 +26,6 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** A bucket and prefix on any S3 server that honours {@code If-None-Match}. */
 public final class S3Store implements ObjectStore {
-    private static final int PAGE_KEYS = 1000;
     private static final int RANGE_NOT_SATISFIABLE = 416;
     private static final Duration SMALL_CALL_TIMEOUT = Duration.ofSeconds(10);
     private static final int SLOWEST_BYTES_PER_SECOND = 256 * 1024;
@@ -81,11 +82,21 @@ public final class S3Store implements ObjectStore {
 
     @Override
     public List<Listed> list(String prefix, int limit) {
+        return listFrom(prefix, null, limit);
+    }
+
+    @Override
+    public List<Listed> listAfter(String prefix, String key, int limit) {
+        return listFrom(prefix, root + key, limit);
+    }
+
+    private List<Listed> listFrom(String prefix, @Nullable String startAfter, int limit) {
         try {
             return client
                     .listObjectsV2Paginator(request -> request.bucket(address.bucket())
                             .prefix(root + prefix)
-                            .maxKeys(Math.min(limit, PAGE_KEYS))
+                            .startAfter(startAfter)
+                            .maxKeys(Math.min(limit, KEYS_IN_A_LISTING))
                             .overrideConfiguration(call -> call.apiCallAttemptTimeout(SMALL_CALL_TIMEOUT)))
                     .stream()
                     .flatMap(page -> page.contents().stream())

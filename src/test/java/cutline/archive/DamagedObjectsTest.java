@@ -16,6 +16,7 @@ import cutline.compaction.Compactor;
 import cutline.compaction.ModelGroup;
 import cutline.inspect.TrialFold;
 import cutline.past.ClusterAt;
+import cutline.retention.DeletePace;
 import cutline.retention.Sweep;
 import cutline.run.RunRef;
 import cutline.store.Fixture;
@@ -121,7 +122,7 @@ class DamagedObjectsTest {
     void aSealThatSeemsToBeMissingIsNoGarbage() {
         compactor.settle();
         store.absent = log.linkKey(0)::equals;
-        assertThat(new Sweep(archive, PLAIN).find().objects()).isEmpty();
+        assertThat(new Sweep(archive, PLAIN).find().isEmpty()).isTrue();
     }
 
     @Test
@@ -210,7 +211,8 @@ class DamagedObjectsTest {
         store.absent = manifest::equals;
 
         assertThat(archive.outcome("full")).contains(full);
-        assertThat(new Sweep(archive, PLAIN).find().tryDelete(archive)).isTrue();
+        assertThat(new Sweep(archive, PLAIN).find().tryDelete(archive, DeletePace.ofCommand()))
+                .isTrue();
         assertThat(store.list(log.slotPrefix())).isEmpty();
         store.absent = _ -> false;
         assertExactNow();

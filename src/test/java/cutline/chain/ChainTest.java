@@ -128,7 +128,9 @@ public class ChainTest {
                 StoredForm.ofGeneric(Link.class, Count.class, Kept.class).encode(stale));
 
         assertThatThrownBy(() -> chain.between(0, chain.tail())).isInstanceOf(MissingObject.class);
-        assertThat(chain.readableBetween(0, chain.tail())).map(Link::index).containsExactly(0L, 1L, 3L);
+        assertThat(chain.readableBetween(0, chain.tail(), state -> state))
+                .map(Link::index)
+                .containsExactly(0L, 1L, 3L);
     }
 
     @Test
