@@ -131,7 +131,8 @@ public final class LogJob implements Job {
 
     private void endEpoch(ChainWriter<LogState, RunRef> chain, Hold hold, String reason) {
         // Every link lists every epoch.
-        LogState state = chain.state().withoutEpochsBefore(archive.ledger().read().floor());
+        LogState state =
+                chain.state().withoutEpochsBefore(archive.ledger().read().floor());
         state.openEpoch()
                 .ifPresent(epoch -> chain.commit(state.with(epoch.ended(reason), null, 0), List.of(), List.of()));
         hold.post("the log of " + hold.lease().group().name() + " has a gap: " + reason);

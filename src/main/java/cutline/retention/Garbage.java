@@ -44,7 +44,7 @@ public final class Garbage {
 
     boolean isPinned(Archive archive) {
         return !pins.isEmpty()
- && !Collections.disjoint(pins, archive.ledger().read().pins());
+                && !Collections.disjoint(pins, archive.ledger().read().pins());
     }
 
     Garbage alsoIn(Garbage other) {

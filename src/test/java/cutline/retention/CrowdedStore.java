@@ -1,22 +1,22 @@
 package cutline.retention;
-import java.time.Duration;
-import java.util.List;
-import cutline.chain.Chain;
+
 import com.google.common.base.Strings;
-import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
-import cutline.store.StoreUnavailable;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.NavigableMap;
+import cutline.chain.Chain;
+import cutline.store.MemoryStore;
 import cutline.store.ObjectStore;
 import cutline.store.ObjectStore.Listed;
+import cutline.store.StoreUnavailable;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
-
-import cutline.store.MemoryStore;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 
 /** A store in which some folders hold millions of slots that take no memory. It counts requests, and can be slow or refuse. */
 final class CrowdedStore implements ObjectStore {
@@ -77,14 +77,18 @@ final class CrowdedStore implements ObjectStore {
                 addCrowd(slots, present, prefix, key, limit, found);
             }
         });
-        List<Listed> listed = found.stream().sorted(Comparator.comparing(Listed::key)).limit(limit).toList();
+        List<Listed> listed = found.stream()
+                .sorted(Comparator.comparing(Listed::key))
+                .limit(limit)
+                .toList();
         long requests = Math.max(1, Math.ceilDiv(listed.size(), KEYS_IN_A_LISTING));
         listings.addAndGet(requests);
         LockSupport.parkNanos(forAListing.toNanos() * requests);
         return listed;
     }
 
-    private static void addCrowd(String slots, BitSet present, String prefix, String after, int limit, List<Listed> found) {
+    private static void addCrowd(
+            String slots, BitSet present, String prefix, String after, int limit, List<Listed> found) {
         int from = 0;
         if (after.startsWith(slots)) {
             from = Integer.parseInt(after.substring(slots.length())) + 1;

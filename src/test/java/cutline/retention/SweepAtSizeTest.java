@@ -1,23 +1,24 @@
 package cutline.retention;
-import java.time.Duration;
-import cutline.archive.LogState;
-import java.util.concurrent.atomic.AtomicLong;
-import cutline.store.StoreUnavailable;
-import org.junit.jupiter.api.Test;
-import java.util.Random;
-import cutline.archive.Epoch;
-import cutline.archive.Archive;
-import java.util.List;
-import java.time.Instant;
-import cutline.base.ClusterTime;
-import cutline.archive.Outcome;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import cutline.compaction.ModelGroup;
+
+import cutline.archive.Archive;
+import cutline.archive.Epoch;
+import cutline.archive.LogState;
+import cutline.archive.Outcome;
+import cutline.base.ClusterTime;
 import cutline.compaction.Compactor;
-import java.nio.file.Path;
+import cutline.compaction.ModelGroup;
+import cutline.store.StoreUnavailable;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
 
 class SweepAtSizeTest {
     private Duration now = Duration.ZERO;
@@ -26,12 +27,19 @@ class SweepAtSizeTest {
     void threeMillionKeysFitInASmallHeap() throws IOException, InterruptedException {
         Process sweep = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-Xmx32m", "-XX:+UseSerialGC", "-cp", System.getProperty("java.class.path"),
-                        SweepBenchmark.class.getName(), "garbage", "3000000")
+                        "-Xmx32m",
+                        "-XX:+UseSerialGC",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        SweepBenchmark.class.getName(),
+                        "garbage",
+                        "3000000")
                 .redirectErrorStream(true)
                 .start();
 
-        assertThat(sweep.inputReader().readAllAsString()).contains("[FINISHED, UNFINISHED]").containsPattern("60\\d\\d listings, 300\\d\\d deletes");
+        assertThat(sweep.inputReader().readAllAsString())
+                .contains("[FINISHED, UNFINISHED]")
+                .containsPattern("60\\d\\d listings, 300\\d\\d deletes");
         assertThat(sweep.waitFor()).isZero();
     }
 
@@ -117,10 +125,20 @@ class SweepAtSizeTest {
     void epochsBelowTheFloorAreDroppedButTheLastKeepsTheCount() {
         LogState log = LogState.EMPTY;
         for (int number = 1; number <= 3; number++) {
-            log = log.with(new Epoch(number, ClusterTime.of(10L * number, 0), ClusterTime.of(10L * number + 5, 0), List.of(), "gap"), null, 0);
+            log = log.with(
+                    new Epoch(
+                            number,
+                            ClusterTime.of(10L * number, 0),
+                            ClusterTime.of(10L * number + 5, 0),
+                            List.of(),
+                            "gap"),
+                    null,
+                    0);
         }
 
-        assertThat(log.withoutEpochsBefore(ClusterTime.of(25, 0)).epochs()).map(Epoch::number).containsExactly(2L, 3L);
+        assertThat(log.withoutEpochsBefore(ClusterTime.of(25, 0)).epochs())
+                .map(Epoch::number)
+                .containsExactly(2L, 3L);
         assertThat(log.withoutEpochsBefore(ClusterTime.MAX).nextEpochNumber()).isEqualTo(4);
     }
 

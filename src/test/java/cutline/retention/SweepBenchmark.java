@@ -1,20 +1,21 @@
 package cutline.retention;
-import java.time.Duration;
-import cutline.run.RunRef;
-import cutline.archive.Archive;
-import java.util.List;
-import cutline.chain.Chain;
-import cutline.archive.Base;
-import java.util.function.Supplier;
-import cutline.base.ClusterTime;
-import java.util.stream.IntStream;
-import cutline.archive.Manifest;
-import cutline.archive.Group;
-import cutline.run.Runs;
-import java.util.Random;
-import cutline.base.Parallel;
 
+import cutline.archive.Archive;
+import cutline.archive.Base;
+import cutline.archive.Group;
+import cutline.archive.Manifest;
+import cutline.base.ClusterTime;
+import cutline.base.Parallel;
+import cutline.chain.Chain;
 import cutline.compaction.ModelGroup;
+import cutline.run.RunRef;
+import cutline.run.Runs;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
 /**
  * The sweep over generated listings. {@code garbage KEYS} runs two rounds of retention over a failed backup of that many
  * objects; give it a small heap. {@code commands GROUPS KEYS} times {@code delete} and {@code prune} on a distant store.
@@ -50,7 +51,17 @@ public final class SweepBenchmark {
             String chain = Archive.imageFolder("first", shard(number).id());
             store.crowd(chain, keys);
             List<RunRef> runs = IntStream.range(0, keys)
-                    .mapToObj(slot -> new RunRef(CrowdedStore.slot(chain + Chain.SLOTS, slot), 1, 0, 1, 1, 1, Runs.documentKey(0, slot), Runs.documentKey(0, slot), now, now))
+                    .mapToObj(slot -> new RunRef(
+                            CrowdedStore.slot(chain + Chain.SLOTS, slot),
+                            1,
+                            0,
+                            1,
+                            1,
+                            1,
+                            Runs.documentKey(0, slot),
+                            Runs.documentKey(0, slot),
+                            now,
+                            now))
                     .toList();
             String manifest = CrowdedStore.slot(chain + Chain.SLOTS, keys);
             store.putIfAbsent(manifest, Manifest.encode(runs));
@@ -68,7 +79,10 @@ public final class SweepBenchmark {
     private static void garbage(int keys) {
         CrowdedStore store = withGarbage(keys);
         Retention retention = new Retention(new Archive(store), ModelGroup.PLAIN);
-        timed("two rounds", store, () -> List.of(retention.round(Duration.ofDays(7)), retention.round(Duration.ofDays(7))));
+        timed(
+                "two rounds",
+                store,
+                () -> List.of(retention.round(Duration.ofDays(7)), retention.round(Duration.ofDays(7))));
     }
 
     private static void commands(int groups, int keys) {
