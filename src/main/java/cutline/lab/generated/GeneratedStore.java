@@ -33,6 +33,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.bson.BsonArray;
@@ -62,12 +63,12 @@ public final class GeneratedStore {
     private static final double WRITES_PER_DOCUMENT_AND_HOUR = 0.018;
     private static final long SCATTER = 2_147_483_659L;
     private static final int ROUTE_STOPS = 5;
+    private static final int STRIPES = 85;
     private static final int THREADS = 8;
     private static final List<String> STATUSES = List.of("booked", "collected", "in transit", "at depot", "delivered");
 
     private final StoreShape shape;
     private final Tollmere data;
-    private final List<List<Write>> hours = new ArrayList<>();
     /** By document: how often it has been written whole, and updated since. */
     private final int[] generations;
 
@@ -81,6 +82,10 @@ public final class GeneratedStore {
 
     /** Draws the traffic, and stores nothing yet. */
     public GeneratedStore(StoreShape shape) {
+        this(shape, _ -> {});
+    }
+
+    private GeneratedStore(StoreShape shape, Consumer<List<Write>> onHour) {
         this.shape = shape;
         Tollmere usual = Tollmere.of(shape.seed(), shape.documents()).with(shape.ids());
         this.data = shape.smallDocuments() ? usual.withShipmentBytes(400) : usual;
@@ -94,7 +99,7 @@ public final class GeneratedStore {
             for (int i = 0; i < writes; i++) {
                 layer.add(draw(random, ClusterTime.of(START.seconds() + 1 + hour * 3600L + i * 3600L / writes, i + 1)));
             }
-            hours.add(layer);
+            onHour.accept(layer);
         }
     }
 
@@ -130,8 +135,13 @@ public final class GeneratedStore {
         Archive archive = new Archive(store);
         archive.ledger().register(GROUP);
         Base base = writeBase(store);
+        // Drawn again, as keeping millions of writes would slow a benchmark's collector.
+        List<List<Write>> hours = new ArrayList<>();
+        GeneratedStore same = new GeneratedStore(shape, hours::add);
         List<Layer> layers = Parallel.map(
-                THREADS, IntStream.range(0, hours.size()).boxed().toList(), hour -> writeLayer(store, hour));
+                THREADS,
+                IntStream.range(0, hours.size()).boxed().toList(),
+                hour -> same.writeLayer(store, hour, hours.get(hour)));
         ChainWriter<LogState, RunRef> log = archive.log(GROUP.id()).takeOver(1, "log");
         log.commit(log.state().with(new Epoch(1, START, end(), List.of(), null), null, 0), List.of(), List.of());
         long nextLink = archive.log(GROUP.id()).tail().index() + 1;
@@ -176,12 +186,14 @@ public final class GeneratedStore {
                 .parallel()
                 .mapToObj(number -> new Numbered(key(number), number))
                 .toArray(Numbered[]::new);
-        if (!shape.copied()) {
+        if (shape.base() == StoreShape.Base.COMPACTED) {
             Arrays.parallelSort(all, Comparator.comparing(Numbered::key));
         }
         int documentBytes = RawDocument.of(document(0, 0, 0)).length() + 100;
-        List<List<Numbered>> chunks =
-                Lists.partition(Arrays.asList(all), shape.runBytes() / (shape.copied() ? 2 : 1) / documentBytes);
+        int runBytes = shape.runBytes() / (shape.base() == StoreShape.Base.COMPACTED ? 1 : 4);
+        List<List<Numbered>> chunks = Lists.partition(
+                Arrays.asList(all),
+                shape.base() == StoreShape.Base.STRIPED ? Math.ceilDiv(all.length, STRIPES) : runBytes / documentBytes);
         List<RunRef> runs = new ArrayList<>(put(
                 store,
                 "catalog",
@@ -192,7 +204,8 @@ public final class GeneratedStore {
                         chunk -> put(
                                 store,
                                 "base" + chunk.getFirst().number(),
-                                chunk.stream().map(this::image)))
+                                chunk.stream().map(this::image),
+                                runBytes))
                 .forEach(runs::addAll);
         return new Base(
                 GROUP.id(),
@@ -204,8 +217,7 @@ public final class GeneratedStore {
                 RunRef.storedBytes(runs));
     }
 
-    private Layer writeLayer(ObjectStore store, int hour) {
-        List<Write> writes = hours.get(hour);
+    private Layer writeLayer(ObjectStore store, int hour, List<Write> writes) {
         List<RunRef> runs = put(store, "hour" + hour, writes.stream().map(this::logged));
         return new Layer(
                 2,
@@ -219,8 +231,12 @@ public final class GeneratedStore {
     }
 
     private List<RunRef> put(ObjectStore store, String name, Stream<Version> versions) {
+        return put(store, name, versions, shape.runBytes());
+    }
+
+    private static List<RunRef> put(ObjectStore store, String name, Stream<Version> versions, int runBytes) {
         List<RunRef> runs = new ArrayList<>();
-        RunWriter.cut(versions.sorted().iterator(), shape.runBytes()).forEachRemaining(run -> {
+        RunWriter.cut(versions.sorted().iterator(), runBytes).forEachRemaining(run -> {
             runs.add(run.storedAs().apply("generated/" + name + "-" + runs.size()));
             store.putIfAbsent(runs.getLast().object(), run.bytes());
         });

@@ -7,18 +7,25 @@ import java.util.List;
 /**
  * What a {@link GeneratedStore} holds. Each layer is an hour that writes to 1.8% of the documents.
  *
- * @param copied whether the base is as a backup leaves it, in chunks of insertion order, and not as compaction does
- * @param runBytes of compaction's runs; a backup's chunks are half that
+ * @param runBytes of compaction's runs; a backup's are a quarter of that
  */
 public record StoreShape(
         long seed,
         int documents,
         int layers,
         Tollmere.Ids ids,
-        boolean copied,
+        Base base,
         boolean smallDocuments,
         Mix mix,
         int runBytes) {
+    public enum Base {
+        COMPACTED,
+        /** In runs of insertion order, as a backup of a small collection or by release 0.1.0 leaves it. */
+        COPIED,
+        /** In 85 sorted stretches of insertion order, as a backup of a large collection leaves it. */
+        STRIPED
+    }
+
     /** Percentages of the writes. The rest are deletes. */
     public enum Mix {
         UPDATES(82, 10, 3),
@@ -36,7 +43,7 @@ public record StoreShape(
     }
 
     /**
-     * From text such as {@code 4000000-68-random-copied}: documents, layers, then any of {@code random}, {@code copied},
+     * From text such as {@code 4000000-68-random-copied}: documents, layers, then any of {@code random}, {@code copied} or {@code striped},
      * {@code small} (210 bytes, not 980), {@code whole} and {@code tiny} (runs of 1 MB, not 32).
      */
     public static StoreShape parse(String text) {
@@ -46,7 +53,7 @@ public record StoreShape(
                 Integer.parseInt(words.get(0)),
                 Integer.parseInt(words.get(1)),
                 words.contains("random") ? Tollmere.Ids.RANDOM : Tollmere.Ids.ORDERED,
-                words.contains("copied"),
+                words.contains("copied") ? Base.COPIED : words.contains("striped") ? Base.STRIPED : Base.COMPACTED,
                 words.contains("small"),
                 words.contains("whole") ? Mix.WHOLE_DOCUMENTS : Mix.UPDATES,
                 words.contains("tiny") ? 1 << 20 : 32 << 20);
