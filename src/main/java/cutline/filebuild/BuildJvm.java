@@ -18,6 +18,7 @@ final class BuildJvm {
             "-Xlog:all=warning,aot*=off,cds*=off:stderr",
             "--sun-misc-unsafe-memory-access=allow",
             "-XX:+ExitOnOutOfMemoryError",
+            "-XX:MetaspaceSize=128m",
             "-XX:-UsePerfData");
 
     private BuildJvm() {}
@@ -33,7 +34,8 @@ final class BuildJvm {
         File cache = new File(classPath.replaceFirst("\\.jar$", "") + "-build.aot");
         // The JVM passes over a cache that another JVM made, but not one that is older than the jar.
         if (cache.isFile() && cache.lastModified() >= jar.lastModified()) {
-            command.add("-XX:AOTCache=" + cache);
+            command.addAll(
+                    List.of("-XX:AOTCache=" + cache, "-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0"));
         }
         ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
                 .filter(option -> option.startsWith("-D"))

@@ -1,5 +1,6 @@
 package cutline.filebuild;
 
+import com.github.luben.zstd.Zstd;
 import cutline.base.Budget;
 import cutline.base.SystemClock;
 import cutline.filebuild.BuildMessages.End;
@@ -19,6 +20,8 @@ import java.time.Duration;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.LoggerFactory;
+import org.xerial.snappy.Snappy;
 
 /** The process that {@link BuildProcess} starts. It dies as soon as its standard input closes, as when its agent dies. */
 public final class BuildMain {
@@ -28,7 +31,7 @@ public final class BuildMain {
     private BuildMain() {}
 
     public static void main(String[] args) throws IOException {
-        Thread.ofPlatform().daemon().start(Stores::prepare);
+        prepareLibraries();
         BufferedReader agent = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
         BuildMeter meter = new BuildMeter();
         Thread.setDefaultUncaughtExceptionHandler((_, thrown) -> end(Report.of(meter.progress(), thrown)));
@@ -54,6 +57,16 @@ public final class BuildMain {
                 ? store
                 : SharedDownload.of(
                         store, peers, Budget.ofProcess().memoryBytes() / HELD_FOR_PEERS_DIVISOR, new SystemClock());
+    }
+
+    /** Side by side, since each takes a good part of a small build's time. Any that fails here fails again where it is needed. */
+    private static void prepareLibraries() {
+        // Logging complains if two threads start it at once.
+        LoggerFactory.getILoggerFactory();
+        Thread.Builder threads = Thread.ofPlatform().daemon().uncaughtExceptionHandler((_, _) -> {});
+        threads.start(Stores::prepare);
+        threads.start(() -> Zstd.decompress(Zstd.compress(new byte[1]), 1));
+        threads.start(() -> Snappy.maxCompressedLength(1));
     }
 
     private static void obey(BufferedReader agent, BuildMeter meter) {

@@ -28,7 +28,7 @@ public final class BuildBenchmark {
     public static void main(String[] arguments) throws IOException {
         StoreAddress address = new StoreAddress("bench", arguments[1], arguments[0]);
         Path folder = Path.of(arguments[2]);
-        ClusterTime end = new GeneratedStore(StoreShape.parse(arguments[1])).end();
+        ClusterTime end = GeneratedStore.endOf(StoreShape.parse(arguments[1]));
         BuildRequest request = new BuildRequest(
                 address, end, null, List.of(GeneratedRequest.shipments(Integer.parseInt(arguments[3]))));
         try (ObjectStore store = Stores.open(address)) {

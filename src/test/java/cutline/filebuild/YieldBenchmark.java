@@ -32,7 +32,7 @@ public final class YieldBenchmark {
         Path folder = Files.createDirectories(Path.of(arguments[2]));
         BuildRequest request = new BuildRequest(
                 new StoreAddress("bench", arguments[1], arguments[0]),
-                new GeneratedStore(StoreShape.parse(arguments[1])).end(),
+                GeneratedStore.endOf(StoreShape.parse(arguments[1])),
                 null,
                 List.of(GeneratedRequest.shipments(3)));
         Tollmere data = Tollmere.of(1, 100_000);

@@ -123,7 +123,7 @@ public final class ExternalSort implements AutoCloseable {
                     to, group.stream().mapToLong(SpilledRun::entryBytes).sum(), unique);
             SortedEntries entries = new MergeRanges(from, group, 1).open(0, memoryBytes);
             for (long count = 0; entries.next(); count++) {
-                run.add(entries.bytes(), entries.entry());
+                run.add(entries.bytes(), entries.entry(), entries.end() - entries.entry());
                 if (count % ENTRIES_A_STEP == 0) {
                     step.run();
                 }

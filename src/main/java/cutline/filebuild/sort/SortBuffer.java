@@ -13,9 +13,11 @@ public final class SortBuffer {
     private static final int FIRST_ENTRIES = 64;
     private static final int FIRST_BYTES = 2048;
     private static final int GROWTH = 4;
+    private static final int GATHERED = 128;
 
     private final ExternalSort sort;
     private final int mostBytes;
+    private final int[] sizes = new int[GATHERED];
     private byte[] entries = new byte[FIRST_BYTES + PackedEntry.SLACK];
     private long[] order = new long[FIRST_ENTRIES];
     private int count;
@@ -48,8 +50,8 @@ public final class SortBuffer {
         }
         sort(0, count, 0);
         SpillWriter run = sort.newRun(used);
-        for (int i = 0; i < count; i++) {
-            run.add(entries, placeOf(i));
+        for (int from = 0; from < count; from += GATHERED) {
+            gather(from, Math.min(count, from + GATHERED), run);
         }
         sort.spilled(run.finish(), sum);
         count = 0;
@@ -57,6 +59,16 @@ public final class SortBuffer {
         sum = 0;
         if (entries.length > mostBytes + PackedEntry.SLACK) {
             entries = new byte[FIRST_BYTES + PackedEntry.SLACK];
+        }
+    }
+
+    /** The entries lie all over the buffer. Reading their sizes first lets the processor wait for many of them at once. */
+    private void gather(int from, int to, SpillWriter run) {
+        for (int i = from; i < to; i++) {
+            sizes[i - from] = PackedEntry.size(entries, placeOf(i));
+        }
+        for (int i = from; i < to; i++) {
+            run.add(entries, placeOf(i), sizes[i - from]);
         }
     }
 

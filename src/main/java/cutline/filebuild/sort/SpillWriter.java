@@ -30,8 +30,7 @@ final class SpillWriter {
         this.out = new byte[(int) Math.min(mostBytes, WRITE_BYTES + 2 * CHUNK_BYTES) + CHUNK_HEADER_BYTES];
     }
 
-    void add(byte[] bytes, int entry) {
-        int size = PackedEntry.size(bytes, entry);
+    void add(byte[] bytes, int entry, int size) {
         if (used == chunkAt) {
             int keyLength = unique ? PackedEntry.fieldsLength(bytes, entry) : PackedEntry.keyLength(bytes, entry);
             marks.add(start + written + chunkAt, bytes, PackedEntry.keyAt(bytes, entry), keyLength);

@@ -105,6 +105,10 @@ public final class GeneratedStore {
 
     /** The newest restorable time. */
     public ClusterTime end() {
+        return endOf(shape);
+    }
+
+    public static ClusterTime endOf(StoreShape shape) {
         return ClusterTime.of(START.seconds() + 1 + shape.layers() * 3600L, 0);
     }
 
