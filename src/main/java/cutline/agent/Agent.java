@@ -14,6 +14,7 @@ import cutline.mongo.Connector;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Member;
 import cutline.mongo.Server;
+import cutline.restore.files.member.DownloadSharing;
 import cutline.restore.files.member.Supervision;
 import cutline.store.StoreAddress;
 import cutline.store.Stores;
@@ -37,7 +38,12 @@ public final class Agent implements AutoCloseable {
     private static final Duration TIME_TO_HAND_OVER = Duration.ofSeconds(8);
 
     /** What the agent was started with. */
-    record Setup(ConnectionString node, Path stateDir, String version, Supervision supervision) {
+    record Setup(
+            ConnectionString node,
+            Path stateDir,
+            String version,
+            Supervision supervision,
+            @Nullable DownloadSharing sharing) {
         String address() {
             return node.getHosts().getFirst();
         }
@@ -60,8 +66,13 @@ public final class Agent implements AutoCloseable {
     private volatile @Nullable Posting posting;
     private volatile String waitingFor = "its member";
 
-    public Agent(ConnectionString node, Path stateDir, String version, Supervision supervision) {
-        this.setup = new Setup(node, stateDir, version, supervision);
+    public Agent(
+            ConnectionString node,
+            Path stateDir,
+            String version,
+            Supervision supervision,
+            @Nullable DownloadSharing sharing) {
+        this.setup = new Setup(node, stateDir, version, supervision, sharing);
     }
 
     /** Returns once {@link #close} is called. */

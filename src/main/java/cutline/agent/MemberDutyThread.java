@@ -7,6 +7,7 @@ import cutline.control.AgentInfo.FileAccess;
 import cutline.job.Site;
 import cutline.mongo.Connector;
 import cutline.mongo.Member;
+import cutline.restore.files.member.DownloadSharing;
 import cutline.restore.files.member.LocalMemberDisk;
 import cutline.restore.files.member.MemberDuty;
 import cutline.restore.files.member.MemberInspection;
@@ -88,8 +89,11 @@ final class MemberDutyThread implements AutoCloseable {
     FileAccess access() {
         MemberSetup known = setup;
         return known == null || obstacle != null
-                ? new FileAccess(obstacle == null ? "its agent has not yet found its data folder" : obstacle, 0)
-                : new FileAccess(null, new File(known.dataFolder()).getUsableSpace());
+                ? new FileAccess(obstacle == null ? "its agent has not yet found its data folder" : obstacle, 0, null)
+                : new FileAccess(
+                        null,
+                        new File(known.dataFolder()).getUsableSpace(),
+                        sharing().map(DownloadSharing::address).orElse(null));
     }
 
     List<String> warnings() {
@@ -106,6 +110,10 @@ final class MemberDutyThread implements AutoCloseable {
     public void close() {
         thread.interrupt();
         Uninterruptibles.joinUninterruptibly(thread, TIME_TO_END);
+    }
+
+    private Optional<DownloadSharing> sharing() {
+        return Optional.ofNullable(agent.sharing());
     }
 
     private Optional<String> trouble() {
@@ -148,7 +156,13 @@ final class MemberDutyThread implements AutoCloseable {
                         known.group(),
                         place.cluster().control(),
                         new MongoMemberServer(member, place, agent.supervision(), () -> Optional.ofNullable(obstacle)),
-                        new LocalMemberDisk(known, member.server(), clock)),
+                        new LocalMemberDisk(
+                                known,
+                                member.server(),
+                                operation -> sharing()
+                                        .flatMap(allowed ->
+                                                allowed.peers(place.cluster().control(), known.group(), operation)),
+                                clock)),
                 clock);
     }
 }

@@ -8,6 +8,7 @@ import cutline.restore.files.member.Supervision;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -58,6 +59,9 @@ final class AgentCommand implements Runnable {
     @Nullable
     String startCommand;
 
+    @Mixin
+    SharingOptions sharing;
+
     /** Scripts give this to every command. An agent learns its cluster from its member. */
     @Option(names = "--cluster", hidden = true)
     @Nullable
@@ -66,7 +70,7 @@ final class AgentCommand implements Runnable {
     @Override
     public void run() {
         System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.cutline", "info");
-        Agent agent = new Agent(member(), stateDir, Main.release(), supervision());
+        Agent agent = new Agent(member(), stateDir, Main.release(), supervision(), sharing.sharing());
         // A stop that was asked for is a success, which the JVM's own status after a signal would deny.
         Thread handOver = new Thread(() -> {
             agent.close();

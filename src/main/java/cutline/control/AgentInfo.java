@@ -59,8 +59,12 @@ public record AgentInfo(
      *
      * @param whyNot null if the agent may restart the member, can write its data folder and knows its table formats
      * @param freeBytes on the data folder's filesystem
+     * @param sharesAt the {@code HOST:PORT} at which its builds share their download, if they do
      */
-    public record FileAccess(@Nullable String whyNot, long freeBytes) {}
+    public record FileAccess(
+            @Nullable String whyNot,
+            long freeBytes,
+            @Nullable String sharesAt) {}
 
     public boolean supports(String feature) {
         return abilities != null && abilities.supports().contains(feature);
@@ -70,6 +74,10 @@ public record AgentInfo(
     public Optional<String> whyNoFiles() {
         FileAccess files = abilities == null ? null : abilities.files();
         return files == null ? Optional.of("its agent is too old") : Optional.ofNullable(files.whyNot());
+    }
+
+    public Optional<String> sharesDownloadAt() {
+        return Optional.ofNullable(abilities).map(Abilities::files).map(FileAccess::sharesAt);
     }
 
     /** Empty if it would take work. */

@@ -14,6 +14,9 @@ public final class PeerCipher {
 
     private static final byte[] QUESTION = "question".getBytes(StandardCharsets.US_ASCII);
 
+    private static final int WARM_UP_MESSAGES = 5000;
+    private static final int WARM_UP_BYTES = 1024;
+
     private final Aead cipher;
 
     /** @param range null to learn only whether the peer is there */
@@ -24,6 +27,21 @@ public final class PeerCipher {
             cipher = new AesGcmJce(group.key());
         } catch (GeneralSecurityException e) {
             throw new IllegalArgumentException(e);
+        }
+    }
+
+    /**
+     * The JVM uses the processor's AES instructions only once their caller has run thousands of times. With messages of
+     * megabytes that takes the first gigabyte, at a fortieth of the speed.
+     */
+    void warmUp() {
+        byte[] small = new byte[WARM_UP_BYTES];
+        try {
+            for (int i = 0; i < WARM_UP_MESSAGES; i++) {
+                openAnswer(sealAnswer(small, QUESTION), QUESTION);
+            }
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException(e);
         }
     }
 

@@ -51,6 +51,7 @@ public final class SharedDownload implements ObjectStore {
         HeldRanges own = new HeldRanges(store, builds, memoryBytes, clock);
         PeerCipher cipher = new PeerCipher(group);
         this.server = new PeerServer(self, cipher, own);
+        Thread.ofPlatform().daemon().start(cipher::warmUp);
         owners.put(self, own);
         for (String other : group.others()) {
             peers.add(new RemoteOwner(other, cipher));

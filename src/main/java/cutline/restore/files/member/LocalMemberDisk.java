@@ -11,6 +11,7 @@ import cutline.filebuild.BuildProgress;
 import cutline.filebuild.BuildRequest;
 import cutline.filebuild.BuildSettings;
 import cutline.filebuild.BuiltFiles;
+import cutline.filebuild.peers.PeerGroup;
 import cutline.mongo.Server;
 import cutline.restore.files.AdoptionOrder;
 import cutline.wiredtiger.swap.LockedFolder;
@@ -26,6 +27,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -53,15 +55,17 @@ public final class LocalMemberDisk implements MemberDisk {
     private final MemberFolder folder;
     private final String compressor;
     private final Server server;
+    private final Function<String, Optional<PeerGroup>> peers;
     private final Clock clock;
 
-    /** A build yields to the clients of {@code server}. */
-    public LocalMemberDisk(MemberSetup setup, Server server, Clock clock) {
+    /** A build yields to the clients of {@code server}, and shares its download with the {@code peers} of its restore. */
+    public LocalMemberDisk(MemberSetup setup, Server server, Function<String, Optional<PeerGroup>> peers, Clock clock) {
         this.data = setup.dataPath();
         this.side = data.resolve(SIDE_FOLDER);
         this.folder = new MemberFolder(data);
         this.compressor = setup.compressor();
         this.server = server;
+        this.peers = peers;
         this.clock = clock;
     }
 
@@ -123,7 +127,10 @@ public final class LocalMemberDisk implements MemberDisk {
     @Override
     public RunningBuild build(String operation, BuildRequest request) {
         DurableFiles.createFolder(side.resolve(operation));
-        return new ChildBuild(BuildProcess.start(request, BuildSettings.of(compressor), buildFolder(side, operation)));
+        return new ChildBuild(BuildProcess.start(
+                request,
+                BuildSettings.of(compressor).sharingWith(peers.apply(operation).orElse(null)),
+                buildFolder(side, operation)));
     }
 
     @Override
