@@ -59,12 +59,12 @@ public final class Output {
     }
 
     /** Leaves room for a length, and returns the position to give to {@link #endDocument}. */
-    int startDocument() {
+    public int startDocument() {
         putLittleEndian(0, Integer.BYTES);
         return size - Integer.BYTES;
     }
 
-    void endDocument(int start) {
+    public void endDocument(int start) {
         put(0);
         int end = size;
         size = start;

@@ -5,6 +5,7 @@ import com.google.common.base.Splitter;
 import com.google.common.primitives.Ints;
 import cutline.bson.Field;
 import cutline.bson.Fields;
+import cutline.bson.Output;
 import cutline.bson.RawDocument;
 import cutline.bson.SortKey;
 import cutline.index.IndexSpec.Order;
@@ -12,6 +13,7 @@ import cutline.index.IndexSpec.Part;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -64,7 +66,7 @@ public final class SampleCheck {
         BsonDocument comparable = comparable(spec);
         return onEdges(shapeOf(comparable))
                 .or(() -> comparable.containsKey(IndexSpec.FILTER) ? onEdges(comparable) : Optional.empty())
-                .or(() -> compare(comparable, sample));
+                .or(() -> compare(comparable, trimmed(sample, pathsOf(comparable))));
     }
 
     /** With no filter and with standard names, so that a thousand indexes need only a few trials of edge cases. */
@@ -104,11 +106,33 @@ public final class SampleCheck {
     }
 
     private Optional<String> onEdges(BsonDocument spec) {
-        return edgeVerdicts.computeIfAbsent(spec, _ -> {
-            Set<String> paths = new LinkedHashSet<>(spec.getDocument("key").keySet());
-            addFilterPaths(spec.getDocument(IndexSpec.FILTER, new BsonDocument()), paths);
-            return compare(spec, onlyWritable(spec, EdgeDocuments.at(paths)));
-        });
+        return edgeVerdicts.computeIfAbsent(
+                spec, _ -> compare(spec, onlyWritable(spec, EdgeDocuments.at(pathsOf(spec)))));
+    }
+
+    /** Without the fields that the index does not read. 8.3 refuses a time series' compressed columns in a pipeline. */
+    private static List<byte[]> trimmed(List<byte[]> documents, Set<String> paths) {
+        Set<String> read = new HashSet<>(Set.of("_id"));
+        paths.forEach(path -> read.add(Splitter.on('.').splitToList(path).getFirst()));
+        List<byte[]> trimmed = new ArrayList<>();
+        for (byte[] document : documents) {
+            Output out = new Output(document.length);
+            int start = out.startDocument();
+            for (Field field : RawDocument.of(document)) {
+                if (read.contains(field.name())) {
+                    out.put(document, field.start(), field.end());
+                }
+            }
+            out.endDocument(start);
+            trimmed.add(out.toBytes());
+        }
+        return trimmed;
+    }
+
+    private static Set<String> pathsOf(BsonDocument spec) {
+        Set<String> paths = new LinkedHashSet<>(spec.getDocument("key").keySet());
+        addFilterPaths(spec.getDocument(IndexSpec.FILTER, new BsonDocument()), paths);
+        return paths;
     }
 
     private static void addFilterPaths(BsonDocument filter, Set<String> paths) {

@@ -3,6 +3,7 @@ package cutline.restore.files.member;
 import cutline.filebuild.BuiltCollection;
 import cutline.filebuild.BuiltCollection.BuiltIndex;
 import cutline.filebuild.BuiltFiles;
+import cutline.fold.Definitions;
 import cutline.restore.files.AdoptionOrder;
 import cutline.restore.files.AdoptionOrder.Destination;
 import cutline.restore.files.member.MemberDisk.Locked;
@@ -20,8 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Compares a member with the files that were built for it: its stopped folder before the swap, and its server afterwards. */
 record AdoptionChecks(AdoptionOrder order, BuiltFiles files) {
     /** The parts of a definition that decide what its table holds. */
-    private static final List<String> INDEX_FIELDS =
-            List.of("key", "unique", "sparse", "partialFilterExpression", "collation");
+    private static final List<String> INDEX_FIELDS = List.of("key", "unique", "sparse", "partialFilterExpression");
 
     sealed interface Verdict {}
 
@@ -121,6 +121,7 @@ record AdoptionChecks(AdoptionOrder order, BuiltFiles files) {
     private static boolean isSame(BsonDocument stored, BsonDocument built) {
         return List.copyOf(stored.getDocument("key").keySet())
                         .equals(List.copyOf(built.getDocument("key").keySet()))
+                && Definitions.sameValue(Definitions.collation(stored), Definitions.collation(built))
                 && INDEX_FIELDS.stream().allMatch(field -> isSame(stored.get(field), built.get(field)));
     }
 

@@ -9,6 +9,7 @@ import cutline.index.IndexSpec;
 import cutline.restore.files.AdoptionOrder;
 import cutline.restore.files.AdoptionOrder.Destination;
 import cutline.restore.files.Tripwire;
+import cutline.restore.files.WitnessEntries;
 import cutline.restore.plan.Name;
 import cutline.wiredtiger.swap.FolderState;
 import cutline.wiredtiger.swap.LockedFolder;
@@ -76,6 +77,11 @@ final class LockedMemberDisk implements MemberDisk.Locked {
 
     @Override
     public void swap(AdoptionOrder order, BuiltFiles built) {
+        Destination tripwire = order.tripwire();
+        order.collections().stream()
+                .filter(collection -> !collection.equals(tripwire))
+                .forEach(collection ->
+                        WitnessEntries.requireSame(state(), collection.name().toString()));
         Path files = LocalMemberDisk.buildFolder(side, order.operation());
         folder.beginSwap(
                 side.resolve(order.operation()).resolve("swap"),

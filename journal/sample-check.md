@@ -1,0 +1,54 @@
+# Checking our keys against the target's server
+
+## Problem
+
+The tests compare our index entries with three releases of MongoDB. A cluster runs some other patch release, or another
+vendor's build. Reading our files back cannot show a wrong encoder, since it agrees with itself, and `validate` passed
+indexes with up to 200 wrong type bits. So each restore must ask the server that will read the files, early enough to do
+something else, and at no noticeable cost.
+
+## Options
+
+| Option | Shows | Why not, or why |
+|---|---|---|
+| Fill a probe collection, `fsync`, and read the member's files | Everything | It forces a checkpoint on a serving member, needs another privilege, and reads files that are changing |
+| Start the member's `mongod` on a scratch folder | Everything | A second or more, and Cutline would run a server that nobody allowed |
+| After the swap, read a sample through each index | Most | The files are in place by then |
+| A pipeline over literal documents, with `$_internalIndexKey` and `$_internalKeyStringValue` | Which keys a document makes, their bytes, and a partial filter's verdict | **Chosen, first.** It stores nothing and needs no privilege. All three releases have both expressions |
+| Read staging's own index files while the member is stopped for the swap | Everything, for the few documents in staging | **Chosen, second.** The server has just checkpointed, and each member judges for itself |
+
+Only the last two were built. Neither is enough alone. The pipeline shows no type bits or record ids, and refuses
+descending fields. The files show all of it, but only when the restore has already committed itself to this route.
+
+## The first check: fall back
+
+While its members build, each group's holder sends its primary two sets of documents for each index: up to 2,000 from the
+start of the collections, and about 120 edge values and arrays at each of the index's paths. Edge cases are tried once for
+each shape of index, whatever its fields are called. An index that differs is dropped from staging and built by the
+server. If it is the one on `_id`, the collection is loaded. A server that rejects the pipeline counts as differing.
+
+For three indexes and 1,000 documents of 1 KB it took 0.28 to 0.34 s in a new JVM and about 0.12 s in a warm one (three runs
+each, on 8.0 over loopback, without reading the sample from the store).
+
+## The second check: refuse
+
+Staging already held a few *witnesses*: real documents that make the server set the multikey flags. Now the first small
+document with each type of value in each field of each index is a witness too. So this sample is drawn from all the data, not
+from its start. Before a member takes its files, its agent makes the witnesses' entries and compares them with the
+server's own. A difference fails the restore with nothing changed, and says to use `--method load`.
+
+## Planted faults
+
+`WrongEncoderIT` runs an agent with one line changed.
+
+| Fault | Result |
+|---|---|
+| Another seed for hashed keys | That index is built by the server. The others are written |
+| Every number's first byte off by one | The collection is loaded |
+| A long's type bits say double | The member refuses its files, and the restore fails |
+
+## A false alarm
+
+The first run disagreed on the decimal 9007199254740993.5, and the first guess, a wrong mark byte, was wrong. The server's
+files hold our bytes for it. But the expression decodes each key and we have it encoded again, and what comes back is the key
+of 9007199254740992.5. A sample with such a value costs a server-built index, and nothing else. The edge cases avoid it.

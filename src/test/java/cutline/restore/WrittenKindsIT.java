@@ -1,0 +1,120 @@
+package cutline.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.mongodb.client.model.Filters;
+import cutline.kit.Lab;
+import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Sandbox;
+import java.time.Instant;
+import java.util.List;
+import org.bson.BsonDocument;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Clustered, time-series and collated collections are restored by files, and those that must be are loaded. */
+class WrittenKindsIT {
+    @RegisterExtension
+    static final Lab LAB = new Lab();
+
+    private static final int COUNT = 600;
+    private static final String CLUSTERED = "clusteredIndex: {key: {_id: 1}, unique: true}";
+    private static final String SERIES = "timeseries: {timeField: 't', metaField: 'k'}";
+    private static final String FRENCH = "collation: {locale: 'fr', strength: 1}";
+    private static final long RECENT = Instant.parse("2025-01-01T00:00:00Z").toEpochMilli();
+    private static final long FAR = Instant.parse("2110-01-01T00:00:00Z").toEpochMilli();
+    private static final Instant LATE = Instant.parse("2040-01-01T00:00:00Z");
+
+    @ParameterizedTest
+    @ValueSource(strings = {"7.0.34", "8.0.23", "8.3.7"})
+    void eachIsWrittenOrLoadedAndComesBack(String version) {
+        Sandbox sandbox =
+                LAB.sandbox(ClusterSpec.sharded(2).members(1).withoutLogins().version(version));
+        Rewinding shop = Rewinding.in(sandbox, "shop");
+        createWritten(shop);
+        createLoaded(shop);
+        Rewinding.backedUp(sandbox);
+        shop.update("orders", "{k: {$lt: 50}}", "{$push: {tags: 2.5}}");
+        shop.insert("heat", COUNT, n -> "{t: {$date: %d}, k: %d, v: -1}".formatted(RECENT + 60_000 + n, n));
+        Snapshot good = shop.remember();
+        shop.run("{dropDatabase: 1}");
+
+        Restoring restoring = new Restoring(sandbox, "files");
+        restoring.restore(good);
+
+        restoring.assertHolds(good);
+        new EveryMember(sandbox.cluster()).assertEqualAndValid();
+        assertThat(List.of("orders", "system.buckets.heat", "system.buckets.eras", "names", "packed"))
+                .allSatisfy(
+                        name -> assertThat(loggedInserts(shop, name)).as(name).isLessThan(COUNT / 10));
+        assertThat(List.of("system.buckets.far", "words"))
+                .allSatisfy(
+                        name -> assertThat(loggedInserts(shop, name)).as(name).isGreaterThanOrEqualTo(COUNT));
+        assertThat(sandbox.cli().run("events").succeeded().out())
+                .contains("a time before 1902 or after 2106", "text under a collation");
+        assertAnswers(shop);
+    }
+
+    private static void createWritten(Rewinding shop) {
+        shop.run("{create: 'orders', " + CLUSTERED + "}");
+        index(shop, "orders", "{key: {k: 1, n: -1}, name: 'kn', unique: true}, {key: {tags: 1}, name: 'tags'}");
+        shop.shardByK("orders");
+        shop.move("orders", 200, 400, 1, true);
+        shop.insert(
+                "orders", COUNT, n -> "{_id: '%s%d', k: %d, n: 1.5, tags: [1, %d]}".formatted("x".repeat(n), n, n, n));
+
+        shop.run("{create: 'heat', " + SERIES + ", expireAfterSeconds: 1000000000}");
+        index(
+                shop,
+                "heat",
+                "{key: {v: -1}, name: 'v'}, {key: {k: 1, w: 1}, name: 'w', partialFilterExpression: {k: {$gt: 9}}}");
+        shop.shardByK("heat");
+        shop.admin("{moveRange: 'shop.system.buckets.heat', min: {meta: 200}, max: {meta: 400}, toShard: '%s'}"
+                .formatted(shop.shard(1)));
+        shop.insert("heat", COUNT, n -> "{t: {$date: %d}, k: %d, v: %d}".formatted(RECENT + n, n, n));
+
+        shop.run("{create: 'eras', " + SERIES + "}");
+        shop.insert("eras", COUNT, n -> "{t: {$date: %d}, k: %d}".formatted(n % 2 * LATE.toEpochMilli(), n));
+
+        shop.run("{create: 'names', " + FRENCH + "}");
+        index(shop, "names", "{key: {name: 1}, name: 'name'}, {key: {k: 1}, name: 'k'}");
+        shop.insert("names", COUNT, n -> "{_id: %d, k: %d, name: 'Zo\u00e9 %d'}".formatted(n, n, n));
+
+        shop.run("{create: 'packed', storageEngine: {wiredTiger: {configString: 'block_compressor=zstd'}}}");
+        index(shop, "packed", "{key: {'at.1': 1}, name: 'latitude'}");
+        shop.insert("packed", COUNT, n -> "{_id: %d, at: [1.5, %d]}".formatted(n, n));
+    }
+
+    private static void createLoaded(Rewinding shop) {
+        shop.run("{create: 'words', " + FRENCH + "}");
+        shop.insert("words", COUNT, "{_id: 'w%d'}"::formatted);
+
+        shop.run("{create: 'far', " + SERIES + "}");
+        shop.insert("far", COUNT, n -> "{t: {$date: %d}, k: %d}".formatted(FAR, n));
+    }
+
+    private static void assertAnswers(Rewinding shop) {
+        assertThat(count(shop, "orders", "{tags: {$gt: 2, $lt: 2}, k: {$lt: 50}}"))
+                .isEqualTo(50);
+        assertThat(count(shop, "heat", "{v: -1}")).isEqualTo(COUNT);
+        assertThat(shop.collection("eras").countDocuments(Filters.gte("t", LATE)))
+                .isEqualTo(COUNT / 2);
+        assertThat(count(shop, "names", "{name: 'zoe 7'}")).isEqualTo(1);
+        shop.insert("heat", 1, _ -> "{t: {$date: %d}, k: 5, v: -1}".formatted(RECENT));
+        assertThat(count(shop, "heat", "{v: -1}")).isEqualTo(COUNT + 1);
+    }
+
+    private static long count(Rewinding shop, String name, String filter) {
+        return shop.collection(name).countDocuments(BsonDocument.parse(filter));
+    }
+
+    private static void index(Rewinding shop, String name, String specs) {
+        shop.run("{createIndexes: '%s', indexes: [%s]}".formatted(name, specs));
+    }
+
+    private static long loggedInserts(Rewinding shop, String name) {
+        return new LoggedInserts(shop.sandbox().cluster()).into(shop.uuid(name));
+    }
+}
