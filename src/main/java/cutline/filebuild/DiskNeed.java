@@ -42,12 +42,12 @@ public final class DiskNeed {
 
     private DiskNeed() {}
 
-    public static long estimate(ClusterAt cluster, BuildRequest request) {
-        return estimate(cluster, request, SAMPLED_BYTES);
+    public static long estimate(ClusterAt cluster, List<CollectionRequest> requests) {
+        return estimate(cluster, requests, SAMPLED_BYTES);
     }
 
-    static long estimate(ClusterAt cluster, BuildRequest request, long sampledBytes) {
-        List<Need> needs = SourceCollection.allOf(request, cluster).stream()
+    static long estimate(ClusterAt cluster, List<CollectionRequest> requests, long sampledBytes) {
+        List<Need> needs = SourceCollection.allOf(requests, cluster).stream()
                 .map(source -> need(
                         source,
                         source.estimatedBytes() < sampledBytes

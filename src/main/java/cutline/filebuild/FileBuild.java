@@ -106,7 +106,7 @@ public final class FileBuild {
             return finished.get();
         }
         ClusterAt cluster = openCluster();
-        List<SourceCollection> sources = SourceCollection.allOf(request, cluster);
+        List<SourceCollection> sources = SourceCollection.allOf(request.collections(), cluster);
         List<SourceCollection> left = new ArrayList<>(sources);
         left.removeIf(source -> journal.hasFinished(source.request().name()));
         left.sort(Comparator.comparing(SourceCollection::firstKey));

@@ -27,8 +27,8 @@ record SourceCollection(
         int number, CollectionRequest request, @Nullable CollectionAt stored, List<Part> parts, long estimatedBytes) {
     private static final int READS_AT_ONCE = 16;
 
-    static List<SourceCollection> allOf(BuildRequest request, ClusterAt cluster) {
-        Set<List<String>> wanted = request.collections().stream()
+    static List<SourceCollection> allOf(List<CollectionRequest> requests, ClusterAt cluster) {
+        Set<List<String>> wanted = requests.stream()
                 .flatMap(collection -> Stream.ofNullable(collection.source()))
                 .map(source -> List.of(source.db(), source.collection()))
                 .collect(Collectors.toSet());
@@ -37,8 +37,8 @@ record SourceCollection(
                         .collect(Collectors.toMap(found -> List.of(found.db(), found.name()), found -> found));
         return Parallel.map(
                 READS_AT_ONCE,
-                IntStream.range(0, request.collections().size()).boxed().toList(),
-                number -> find(number, request.collections().get(number), stored, cluster));
+                IntStream.range(0, requests.size()).boxed().toList(),
+                number -> find(number, requests.get(number), stored, cluster));
     }
 
     /** Where it lies in the store. */

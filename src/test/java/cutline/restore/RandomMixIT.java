@@ -103,6 +103,8 @@ class RandomMixIT {
         unseen.subList(0, count / 3).forEach(time -> compareRoutes(source, time));
         moments.forEach(moment -> restore(source, moment, "--method", "load"));
         moments.subList(0, count / 3).forEach(moment -> restoreDatabase(source, moment, random, "load"));
+        moments.subList(0, count / 3).forEach(moment -> restore(source, moment, "--method", "files"));
+        moments.subList(0, count / 3).forEach(moment -> restoreDatabase(source, moment, random, "files"));
         comparison.alarms().forEach(alarm -> differences.add("a false alarm: " + alarm));
         assertThat(comparison.finishedRounds()).isPositive();
         source.destroyCluster();
@@ -116,6 +118,8 @@ class RandomMixIT {
                 .version(upgraded ? NEWEST_VERSION : version)
                 .mongodArguments("--setParameter=ttlMonitorEnabled=false"));
         moments.subList(0, count / 3).forEach(moment -> restore(target, moment, new Restoring(source).asSource()));
+        String[] byFiles = ObjectArrays.concat("--method=files", new Restoring(source).asSource());
+        moments.subList(count / 3, 2 * (count / 3)).forEach(moment -> restore(target, moment, byFiles));
         assertThat(differences).isEmpty();
     }
 

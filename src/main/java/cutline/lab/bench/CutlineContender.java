@@ -122,6 +122,17 @@ public final class CutlineContender implements Contender {
                 Step.RESTORE,
                 trial.seeded(),
                 () -> cli.json("restore", "--backup", backupId, "--method", "load", "--yes"));
+        shipments(client).deleteOne(Filters.empty());
+        trial.timeRestore(
+                Step.FILES_TIME, written, () -> cli.json("restore", "--time", time, "--method", "files", "--yes"));
+        if (trial.wants(Step.FILES)) {
+            client.getDatabase(Tollmere.DATABASE).drop();
+            client.getDatabase(Tollmere.SMALL_DATABASE).drop();
+            trial.timeRestore(
+                    Step.FILES,
+                    trial.seeded(),
+                    () -> cli.json("restore", "--backup", backupId, "--method", "files", "--yes"));
+        }
     }
 
     private static void backUpUnderWrites(Trial trial, Cli cli, MongoClient client, Scoreboard board) {

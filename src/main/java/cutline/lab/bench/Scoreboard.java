@@ -1,5 +1,6 @@
 package cutline.lab.bench;
 
+import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,7 +55,8 @@ public final class Scoreboard {
             if (!peer.tool().equals(CutlineContender.NAME) && peer.isRight()) {
                 ours(peer.step()).ifPresent(figure -> text.append(ratio(figure, peer)));
                 if (peer.tool().equals(DumpContender.NAME) && peer.step() == Step.RESTORE) {
-                    ours(Step.RESTORE_TIME).ifPresent(figure -> text.append(ratio(figure, peer)));
+                    Stream.of(Step.RESTORE_TIME, Step.FILES_TIME, Step.FILES)
+.flatMap(step -> ours(step).stream()).forEach(figure -> text.append(ratio(figure, peer)));
                 }
             }
         }

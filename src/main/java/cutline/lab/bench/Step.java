@@ -25,6 +25,10 @@ public enum Step {
     RESTORE_TIME(true),
     /** Loading everything from the full backup, with no log. */
     RESTORE(true),
+    /** The same second as {@link #RESTORE_TIME}, by files, with the members restarting in turn. */
+    FILES_TIME(true),
+    /** The full backup by files, into the emptied cluster, as mongorestore does. */
+    FILES(true),
     /** A full backup under steady writes, whose latency is compared with that before it. */
     BACKUP_BUSY(true);
 

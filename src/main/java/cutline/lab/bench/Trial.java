@@ -1,5 +1,6 @@
 package cutline.lab.bench;
 
+import java.util.Map;
 import com.google.common.base.Stopwatch;
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
@@ -100,16 +101,17 @@ final class Trial {
             return;
         }
         settle();
-        Duration toolBefore = toolCpu();
-        Duration serversBefore = serverCpu();
+        Duration commandsBefore = Usage.cpuOfEndedCommands();
+        Map<Long, Duration> toolBefore = Usage.cpu(toolProcesses());
+        Map<Long, Duration> serversBefore = Usage.cpu(servers());
         Stopwatch stopwatch = Stopwatch.createStarted();
         List<String> failure = problemsOf(() -> {
             work.run();
             return List.of();
         });
         Duration wall = stopwatch.elapsed();
-        Duration toolCpu = toolCpu().minus(toolBefore);
-        Duration serverCpu = serverCpu().minus(serversBefore);
+        Duration toolCpu = Usage.cpuSince(toolBefore, toolProcesses()).plus(Usage.cpuOfEndedCommands().minus(commandsBefore));
+        Duration serverCpu = Usage.cpuSince(serversBefore, servers());
         long peakRss = Usage.peakRssBytes(agents);
         List<String> problems = new ArrayList<>(failure.isEmpty() ? problemsOf(check) : failure);
         agents.stream().filter(agent -> !agent.isAlive()).forEach(agent -> problems.add(agent + " has exited"));
@@ -138,11 +140,11 @@ final class Trial {
         Parallel.forEach(cluster.members().size(), cluster.members(), member -> member.admin(new Document("fsync", 1)));
     }
 
-    private Duration toolCpu() {
-        return Usage.cpu(agents).plus(Usage.cpu(stores)).plus(Usage.cpuOfEndedCommands());
+    private List<Child> toolProcesses() {
+        return Stream.concat(agents.stream(), stores.stream()).toList();
     }
 
-    private Duration serverCpu() {
-        return Usage.cpu(cluster.nodes().stream().map(Node::process).toList());
+    private List<Child> servers() {
+        return cluster.nodes().stream().map(Node::process).toList();
     }
 }

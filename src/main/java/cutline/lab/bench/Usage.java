@@ -1,5 +1,7 @@
 package cutline.lab.bench;
 
+import java.util.Map;
+import java.util.stream.Collectors;
 import com.google.common.base.Splitter;
 import cutline.lab.sandbox.Child;
 import cutline.lab.sandbox.Folders;
@@ -18,16 +20,33 @@ final class Usage {
 
     private Usage() {}
 
-    static Duration cpu(List<Child> processes) {
+    /** By process id, each with those that it started and that have ended, such as a build of files. */
+    static Map<Long, Duration> cpu(List<Child> processes) {
         return processes.stream()
                 .filter(Child::isAlive)
-                .map(child -> child.handle().info().totalCpuDuration().orElse(Duration.ZERO))
+                .map(Child::handle)
+                .collect(Collectors.toMap(
+                        ProcessHandle::pid,
+                        process -> process.info()
+                                .totalCpuDuration()
+                                .orElse(Duration.ZERO)
+                                .plus(cpuOfEndedChildren(process))));
+    }
+
+    /** What a process used before it was restarted is not counted. */
+    static Duration cpuSince(Map<Long, Duration> before, List<Child> processes) {
+        return cpu(processes).entrySet().stream()
+                .map(now -> now.getValue().minus(before.getOrDefault(now.getKey(), Duration.ZERO)))
                 .reduce(Duration.ZERO, Duration::plus);
     }
 
     /** Of all the processes that this JVM started and that have ended. */
     static Duration cpuOfEndedCommands() {
-        String stat = Folders.read(Path.of("/proc/self/stat"));
+        return cpuOfEndedChildren(ProcessHandle.current());
+    }
+
+    private static Duration cpuOfEndedChildren(ProcessHandle process) {
+        String stat = Folders.read(Path.of("/proc/" + process.pid() + "/stat"));
         List<String> fields = Splitter.on(' ').splitToList(stat.substring(stat.lastIndexOf(')') + 2));
         long ticks =
                 Long.parseLong(fields.get(CHILDREN_USER_FIELD)) + Long.parseLong(fields.get(CHILDREN_SYSTEM_FIELD));

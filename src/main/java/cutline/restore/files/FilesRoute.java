@@ -121,11 +121,12 @@ public final class FilesRoute extends StagingRoute {
         adoptions(crew)
                 .forEach((group, order) ->
                         order.collections().forEach(collection -> filledOn.put(collection.uuid(), group.shard())));
+        FilePlacement placement = new FilePlacement(job.blueprint(), job.hosts());
         List<Swap.Staged> staged = new ArrayList<>();
         Staging written = new Staging(job, TAKE, written());
         for (Planned collection : written.collections()) {
             Swap.Staged copy = written.staged(collection, live);
-            if (!filledOn.get(copy.uuid()).equals(owners(collection))) {
+            if (!filledOn.get(copy.uuid()).equals(placement.owners(collection))) {
                 throw new Failure("something else dropped or moved the staging copy of " + collection.name());
             }
             staged.add(copy);
@@ -227,17 +228,6 @@ public final class FilesRoute extends StagingRoute {
     private boolean isLoadedBy(String task, Planned collection) {
         return toLoad.computeIfAbsent(task, _ -> Set.copyOf(orders.require(task).collections()))
                 .contains(collection.source().uuid());
-    }
-
-    private Set<String> owners(Planned collection) {
-        if (!job.hosts().isSharded()) {
-            return Set.copyOf(targets());
-        }
-        return collection.isSharded()
-                ? collection.source().parts().stream()
-                        .map(part -> job.blueprint().placement().targetOf(part.shard()))
-                        .collect(Collectors.toSet())
-                : job.hosts().primaryShard(collection.name().db()).stream().collect(Collectors.toSet());
     }
 
     private StagingWatch watch(FilesProgress progress, List<Planned> written) {

@@ -1,5 +1,6 @@
 package cutline.restore.files;
 
+import cutline.base.Refused;
 import cutline.base.Clock;
 import cutline.base.Failure;
 import cutline.base.Units;
@@ -190,6 +191,9 @@ public final class GroupAdoption {
         for (Standing member : members) {
             if (member.is(Stage.FAILED)) {
                 throw new Failure(member.describe());
+            }
+            if (member.is(Stage.REFUSED)) {
+                throw new Refused(member.describe());
             }
         }
         members.stream()

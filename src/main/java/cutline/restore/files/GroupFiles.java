@@ -65,17 +65,8 @@ final class GroupFiles {
 
     /** Sets the members building. That needs no staging, so it comes first. */
     void order(List<Planned> written) {
-        List<CollectionRequest> collections = new ArrayList<>();
-        Map<String, Boolean> isHome = new HashMap<>();
-        for (Planned collection : holdsData() ? written : List.<Planned>of()) {
-            boolean here = collection.isSharded()
-                    ? !job.blueprint().partsFor(collection, job.shard()).isEmpty()
-                    : isHome.computeIfAbsent(collection.name().db(), this::isHomeOf);
-            if (here) {
-                collections.add(new FileChoice(collection)
-                        .request(job.shard(), job.blueprint().partsFor(collection, job.shard())));
-            }
-        }
+        List<CollectionRequest> collections =
+ new ArrayList<>(new FilePlacement(job.blueprint(), job.hosts()).requests(written, job.shard()));
         if (collections.isEmpty()) {
             return;
         }
@@ -157,7 +148,7 @@ final class GroupFiles {
                 site.control().agents().list().stream().map(Row::value).toList());
         FilesReadiness.requireDisk(
                 FilesReadiness.onShard(LiveAgents.of(site.control()), job.shard()),
-                job.hold().waiting(() -> DiskNeed.estimate(job.blueprint().past(), request)));
+                job.hold().waiting(() -> DiskNeed.estimate(job.blueprint().past(), request.collections())));
         return request;
     }
 
@@ -286,10 +277,6 @@ final class GroupFiles {
 
     private boolean holdsData() {
         return job.blueprint().placement().targets().contains(job.shard());
-    }
-
-    private boolean isHomeOf(String db) {
-        return !job.hosts().isSharded() || job.hosts().primaryShard(db).equals(Optional.of(job.shard()));
     }
 
     private StoreAddress store() {

@@ -22,7 +22,9 @@ public record MemberReport(
         VERIFIED,
         /** This member cannot adopt, and holds no built files. The others may go on without it. */
         UNABLE,
-        /** The restore must fail: the build was refused, or files that the member has taken are wrong. */
-        FAILED
+        /** The restore must fail: the build has, or files that the member has taken are wrong. */
+        FAILED,
+        /** The same, but because the target cannot hold what the backup has. */
+        REFUSED
     }
 }

@@ -1,5 +1,6 @@
 package cutline.restore.preview;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import cutline.control.AgentInfo;
 import cutline.control.LiveAgents;
@@ -28,7 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.bson.BsonDocument;
 
@@ -40,7 +41,7 @@ final class Draft {
     private final Workload workload = new Workload();
     private final List<Line> lines = new ArrayList<>();
     private final Set<Name> accountedFor = new HashSet<>();
-    private final Map<String, Long> written = new TreeMap<>();
+    private final Set<String> written = new TreeSet<>();
     private final List<String> restarted = new ArrayList<>();
     private int untouched;
 
@@ -62,16 +63,16 @@ final class Draft {
     }
 
     /** {@code serverBuilt} has the reason for each index that is not written. */
-    void write(Planned collection, Map<String, String> serverBuilt) {
+    void write(Planned collection, Set<String> owners, Map<String, String> serverBuilt) {
         Amount total = Amount.NONE;
         for (Part part : collection.source().parts()) {
-            String shard = blueprint.placement().targetOf(part.shard());
+            String shard = collection.isSharded() ? blueprint.placement().targetOf(part.shard()) : Iterables.getOnlyElement(owners);
             workload.write(shard, sizes.of(part), serverBuilt.size());
-            written.merge(shard, sizes.of(part).bytes(), Long::sum);
             total = total.plus(sizes.of(part));
         }
         workload.stage(collection.isSharded());
         account(collection.name());
+        written.addAll(owners);
         String detail = serverBuilt.entrySet().stream()
                 .map(index -> "the server builds " + index.getKey() + " (" + index.getValue() + ")")
                 .collect(Collectors.joining(", "));
@@ -82,15 +83,11 @@ final class Draft {
     void restartMembers(LiveAgents agents) {
         boolean together = live.collections().keySet().stream().noneMatch(Name::ordinary)
                 && blueprint.scope().whole();
-        for (String shard : written.keySet()) {
+        for (String shard : written) {
             List<AgentInfo> members = FilesReadiness.onShard(agents, shard).all();
             workload.restart(shard, together ? 1 : members.size());
             members.forEach(member -> restarted.add(member.host()));
         }
-    }
-
-    void requireDisk(LiveAgents agents) {
-        written.forEach((shard, bytes) -> FilesReadiness.requireDisk(FilesReadiness.onShard(agents, shard), bytes));
     }
 
     void rewind(Kept collection, Map<String, ChangeCount> changes) {

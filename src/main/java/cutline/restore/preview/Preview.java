@@ -1,5 +1,8 @@
 package cutline.restore.preview;
 
+import cutline.filebuild.CollectionRequest;
+import cutline.filebuild.DiskNeed;
+import cutline.restore.files.FilePlacement;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import cutline.archive.ArchiveView;
@@ -40,6 +43,7 @@ public final class Preview {
     private final Request request;
     private final Future<Catalog> live;
     private final Future<Sizes> sizes;
+    private final FilePlacement placement;
     private final LiveAgents agents;
     private final Supplier<List<String>> dataMembers;
     private final Supplier<Present> present;
@@ -59,6 +63,7 @@ public final class Preview {
         this.request = request;
         this.live = source.store().ahead(() -> Catalog.read(hosts, blueprint.scope()::touches));
         this.sizes = source.store().ahead(() -> new Sizes(blueprint));
+        this.placement = new FilePlacement(blueprint, hosts);
         this.agents = agents;
         this.dataMembers = dataMembers;
         this.present = present;
@@ -153,9 +158,16 @@ public final class Preview {
 
     /** Refuses if a member lacks the disk. */
     public Forecast files() {
-        Draft draft = draftOfFiles();
-        draft.requireDisk(agents);
-        return draft.finish(Method.FILES, false);
+        List<Planned> written = blueprint.collections().stream()
+                .filter(collection -> new FileChoice(collection).whyLoaded(blueprint.past()).isEmpty())
+                .toList();
+        Parallel.forEach(SHARDS_AT_ONCE, blueprint.placement().targets(), shard -> {
+            List<CollectionRequest> requests = placement.requests(written, shard);
+            if (!requests.isEmpty()) {
+                FilesReadiness.requireDisk(FilesReadiness.onShard(agents, shard), DiskNeed.estimate(blueprint.past(), requests));
+            }
+        });
+        return draftOfFiles().finish(Method.FILES, false);
     }
 
     private Draft draftOfFiles() {
@@ -164,7 +176,7 @@ public final class Preview {
             FileChoice choice = new FileChoice(collection);
             choice.whyLoaded(blueprint.past())
                     .ifPresentOrElse(
-                            why -> draft.load(collection, why), () -> draft.write(collection, choice.serverBuilt()));
+                            why -> draft.load(collection, why), () -> draft.write(collection, placement.owners(collection), choice.serverBuilt()));
         }
         draft.restartMembers(agents);
         return draft;

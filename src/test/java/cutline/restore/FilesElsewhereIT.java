@@ -1,0 +1,103 @@
+package cutline.restore;
+
+import java.nio.file.Path;
+import cutline.store.KeyFile;
+import cutline.lab.sandbox.AgentSpec;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import cutline.kit.Lab;
+import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.Cli;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Sandbox;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A cluster that is gone comes back by files, on empty targets of other shapes. */
+class FilesElsewhereIT {
+    @RegisterExtension
+    static final Lab LAB = new Lab();
+
+    private static Restoring source;
+    private static Snapshot good;
+    private static Snapshot withSharedId;
+
+    @BeforeAll
+    static void backUpAndLoseTheSource() {
+        Sandbox sandbox = LAB.sandbox(ClusterSpec.sharded(2).members(1));
+        source = new Restoring(sandbox);
+        Menagerie menagerie = new Menagerie(sandbox.cluster());
+        menagerie.create();
+        sandbox.init();
+        sandbox.cli().json("backup");
+        menagerie.evolve();
+        good = source.judge().now();
+        Menagerie.insert(
+                source.client(), Menagerie.DB, "ranged", 2, i -> "{_id: 'twin', k: %d}".formatted(10 + 50 * i));
+        withSharedId = source.remember();
+        sandbox.destroyCluster();
+    }
+
+    @Test
+    void moreShardsWithOtherNamesAndANewerVersion() {
+        Restoring target = target(
+                ClusterSpec.sharded(2).members(1).configShard().prefix("new-").version("8.3.7"));
+
+        target.restore(withSharedId, source.asSource());
+
+        assertExact(target, withSharedId);
+    }
+
+    @Test
+    void oneShardWhoseMembersRestartTogetherUnlessTwoDocumentsShareAnId() {
+        Restoring target = target(ClusterSpec.sharded(1).prefix("small-"));
+
+        Cli.Result refused = target.attempt(withSharedId, source.asSource());
+        target.restore(good, source.asSource());
+
+        assertThat(refused.status()).as(refused.toString()).isEqualTo(3);
+        assertThat(refused.json().getString("reason")).contains("zoo.ranged", "twin", "No live data was changed");
+        assertExact(target, good);
+    }
+
+    @Test
+    void aPlainReplicaSet() {
+        Restoring target = target(ClusterSpec.replicaSet());
+
+        target.restore(good, source.asSource());
+
+        assertExact(target, good.withoutShardKeys());
+    }
+
+    @Test
+    void fromAnEncryptedStore() {
+        Sandbox sandbox = LAB.sandboxWithoutAgents(ClusterSpec.replicaSet().members(1).withoutLogins());
+        Path key = LAB.newFolder().resolve("key.json");
+        new KeyFile(key).create();
+        sandbox.startAgents(member -> AgentSpec.beside(member).with(KeyFile.VARIABLE, key.toString()));
+        Cli cli = sandbox.cli().with(KeyFile.VARIABLE, key.toString());
+        Restoring target = new Restoring(sandbox, "files");
+        Menagerie.insert(target.client(), "vault", "notes", 100, i -> "{_id: %d}".formatted(i));
+        String[] init = {"init", "--store", sandbox.store().url(), "--endpoint", sandbox.store().endpoint(), "--schedule", "off"};
+        assertThat(cli.run(init).succeeded().out()).contains("The store is encrypted");
+        String backup = cli.json("backup").getString("id");
+        Snapshot then = target.judge().now();
+        target.client().getDatabase("vault").drop();
+
+        cli.json("restore", "--backup", backup, "--method", "files", "--yes");
+
+        assertExact(target, then);
+    }
+
+    private static void assertExact(Restoring target, Snapshot expected) {
+        target.assertHolds(expected);
+        EveryMember members = new EveryMember(target.sandbox().cluster());
+        members.assertEqualAndValid();
+        members.awaitNothingLeft();
+    }
+
+    private static Restoring target(ClusterSpec spec) {
+        return new Restoring(LAB.sandbox(spec.withoutLogins()), "files");
+    }
+}

@@ -1,0 +1,239 @@
+package cutline.restore;
+
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoClients;
+import com.mongodb.MongoException;
+import com.google.common.collect.ObjectArrays;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.mongodb.client.MongoCollection;
+import com.mongodb.client.model.Filters;
+import com.mongodb.client.model.Updates;
+import cutline.base.ClusterTime;
+import cutline.kit.Lab;
+import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.AgentSpec;
+import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.Child;
+import cutline.lab.sandbox.Cli;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.LocalCluster;
+import cutline.lab.sandbox.Node;
+import cutline.lab.sandbox.Sandbox;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import org.bson.BsonDocument;
+import org.bson.Document;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A restore by files on a cluster that is in use: a shard and a config shard, of three members each. */
+class FilesInPlaceIT {
+    @RegisterExtension
+    static final Lab LAB = new Lab();
+
+    private static final String DB = "shop";
+    private static final int USER_WRITES_BLOCKED = 371;
+
+    private static Sandbox sandbox;
+    private static LocalCluster cluster;
+    private static Restoring files;
+    private static EveryMember members;
+    private static Snapshot good;
+
+    @BeforeAll
+    static void backUp() {
+        sandbox = LAB.sandbox(ClusterSpec.sharded(1).configShard().withoutLogins());
+        cluster = sandbox.cluster();
+        files = new Restoring(sandbox, "files");
+        members = new EveryMember(cluster);
+        run("admin", "{enableSharding: 'shop', primaryShard: '%s'}".formatted(cluster.shard(0).name()));
+        run("admin", "{shardCollection: 'shop.orders', key: {customer: 'hashed'}}");
+        run(DB, """
+                {createIndexes: 'orders', indexes: [{key: {tags: 1, n: -1}, name: 'tags'}, {key: {note: 'text'}, name: 'words'}]}""");
+        Menagerie.insert(
+                cluster.client(),
+                DB,
+                "orders",
+                5000,
+                i -> "{_id: %d, customer: %d, n: %d, tags: ['a', %d], note: 'some words'}".formatted(i, i % 97, i, i));
+        run(DB, "{createIndexes: 'users', indexes: [{key: {mail: 1}, name: 'mail', unique: true}]}");
+        Menagerie.insert(cluster.client(), DB, "users", 300, i -> "{_id: %d, mail: 'm%d'}".formatted(i, i));
+        run(DB, "{create: 'recent', capped: true, size: 100000}");
+        Menagerie.insert(cluster.client(), DB, "recent", 20, i -> "{_id: %d}".formatted(i * 7 % 23));
+        sandbox.init();
+        sandbox.cli().json("backup");
+        collection("orders").updateMany(Filters.lt("n", 500), Updates.push("tags", "late"));
+        good = files.remember();
+    }
+
+    @Test
+    void clientsWorkUntilTheSwitchAndTheRestoreCanBeUndone() {
+        collection("orders").deleteMany(Filters.gt("n", 4000));
+        List<Long> before = members.processIds(cluster.shard(0));
+        AtomicBoolean stop = new AtomicBoolean();
+        CompletableFuture<Integer> acknowledged = CompletableFuture.supplyAsync(() -> writeUntilBlocked(stop));
+
+        String remarks = files.restore(good).getString("reason");
+
+        stop.set(true);
+        int written = acknowledged.join();
+        assertThat(members.processIds(cluster.shard(0))).doesNotContainAnyElementsOf(before);
+        files.assertHolds(good);
+        members.assertEqualAndValid();
+        members.awaitNothingLeft();
+
+        collection("users").deleteOne(Filters.eq(1));
+        Snapshot later = files.remember();
+        String undoTime = remarks.replaceFirst(".*restore to (\\d+,\\d+).*", "$1");
+        sandbox.cli().json("restore", "--time", undoTime, "--method", "load", "--yes");
+        assertThat(collection("orders").countDocuments()).isEqualTo(4001);
+        assertThat(collection("visits").countDocuments()).isPositive().isEqualTo(written);
+
+        // The store has these documents only as the record of where the files came from.
+        new Restoring(sandbox).restore(later);
+        files.assertHolds(later);
+    }
+
+    @Test
+    void aCopyOfOneCollectionRestartsOnlyItsShard() {
+        List<Long> others = members.processIds(cluster.config());
+        String[] copy = {"--only", "shop.users", "--as", "shop.users_then"};
+
+        files.restore(good, copy);
+
+        MongoCollection<BsonDocument> then = collection("users_then");
+        assertThat(then.countDocuments(Filters.exists("mail"))).isEqualTo(300);
+        assertThat(then.find(Filters.eq("mail", "m7")).hintString("mail").first())
+                .isEqualTo(BsonDocument.parse("{_id: 7, mail: 'm7'}"));
+        assertThat(members.processIds(cluster.config())).isEqualTo(others);
+        members.assertEqualAndValid();
+        then.drop();
+    }
+
+    @Test
+    void aWriteToStagingDuringTheRestartsFailsTheRestore() {
+        Snapshot before = files.judge().now();
+        Cli.Result result = whileOneMemberLags(() -> {
+            String staging = cluster.client().getDatabase(DB).listCollectionNames().into(new ArrayList<>()).stream()
+                    .filter(name -> name.startsWith("cutline.staging."))
+                    .findAny()
+                    .orElseThrow();
+            collection(staging).insertOne(BsonDocument.parse("{_id: 'stray', mail: 'stray'}"));
+        });
+
+        assertThat(result.status()).as(result.toString()).isEqualTo(1);
+        assertThat(result.json().getString("reason"))
+                .contains("a client changed", "shop.users", "No live data was changed");
+        assertLeftAsItWas(before);
+    }
+
+    @Test
+    void cancelLeavesNothingBehind() {
+        Snapshot before = files.judge().now();
+
+        Cli.Result result = whileOneMemberLags(() -> sandbox.cli().run("cancel").succeeded());
+
+        assertThat(result.json().getString("reason")).contains("cancelled");
+        assertLeftAsItWas(before);
+    }
+
+    @Test
+    void thePlanSaysWhatIsWrittenAndWhoRestarts() {
+        Document plan = dryRun("--json").succeeded().json();
+
+        Map<String, Document> lines = plan.getList("collections", Document.class).stream()
+                .collect(Collectors.toMap(line -> line.getString("name"), line -> line));
+        assertThat(lines.get("shop.orders")).containsEntry("action", "write").containsEntry("documents", 5000);
+        assertThat(lines.get("shop.orders").getString("detail")).contains("the server builds words");
+        assertThat(lines.get("shop.recent")).containsEntry("action", "load");
+        assertThat(plan.getList("restarts", String.class))
+                .containsExactlyInAnyOrderElementsOf(
+                        cluster.members().stream().map(Node::address).toList());
+        assertThat(dryRun().succeeded().out()).contains("Restarts: ", "mirrors the oplog must be seeded again");
+    }
+
+    @Test
+    void aMemberThatMayNotBeRestartedIsRefusedByName() {
+        Node member = cluster.shard(0).secondaries().getFirst();
+        restartAgent(member, AgentSpec.beside(member).withoutRestarts());
+        try {
+            Await.until("the refusal", () -> dryRun().status() == 3);
+
+            Cli.Result result = files.attempt(good);
+
+            assertThat(result.status()).isEqualTo(3);
+            assertThat(result.json().getString("reason")).contains(member.address(), "--supervised");
+        } finally {
+            restartAgent(member, AgentSpec.beside(member));
+            Await.until("the agent's leave", () -> dryRun().status() == 0);
+        }
+    }
+
+    /** Runs {@code step} once one member has its files, while the restore waits for another whose agent is frozen. */
+    private static Cli.Result whileOneMemberLags(Runnable step) {
+        List<Node> secondaries = cluster.shard(0).secondaries();
+        Child frozen = sandbox.agent(secondaries.getFirst());
+        Node other = secondaries.getLast();
+        Object process = other.admin(new Document("serverStatus", 1)).get("pid");
+        frozen.pause();
+        try {
+            Cli.Running restore = files.start(good, "--only", "shop.users");
+            Await.until(
+                    other + " to restart",
+                    () -> !process.equals(
+                            other.admin(new Document("serverStatus", 1)).get("pid")));
+            step.run();
+            return restore.await();
+        } finally {
+            frozen.resume();
+        }
+    }
+
+    private static void assertLeftAsItWas(Snapshot before) {
+        members.awaitNothingLeft();
+        files.assertHolds(before);
+        members.assertEqualAndValid();
+    }
+
+    /** Any error but the block's fails the test. Returns how many writes were acknowledged. */
+    private static int writeUntilBlocked(AtomicBoolean stop) {
+        try (MongoClient application = MongoClients.create(cluster.applicationUri())) {
+            MongoCollection<Document> visits = application.getDatabase(DB).getCollection("visits");
+            int written = 0;
+            try {
+                for (; !stop.get(); written++) {
+                    visits.insertOne(new Document("_id", written));
+                }
+            } catch (MongoException e) {
+                assertThat(e.getCode()).as(e.toString()).isEqualTo(USER_WRITES_BLOCKED);
+            }
+            return written;
+        }
+    }
+
+    private static void restartAgent(Node member, AgentSpec spec) {
+        sandbox.agent(member).stop();
+        sandbox.startAgent(member, spec);
+    }
+
+    private static Cli.Result dryRun(String... more) {
+        String[] always = {
+            "restore", "--dry-run", "--method", "files", "--time", ClusterTime.of(good.time()).toString()
+        };
+        return sandbox.cli().run(ObjectArrays.concat(always, more, String.class));
+    }
+
+    private static MongoCollection<BsonDocument> collection(String name) {
+        return Menagerie.collection(cluster.client(), DB, name);
+    }
+
+    private static void run(String db, String command) {
+        Menagerie.run(cluster.client(), db, command);
+    }
+}
