@@ -1,5 +1,6 @@
 package cutline.restore.files.member;
 
+import cutline.base.Refused;
 import com.google.common.collect.Comparators;
 import cutline.archive.Group;
 import cutline.base.Clock;
@@ -28,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * RESTARTING  from then until it serves again; see {@link MemberRestart}
  * VERIFIED    its own build had the group's digest, it has no ballast, and it passed {@link AdoptionChecks}
  * UNABLE      it may not be restarted, its build differs from the group's, or its restarts did not help
- * FAILED      the build was refused, or the check failed
+ * FAILED      the build or the check failed
+ * REFUSED     the build found that the target cannot hold the documents
  * </pre>
  */
 final class MemberPart implements AutoCloseable {
@@ -176,8 +178,8 @@ final class MemberPart implements AutoCloseable {
             reporter.observe(build.progress());
             reporter.enter(Stage.BUILDING, build.note());
             return finished;
-        } catch (Failure refusal) {
-            reporter.end(Stage.FAILED, String.valueOf(refusal.getMessage()));
+        } catch (Failure failure) {
+            reporter.end(failure instanceof Refused ? Stage.REFUSED : Stage.FAILED, String.valueOf(failure.getMessage()));
             return false;
         }
     }
