@@ -38,7 +38,8 @@ class DiskNeedTest {
                 .sum();
         long used = built.records().fileBytes() + 2 * indexBytes;
 
-        long estimate = DiskNeed.estimate(ClusterAt.of(new Archive(store).view(), generated.end()), request.collections(), 0);
+        long estimate =
+                DiskNeed.estimate(ClusterAt.of(new Archive(store).view(), generated.end()), request.collections(), 0);
 
         assertThat(estimate - DiskNeed.RESERVED_BYTES).isBetween(used, 2 * used);
     }

@@ -1,15 +1,15 @@
 package cutline.restore;
 
-import java.nio.file.Path;
-import cutline.store.KeyFile;
-import cutline.lab.sandbox.AgentSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.AgentSpec;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Sandbox;
+import cutline.store.KeyFile;
+import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -72,14 +72,23 @@ class FilesElsewhereIT {
 
     @Test
     void fromAnEncryptedStore() {
-        Sandbox sandbox = LAB.sandboxWithoutAgents(ClusterSpec.replicaSet().members(1).withoutLogins());
+        Sandbox sandbox =
+                LAB.sandboxWithoutAgents(ClusterSpec.replicaSet().members(1).withoutLogins());
         Path key = LAB.newFolder().resolve("key.json");
         new KeyFile(key).create();
         sandbox.startAgents(member -> AgentSpec.beside(member).with(KeyFile.VARIABLE, key.toString()));
         Cli cli = sandbox.cli().with(KeyFile.VARIABLE, key.toString());
         Restoring target = new Restoring(sandbox, "files");
         Menagerie.insert(target.client(), "vault", "notes", 100, i -> "{_id: %d}".formatted(i));
-        String[] init = {"init", "--store", sandbox.store().url(), "--endpoint", sandbox.store().endpoint(), "--schedule", "off"};
+        String[] init = {
+            "init",
+            "--store",
+            sandbox.store().url(),
+            "--endpoint",
+            sandbox.store().endpoint(),
+            "--schedule",
+            "off"
+        };
         assertThat(cli.run(init).succeeded().out()).contains("The store is encrypted");
         String backup = cli.json("backup").getString("id");
         Snapshot then = target.judge().now();

@@ -1,11 +1,11 @@
 package cutline.restore;
 
-import com.mongodb.client.MongoClient;
-import com.mongodb.client.MongoClients;
-import com.mongodb.MongoException;
-import com.google.common.collect.ObjectArrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ObjectArrays;
+import com.mongodb.MongoException;
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoClients;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Updates;
@@ -52,7 +52,10 @@ class FilesInPlaceIT {
         cluster = sandbox.cluster();
         files = new Restoring(sandbox, "files");
         members = new EveryMember(cluster);
-        run("admin", "{enableSharding: 'shop', primaryShard: '%s'}".formatted(cluster.shard(0).name()));
+        run(
+                "admin",
+                "{enableSharding: 'shop', primaryShard: '%s'}"
+                        .formatted(cluster.shard(0).name()));
         run("admin", "{shardCollection: 'shop.orders', key: {customer: 'hashed'}}");
         run(DB, """
                 {createIndexes: 'orders', indexes: [{key: {tags: 1, n: -1}, name: 'tags'}, {key: {note: 'text'}, name: 'words'}]}""");
@@ -224,7 +227,12 @@ class FilesInPlaceIT {
 
     private static Cli.Result dryRun(String... more) {
         String[] always = {
-            "restore", "--dry-run", "--method", "files", "--time", ClusterTime.of(good.time()).toString()
+            "restore",
+            "--dry-run",
+            "--method",
+            "files",
+            "--time",
+            ClusterTime.of(good.time()).toString()
         };
         return sandbox.cli().run(ObjectArrays.concat(always, more, String.class));
     }

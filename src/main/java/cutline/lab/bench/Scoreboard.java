@@ -1,11 +1,11 @@
 package cutline.lab.bench;
 
-import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Collects the figures and lays them out. */
 public final class Scoreboard {
@@ -56,7 +56,8 @@ public final class Scoreboard {
                 ours(peer.step()).ifPresent(figure -> text.append(ratio(figure, peer)));
                 if (peer.tool().equals(DumpContender.NAME) && peer.step() == Step.RESTORE) {
                     Stream.of(Step.RESTORE_TIME, Step.FILES_TIME, Step.FILES)
-.flatMap(step -> ours(step).stream()).forEach(figure -> text.append(ratio(figure, peer)));
+                            .flatMap(step -> ours(step).stream())
+                            .forEach(figure -> text.append(ratio(figure, peer)));
                 }
             }
         }

@@ -1,6 +1,5 @@
 package cutline.lab.bench;
 
-import java.util.Map;
 import com.google.common.base.Stopwatch;
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
@@ -18,6 +17,7 @@ import cutline.lab.sandbox.Node;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -110,7 +110,9 @@ final class Trial {
             return List.of();
         });
         Duration wall = stopwatch.elapsed();
-        Duration toolCpu = Usage.cpuSince(toolBefore, toolProcesses()).plus(Usage.cpuOfEndedCommands().minus(commandsBefore));
+        Duration toolCpu = Usage.cpuSince(toolBefore, toolProcesses())
+                .plus(Usage.cpuOfEndedCommands().minus(commandsBefore))
+                .minus(Usage.cpuOfEnded(serversBefore, servers()));
         Duration serverCpu = Usage.cpuSince(serversBefore, servers());
         long peakRss = Usage.peakRssBytes(agents);
         List<String> problems = new ArrayList<>(failure.isEmpty() ? problemsOf(check) : failure);

@@ -1,14 +1,15 @@
 package cutline.lab.bench;
 
-import java.util.Map;
-import java.util.stream.Collectors;
 import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
 import cutline.lab.sandbox.Child;
 import cutline.lab.sandbox.Folders;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Processor time and memory, as Linux accounts them. */
 final class Usage {
@@ -37,6 +38,12 @@ final class Usage {
     static Duration cpuSince(Map<Long, Duration> before, List<Child> processes) {
         return cpu(processes).entrySet().stream()
                 .map(now -> now.getValue().minus(before.getOrDefault(now.getKey(), Duration.ZERO)))
+                .reduce(Duration.ZERO, Duration::plus);
+    }
+
+    /** What those of {@code before} that have ended since had used by then. Their parents are charged with it. */
+    static Duration cpuOfEnded(Map<Long, Duration> before, List<Child> processes) {
+        return Maps.difference(before, cpu(processes)).entriesOnlyOnLeft().values().stream()
                 .reduce(Duration.ZERO, Duration::plus);
     }
 

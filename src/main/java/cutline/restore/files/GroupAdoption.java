@@ -1,8 +1,8 @@
 package cutline.restore.files;
 
-import cutline.base.Refused;
 import cutline.base.Clock;
 import cutline.base.Failure;
+import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.filebuild.BuiltFiles;
 import cutline.job.Hold;

@@ -30,7 +30,6 @@ import cutline.restore.target.Indexes;
 import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -66,7 +65,7 @@ final class GroupFiles {
     /** Sets the members building. That needs no staging, so it comes first. */
     void order(List<Planned> written) {
         List<CollectionRequest> collections =
- new ArrayList<>(new FilePlacement(job.blueprint(), job.hosts()).requests(written, job.shard()));
+                new ArrayList<>(new FilePlacement(job.blueprint(), job.hosts()).requests(written, job.shard()));
         if (collections.isEmpty()) {
             return;
         }

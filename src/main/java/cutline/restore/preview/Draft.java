@@ -66,7 +66,9 @@ final class Draft {
     void write(Planned collection, Set<String> owners, Map<String, String> serverBuilt) {
         Amount total = Amount.NONE;
         for (Part part : collection.source().parts()) {
-            String shard = collection.isSharded() ? blueprint.placement().targetOf(part.shard()) : Iterables.getOnlyElement(owners);
+            String shard = collection.isSharded()
+                    ? blueprint.placement().targetOf(part.shard())
+                    : Iterables.getOnlyElement(owners);
             workload.write(shard, sizes.of(part), serverBuilt.size());
             total = total.plus(sizes.of(part));
         }

@@ -1,8 +1,5 @@
 package cutline.restore.preview;
 
-import cutline.filebuild.CollectionRequest;
-import cutline.filebuild.DiskNeed;
-import cutline.restore.files.FilePlacement;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import cutline.archive.ArchiveView;
@@ -11,7 +8,10 @@ import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.control.LiveAgents;
+import cutline.filebuild.CollectionRequest;
+import cutline.filebuild.DiskNeed;
 import cutline.restore.files.FileChoice;
+import cutline.restore.files.FilePlacement;
 import cutline.restore.files.FilesReadiness;
 import cutline.restore.plan.Blueprint;
 import cutline.restore.plan.Planned;
@@ -159,12 +159,14 @@ public final class Preview {
     /** Refuses if a member lacks the disk. */
     public Forecast files() {
         List<Planned> written = blueprint.collections().stream()
-                .filter(collection -> new FileChoice(collection).whyLoaded(blueprint.past()).isEmpty())
+                .filter(collection ->
+                        new FileChoice(collection).whyLoaded(blueprint.past()).isEmpty())
                 .toList();
         Parallel.forEach(SHARDS_AT_ONCE, blueprint.placement().targets(), shard -> {
             List<CollectionRequest> requests = placement.requests(written, shard);
             if (!requests.isEmpty()) {
-                FilesReadiness.requireDisk(FilesReadiness.onShard(agents, shard), DiskNeed.estimate(blueprint.past(), requests));
+                FilesReadiness.requireDisk(
+                        FilesReadiness.onShard(agents, shard), DiskNeed.estimate(blueprint.past(), requests));
             }
         });
         return draftOfFiles().finish(Method.FILES, false);
@@ -176,7 +178,8 @@ public final class Preview {
             FileChoice choice = new FileChoice(collection);
             choice.whyLoaded(blueprint.past())
                     .ifPresentOrElse(
-                            why -> draft.load(collection, why), () -> draft.write(collection, placement.owners(collection), choice.serverBuilt()));
+                            why -> draft.load(collection, why),
+                            () -> draft.write(collection, placement.owners(collection), choice.serverBuilt()));
         }
         draft.restartMembers(agents);
         return draft;

@@ -1,10 +1,10 @@
 package cutline.restore.files.member;
 
-import cutline.base.Refused;
 import com.google.common.collect.Comparators;
 import cutline.archive.Group;
 import cutline.base.Clock;
 import cutline.base.Failure;
+import cutline.base.Refused;
 import cutline.control.Control;
 import cutline.filebuild.BuildRequest;
 import cutline.filebuild.BuiltFiles;
@@ -179,7 +179,8 @@ final class MemberPart implements AutoCloseable {
             reporter.enter(Stage.BUILDING, build.note());
             return finished;
         } catch (Failure failure) {
-            reporter.end(failure instanceof Refused ? Stage.REFUSED : Stage.FAILED, String.valueOf(failure.getMessage()));
+            reporter.end(
+                    failure instanceof Refused ? Stage.REFUSED : Stage.FAILED, String.valueOf(failure.getMessage()));
             return false;
         }
     }

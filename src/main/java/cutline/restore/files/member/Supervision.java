@@ -1,9 +1,11 @@
 package cutline.restore.files.member;
 
+import dev.failsafe.Failsafe;
+import dev.failsafe.FailsafeException;
+import dev.failsafe.RetryPolicy;
 import java.io.File;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,24 +27,41 @@ public sealed interface Supervision {
         /** The agent's secrets, and its own limit on memory arenas, are not the server's. */
         private static final String OWN_VARIABLES = "CUTLINE_.*|AWS_.*|MALLOC_ARENA_MAX";
 
+        /** A server lets go of its data folder before its port, and the next one then exits with this status. */
+        private static final int PORT_IN_USE = 48;
+
+        private static final RetryPolicy<Integer> UNTIL_THE_PORT_IS_FREE = RetryPolicy.<Integer>builder()
+                .handleResult(PORT_IN_USE)
+                .abortOn(Exception.class)
+                .withDelay(Duration.ofMillis(50))
+                .withMaxAttempts(-1)
+                .withMaxDuration(Duration.ofSeconds(5))
+                .build();
+
+        /** Whether the server answers is what counts, so a failure is only logged. */
         @Override
-        @SuppressWarnings("FutureReturnValueIgnored") // Whether the server answers is what counts.
         public void start() {
+            LOG.info("starting its member");
+            Thread.ofPlatform().daemon().start(() -> {
+                try {
+                    int status = Failsafe.with(UNTIL_THE_PORT_IS_FREE)
+                            .get(() -> shell().start().waitFor());
+                    if (status != 0) {
+                        LOG.warn("the start command ended with status {}", status);
+                    }
+                } catch (FailsafeException e) {
+                    LOG.warn("cannot run the start command", e);
+                }
+            });
+        }
+
+        private ProcessBuilder shell() {
             ProcessBuilder shell = new ProcessBuilder("/bin/sh", "-c", command)
                     .redirectInput(new File("/dev/null"))
                     .redirectOutput(Redirect.INHERIT)
                     .redirectError(Redirect.INHERIT);
             shell.environment().keySet().removeIf(name -> name.matches(OWN_VARIABLES));
-            LOG.info("starting its member");
-            try {
-                shell.start().onExit().thenAccept(ended -> {
-                    if (ended.exitValue() != 0) {
-                        LOG.warn("the start command ended with status {}", ended.exitValue());
-                    }
-                });
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
+            return shell;
         }
     }
 }
