@@ -48,9 +48,13 @@ public final class ShardKey {
     }
 
     /** A chunk's or zone's {@code min} or {@code max}, in which hashed fields already hold their hashes. */
-    public byte[] ofBound(BsonDocument bound) {
+    public static byte[] ofBound(BsonDocument bound) {
+        return ofBound(RawDocument.of(bound));
+    }
+
+    public static byte[] ofBound(RawDocument bound) {
         Output out = new Output(USUAL_KEY_BYTES);
-        for (Field field : RawDocument.of(bound)) {
+        for (Field field : bound) {
             SortKey.write(field, out);
         }
         return out.toBytes();

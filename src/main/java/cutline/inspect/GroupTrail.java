@@ -1,12 +1,15 @@
 package cutline.inspect;
 
+import com.google.common.primitives.Bytes;
 import cutline.archive.GroupView;
 import cutline.archive.RunSet;
 import cutline.archive.Sources;
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
+import cutline.base.Lossless;
 import cutline.fold.CatalogEntry;
 import cutline.fold.Fold;
+import cutline.oplog.Namespaces;
 import cutline.past.CollectionAt.Part;
 import cutline.past.IdRepair;
 import cutline.run.Cursor;
@@ -15,6 +18,7 @@ import cutline.run.KeyRange;
 import cutline.run.RunReader;
 import cutline.run.Version;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,12 +26,15 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
 
 /** What happened on one group, during one restorable span, to the collections that had a name and to some of their ids. */
 final class GroupTrail {
     private static final Set<String> ROUTING = Set.of("config.databases", "config.collections", "config.chunks");
+    private static final Set<String> NAMING =
+            Set.of("config.databases", "config.collections", "config.system.sharding_ddl_coordinators");
 
     private final RunReader reader;
     private final String shard;
@@ -92,6 +99,38 @@ final class GroupTrail {
             }
         }
         return times;
+    }
+
+    /**
+     * A drop or a rename counts as done from a certain step of its coordinator, before any collection has changed. These
+     * are the steps of those that may concern {@code namespaces}, whose ids hold the name of a collection or a database.
+     */
+    Cursor<Event> ddlSteps(Set<String> namespaces) {
+        List<byte[]> endings = namespaces.stream()
+                .map(namespace -> namespace.replace("." + Namespaces.BUCKETS_PREFIX, "."))
+                .flatMap(namespace -> Stream.of(namespace, namespace.substring(0, namespace.indexOf('.'))))
+                .map(name -> Lossless.bytes(name + '\0'))
+                .toList();
+        List<Event> steps = new ArrayList<>();
+        for (UUID table : named(NAMING)) {
+            KeyRange range = KeyRange.of(table);
+            try (Cursor<Version> versions = reader.scan(log.in(range), range)) {
+                versions.filter(version -> !version.time().isAfter(span.to()))
+                        .filter(version -> endings.stream()
+                                .anyMatch(name -> Bytes.indexOf(version.key().bytes(), name) >= 0))
+                        .forEachRemaining(version ->
+                                steps.add(new Event(version.time(), new Part(shard, table), null, null, false)));
+            }
+        }
+        steps.sort(Comparator.comparing(Event::time));
+        return Cursor.of(steps);
+    }
+
+    /** Every name that one of {@code collections} had here. */
+    Stream<String> namesOf(Set<UUID> collections) {
+        return lives.values().stream()
+                .filter(life -> collections.contains(life.uuid()))
+                .flatMap(life -> life.names().stream());
     }
 
     private Cursor<Event> statesOf(Key key) {

@@ -78,8 +78,13 @@ public final class History {
         // A span can end when the config group has given the name to a resharded copy, and no shard has yet.
         trails.forEach(trail -> collections.addAll(trail.named(reshardingNames(collections))));
         List<Cursor<Event>> streams = Collections.synchronizedList(new ArrayList<>());
+        Set<String> everyName =
+                trails.stream().flatMap(trail -> trail.namesOf(collections)).collect(Collectors.toSet());
         try {
-            Parallel.forEach(GROUPS_AT_ONCE, trails, trail -> streams.addAll(trail.events(collections, ids)));
+            Parallel.forEach(GROUPS_AT_ONCE, trails, trail -> {
+                streams.addAll(trail.events(collections, ids));
+                streams.add(trail.ddlSteps(everyName));
+            });
             Parallel.map(GROUPS_AT_ONCE, streams, Cursor::hasNext); // Makes their first requests side by side.
             PeekingIterator<Event> events =
                     Iterators.peekingIterator(Iterators.mergeSorted(streams, Comparator.comparing(Event::time)));

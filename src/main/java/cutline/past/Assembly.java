@@ -2,7 +2,6 @@ package cutline.past;
 
 import cutline.bson.RawDocument;
 import cutline.fold.CatalogEntry;
-import cutline.past.CollectionAt.Chunk;
 import cutline.past.CollectionAt.Part;
 import cutline.past.CollectionAt.Sharding;
 import cutline.past.Home.Named;
@@ -20,11 +19,12 @@ record Assembly(Routing routing, Function<String, GroupCatalog> catalogs, Consum
     /** With {@code ids}, parts that cannot hold any of them are left out where the shard key shows it. */
     CollectionAt describe(Named named, Home home, List<BsonValue> ids) {
         BsonDocument tracked = named.tracked();
-        List<Chunk> chunks = tracked == null ? List.of() : routing.chunks(tracked);
         Sharding sharding = tracked == null || isUnsplittable(tracked)
                 ? null
-                : new Sharding(tracked, chunks, routing.zones(tracked));
-        List<String> owners = tracked == null ? List.of(home.shardOfUntracked(named)) : owners(chunks, sharding, ids);
+                : new Sharding(tracked, routing.chunks(tracked), routing.zones(tracked));
+        List<String> owners = tracked == null
+                ? List.of(home.shardOfUntracked(named))
+                : owners(routing.chunks(tracked), sharding, ids);
         prefetch.accept(
                 owners.stream().map(shard -> new Part(shard, named.uuid())).toList());
         List<CatalogEntry> entries = new ArrayList<>();
@@ -39,11 +39,11 @@ record Assembly(Routing routing, Function<String, GroupCatalog> catalogs, Consum
         return new CollectionAt(named.db(), named.name(), options, indexes.specs(), indexes.uneven(), sharding, parts);
     }
 
-    private static List<String> owners(List<Chunk> chunks, @Nullable Sharding sharding, List<BsonValue> ids) {
+    private static List<String> owners(ChunkTable chunks, @Nullable Sharding sharding, List<BsonValue> ids) {
         if (sharding == null
                 || ids.isEmpty()
                 || !sharding.key().keySet().stream().allMatch(Assembly::isInId)) {
-            return chunks.stream().map(Chunk::shard).distinct().toList();
+            return chunks.shards();
         }
         Ownership ownership = new Ownership(sharding);
         return ids.stream()

@@ -1,5 +1,7 @@
 package cutline.past;
 
+import com.google.common.collect.ImmutableSetMultimap;
+import com.google.common.collect.SetMultimap;
 import cutline.bson.SortKey;
 import cutline.fold.CatalogEntry;
 import cutline.oplog.Namespaces;
@@ -42,11 +44,8 @@ public record CollectionAt(
         }
     }
 
-    /**
-     * @param config its document in {@code config.collections}
-     * @param chunks in order, covering every key
-     */
-    public record Sharding(BsonDocument config, List<Chunk> chunks, List<Zone> zones) {
+    /** @param config its document in {@code config.collections} */
+    public record Sharding(BsonDocument config, ChunkTable chunks, List<Zone> zones) {
         /** For a time series, in terms of its buckets. */
         public BsonDocument key() {
             return config.getDocument("key");
@@ -68,6 +67,16 @@ public record CollectionAt(
     /** Every part has the same one. */
     public UUID uuid() {
         return parts.getFirst().uuid();
+    }
+
+    /** For each shard, the others that own any of its keys in {@code later}, which has the same shard key or also none. */
+    public SetMultimap<String, String> movesTo(CollectionAt later) {
+        if (sharding != null && later.sharding != null) {
+            return sharding.chunks().movesTo(later.sharding.chunks());
+        }
+        String from = parts.getFirst().shard();
+        String to = later.parts.getFirst().shard();
+        return from.equals(to) ? ImmutableSetMultimap.of() : ImmutableSetMultimap.of(from, to);
     }
 
     public boolean isTimeSeries() {

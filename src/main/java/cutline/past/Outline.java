@@ -2,7 +2,6 @@ package cutline.past;
 
 import cutline.archive.Group;
 import cutline.base.ClusterTime;
-import cutline.past.CollectionAt.Chunk;
 import cutline.past.CollectionAt.Part;
 import cutline.past.CollectionAt.Sharding;
 import java.util.List;
@@ -47,9 +46,7 @@ public record Outline(
                 return new CollectionAt(db, name, options, indexes, uneven, null, List.of(first));
             }
             Sharding sharding = new Sharding(config, routing.chunks(config), routing.zones(config));
-            List<Part> parts = sharding.chunks().stream()
-                    .map(Chunk::shard)
-                    .distinct()
+            List<Part> parts = sharding.chunks().shards().stream()
                     .map(shard -> new Part(shard, first.uuid()))
                     .toList();
             return new CollectionAt(db, name, options, indexes, uneven, sharding, parts);

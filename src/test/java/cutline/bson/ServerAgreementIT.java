@@ -80,7 +80,7 @@ class ServerAgreementIT {
         for (int i = 0; i < indexed.size(); i++) {
             assertThat(key.ofDocument(RawDocument.of(documents.get(i)).copy()))
                     .as("%s", documents.get(i))
-                    .isEqualTo(key.ofBound(indexed.get(i)));
+                    .isEqualTo(ShardKey.ofBound(indexed.get(i)));
         }
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.mongodb.ConnectionString;
 import com.mongodb.client.MongoClient;
 import cutline.archive.Archive;
+import cutline.archive.ArchiveView;
 import cutline.base.ClusterTime;
 import cutline.base.SystemClock;
 import cutline.kit.Lab;
@@ -15,6 +16,8 @@ import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.Sandbox;
 import cutline.mongo.Cluster;
+import cutline.past.ClusterAt;
+import cutline.run.RunReader;
 import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
 import cutline.store.Stores;
@@ -24,6 +27,8 @@ import org.bson.Document;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A DDL command makes a router's snapshot differ from the store. However long it lasts, that is no fault of the store. */
 class VerifyDuringDdlIT {
@@ -100,6 +105,36 @@ class VerifyDuringDdlIT {
             assertThat(result.skipped()).hasSize(2).allMatch(line -> line.matches("brief\\..*has been dropped.*"));
         } finally {
             sandbox.agents().forEach(Child::resume);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"collection", "database"})
+    void historyDatesADropAtTheFirstTimeThatARestoreLacksIt(String dropped) {
+        String db = "dated-" + dropped;
+        fill(db, "orders");
+        if (dropped.equals("database")) {
+            client.getDatabase(db).drop();
+        } else {
+            client.getDatabase(db).getCollection("orders").drop();
+        }
+        awaitLog();
+
+        Document last = sandbox.cli()
+                .json("history", db + ".orders", "--id", "7")
+                .getList("versions", Document.class)
+                .getLast();
+
+        assertThat(last.getString("change")).isEqualTo("deleted");
+        ClusterTime time = Sandbox.time(last, "time");
+        try (ObjectStore store = open()) {
+            ArchiveView view = new Archive(store).view();
+            RunReader reader = new RunReader(store);
+            assertThat(ClusterAt.of(view, time, reader).collection(db, "orders"))
+                    .isEmpty();
+            assertThat(ClusterAt.of(view, new ClusterTime(time.value() - 1), reader)
+                            .collection(db, "orders"))
+                    .isPresent();
         }
     }
 

@@ -12,7 +12,6 @@ import cutline.mongo.Release;
 import cutline.mongo.Server;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Chunk;
-import cutline.past.CollectionAt.Sharding;
 import cutline.past.CollectionAt.Zone;
 import cutline.restore.plan.Name;
 import cutline.restore.plan.Planned;
@@ -97,15 +96,17 @@ final class Stager {
             return;
         }
         StagingKey key = new StagingKey(collection.source());
+        ChunkWriter chunks = new ChunkWriter(collection.ranges());
         if (hosts.config("collections", Fields.of("_id", staging)).isEmpty()) {
             creation.create(staging.visible(), options, stored);
-            shard(collection, staging, key);
+            shard(collection, staging, key, chunks.firstRanges());
         }
         zones.clear(staging, () -> true);
         if (!key.takesZones() && !balancing.isPinned(staging)) {
-            moveRanges(collection, staging);
+            moveRanges(staging, chunks.firstRanges());
         }
         balancing.pin(staging);
+        chunks.writeTheRest(hosts, staging);
     }
 
     /** Only a conversion makes these. That is done under another name, so that a late one cannot replace a filled copy. */
@@ -129,7 +130,7 @@ final class Stager {
     }
 
     /** Zones that cover every value give exactly those ranges on those shards, and no migration runs. */
-    private void shard(Planned collection, Name staging, StagingKey key) {
+    private void shard(Planned collection, Name staging, StagingKey key, List<Chunk> ranges) {
         if (staging.holdsBuckets()) {
             dropDefaultIndex(collection, staging);
         }
@@ -141,7 +142,7 @@ final class Stager {
         if (key.takesZones()) {
             zones.set(
                     staging,
-                    collection.ranges().stream()
+                    ranges.stream()
                             .map(range -> new Zone(range.min(), range.max(), zonePrefix + range.shard()))
                             .toList());
         }
@@ -158,19 +159,17 @@ final class Stager {
     }
 
     /** The slow way, for a key that zones cannot lay out: each empty range is split off and moved. */
-    private void moveRanges(Planned collection, Name staging) {
-        Sharding sharding = Objects.requireNonNull(collection.source().sharding());
-        ShardKey key = ShardKey.of(sharding.key());
+    private void moveRanges(Name staging, List<Chunk> ranges) {
         TreeMap<byte[], Chunk> wanted = new TreeMap<>(Arrays::compareUnsigned);
-        collection.ranges().forEach(range -> wanted.put(key.ofBound(range.min()), range));
+        ranges.forEach(range -> wanted.put(ShardKey.ofBound(range.min()), range));
         TreeMap<byte[], Chunk> unsplit = new TreeMap<>(wanted);
-        chunks(staging).forEach(chunk -> unsplit.remove(key.ofBound(chunk.getDocument("min"))));
+        chunks(staging).forEach(chunk -> unsplit.remove(ShardKey.ofBound(chunk.getDocument("min"))));
         for (Chunk range : unsplit.values()) {
             hosts.router().send(Server.ADMIN, Fields.of("split", staging, "middle", range.min()));
         }
         for (BsonDocument chunk : chunks(staging)) {
             BsonDocument min = chunk.getDocument("min");
-            String shard = Objects.requireNonNull(wanted.floorEntry(key.ofBound(min)))
+            String shard = Objects.requireNonNull(wanted.floorEntry(ShardKey.ofBound(min)))
                     .getValue()
                     .shard();
             if (!shard.equals(Fields.text(chunk, "shard"))) {

@@ -1,12 +1,12 @@
 package cutline.restore.plan;
 
+import com.google.common.collect.Lists;
 import cutline.bson.RawDocument;
 import cutline.fold.Definitions;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Chunk;
 import cutline.past.ViewAt;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -95,18 +95,14 @@ public record Blueprint(
     }
 
     private static List<Chunk> ranges(CollectionAt collection, Placement placement) {
-        List<Chunk> ranges = new ArrayList<>();
         CollectionAt.Sharding sharding = collection.sharding();
         if (sharding == null) {
-            return ranges;
+            return List.of();
         }
-        for (Chunk chunk : sharding.chunks()) {
-            String shard = placement.targetOf(chunk.shard());
-            boolean continues = !ranges.isEmpty() && ranges.getLast().shard().equals(shard);
-            BsonDocument min = continues ? ranges.removeLast().min() : withLongHashes(chunk.min(), sharding.key());
-            ranges.add(new Chunk(min, withLongHashes(chunk.max(), sharding.key()), shard));
-        }
-        return ranges;
+        BsonDocument key = sharding.key();
+        return Lists.transform(
+                sharding.chunks().placed(placement::targetOf),
+                range -> new Chunk(withLongHashes(range.min(), key), withLongHashes(range.max(), key), range.shard()));
     }
 
     /** {@code moveRange} takes any number as a hashed field's bound, but the commands that lay out staging take only a long. */

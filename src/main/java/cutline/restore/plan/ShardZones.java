@@ -27,13 +27,12 @@ public record ShardZones(String name, Set<String> member, Set<String> held) {
         for (CollectionAt collection : restored) {
             Sharding sharding = collection.sharding();
             if (sharding != null && !sharding.zones().isEmpty()) {
-                ShardKey key = ShardKey.of(sharding.key());
                 RangeMap<Key, String> zones = TreeRangeMap.create();
-                sharding.zones().forEach(zone -> zones.put(range(key, zone.min(), zone.max()), zone.name()));
+                sharding.zones().forEach(zone -> zones.put(range(zone.min(), zone.max()), zone.name()));
                 sharding.chunks()
                         .forEach(chunk -> held.putAll(
                                 chunk.shard(),
-                                zones.subRangeMap(range(key, chunk.min(), chunk.max()))
+                                zones.subRangeMap(range(chunk.min(), chunk.max()))
                                         .asMapOfRanges()
                                         .values()));
             }
@@ -43,7 +42,7 @@ public record ShardZones(String name, Set<String> member, Set<String> held) {
                 .toList();
     }
 
-    private static Range<Key> range(ShardKey key, BsonDocument min, BsonDocument max) {
-        return Range.closedOpen(new Key(key.ofBound(min)), new Key(key.ofBound(max)));
+    private static Range<Key> range(BsonDocument min, BsonDocument max) {
+        return Range.closedOpen(new Key(ShardKey.ofBound(min)), new Key(ShardKey.ofBound(max)));
     }
 }

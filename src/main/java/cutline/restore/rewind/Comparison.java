@@ -82,7 +82,7 @@ public final class Comparison {
     }
 
     private Optional<String> obstacleOfMoves(Kept collection) {
-        if (Ranges.of(collection.then()).equals(Ranges.of(collection.now()))) {
+        if (collection.then().movesTo(collection.now()).isEmpty()) {
             // The write block does not stop the balancer, and after a late move the load would hold up writes.
             return (shardsChanged || collection.hasCollation()) && mayBeMoved(collection)
                     ? Optional.of("the balancer may move its ranges, and then it could not be rewound")

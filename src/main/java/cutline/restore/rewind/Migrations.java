@@ -1,8 +1,6 @@
 package cutline.restore.rewind;
 
 import cutline.base.Parallel;
-import cutline.bson.Fields;
-import cutline.past.CollectionAt.Chunk;
 import cutline.past.CollectionAt.Sharding;
 import cutline.restore.target.Balancing;
 import cutline.restore.target.Hosts;
@@ -22,10 +20,10 @@ record Migrations(Hosts hosts) {
             return true;
         }
         new Balancing(hosts).pin(collection.name(), collection.uuid());
-        List<Chunk> live = hosts.config("chunks", Fields.of("uuid", collection.uuid())).stream()
-                .map(chunk ->
-                        new Chunk(chunk.getDocument("min"), chunk.getDocument("max"), Fields.text(chunk, "shard")))
-                .toList();
-        return Ranges.of(sharding.key(), live).equals(Ranges.of(collection.now()));
+        return hosts.chunkVersion(collection.uuid()).getValue()
+                        == sharding.chunks().version()
+                || hosts.chunks(collection.uuid())
+                        .filter(live -> sharding.chunks().movesTo(live).isEmpty())
+                        .isPresent();
     }
 }

@@ -4,6 +4,7 @@ import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.PeekingIterator;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import cutline.archive.Group;
 import cutline.archive.RunSet;
@@ -131,8 +132,13 @@ final class Survey implements AutoCloseable {
                 .filter(uuid -> !earlier.horizon().isAfter(horizon())
                         && earlier.shares.containsKey(uuid)
                         && !earlier.unfit.contains(uuid)
-                        && earlier.share(uuid).ranges().equals(share(uuid).ranges()))
+                        && ownsTheSame(earlier.collection(uuid), collection(uuid)))
                 .collect(Collectors.toSet());
+    }
+
+    private boolean ownsTheSame(Kept earlier, Kept later) {
+        SetMultimap<String, String> moves = earlier.now().movesTo(later.now());
+        return !moves.containsKey(shard) && !moves.containsValue(shard);
     }
 
     private void readOwnLog(Set<UUID> collections, ClusterTime after, Changes changes) {

@@ -263,7 +263,7 @@ public final class Endpoint {
                 .isEmpty();
     }
 
-    static <T> T retrying(Supplier<T> call) {
+    public static <T> T retrying(Supplier<T> call) {
         return Failsafe.with(RETRY).get(call::get);
     }
 

@@ -3,18 +3,22 @@ package cutline.restore.target;
 import com.google.common.base.Suppliers;
 import cutline.base.Failure;
 import cutline.bson.Fields;
+import cutline.bson.RawDocument;
 import cutline.control.Control;
 import cutline.mongo.Cluster;
 import cutline.mongo.MemberStatus;
 import cutline.mongo.Server;
 import cutline.mongo.Shard;
+import cutline.past.ChunkTable;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
+import org.bson.BsonTimestamp;
 
 /** The target's servers. A plain replica set's primary stands for all of them. Threads may share it. */
 public final class Hosts {
@@ -72,7 +76,7 @@ public final class Hosts {
     }
 
     /** The same, but never by way of a router, which a command may have been given. */
-    Endpoint leadingPrimary() {
+    public Endpoint leadingPrimary() {
         return leadingPrimary.get();
     }
 
@@ -126,6 +130,33 @@ public final class Hosts {
         return config("databases", Fields.of("_id", db)).stream()
                 .map(database -> Fields.text(database, "primary"))
                 .findAny();
+    }
+
+    /** Empty if they do not cover every key, as when they changed during the read. */
+    public Optional<ChunkTable> chunks(UUID collection) {
+        BsonDocument find = Fields.of("find", "chunks", "filter", Fields.of("uuid", collection));
+        return Endpoint.retrying(() -> {
+            ChunkTable.Builder chunks = new ChunkTable.Builder();
+            leading.scan(Server.CONFIG, find, chunk -> chunks.add(RawDocument.of(chunk)));
+            return chunks.build();
+        });
+    }
+
+    /** As {@link ChunkTable#version}, at the cost of reading one chunk. Zero if there is none. */
+    public BsonTimestamp chunkVersion(UUID collection) {
+        BsonDocument newest = Fields.of(
+                "find",
+                "chunks",
+                "filter",
+                Fields.of("uuid", collection),
+                "sort",
+                Fields.of("lastmod", -1),
+                "limit",
+                1);
+        return leading.all(Server.CONFIG, newest).stream()
+                .map(chunk -> chunk.getTimestamp("lastmod"))
+                .findAny()
+                .orElse(new BsonTimestamp());
     }
 
     /** Empty for a plain replica set. */

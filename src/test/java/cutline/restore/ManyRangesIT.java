@@ -1,0 +1,107 @@
+package cutline.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Lists;
+import com.mongodb.client.MongoCollection;
+import cutline.bson.Fields;
+import cutline.kit.Lab;
+import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Sandbox;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.bson.BsonDocument;
+import org.bson.BsonMaxKey;
+import org.bson.BsonMinKey;
+import org.bson.BsonObjectId;
+import org.bson.BsonTimestamp;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/**
+ * A collection with more ranges than {@code shardCollection} is given at once. They alternate between two shards, and each has
+ * one document. {@code -Dranges=300000} is the full size, and {@code -Dmongodb=VERSION} another server.
+ */
+class ManyRangesIT {
+    @RegisterExtension
+    static final Lab LAB = new Lab();
+
+    private static final int RANGES = Integer.getInteger("ranges", 12_000);
+    private static final String VERSION = System.getProperty("mongodb", ClusterSpec.DEFAULT_VERSION);
+
+    @Test
+    void everyRouteKeepsThem() {
+        Sandbox sandbox =
+                LAB.sandbox(ClusterSpec.sharded(2).members(1).version(VERSION).snapshotHistory(Duration.ofMinutes(30)));
+        Rewinding shop = Rewinding.in(sandbox, "shop");
+        layOut(shop);
+        shop.insert("orders", RANGES, k -> "{_id: %d, k: %d}".formatted(k, k));
+        timed("backup", () -> Rewinding.backedUp(sandbox));
+        Snapshot good = shop.remember();
+        List<String> ranges = ranges(shop);
+        assertThat(ranges).hasSize(RANGES);
+        timed("get", () -> sandbox.cli().json("get", "shop.orders", "--id", "7"));
+
+        for (String method : List.of("rewind", "load")) {
+            shop.update("orders", "{k: {$lt: 100}}", "{$set: {spoiled: true}}");
+            String[] restore = Rewinding.restore(good, "--method", method, "--yes");
+            timed(method, () -> sandbox.cli().limitedTo(Duration.ofMinutes(20)).json(restore));
+
+            shop.restoring().assertHolds(good);
+            assertThat(ranges(shop).equals(ranges)).as("the same ranges").isTrue();
+        }
+
+        assertThat(shop.run("{checkMetadataConsistency: 1}")
+                        .getDocument("cursor")
+                        .getArray("firstBatch"))
+                .isEmpty();
+        shop.move("orders", 10, 11, 1, true);
+        assertThat(shop.collection("orders").countDocuments()).isEqualTo(RANGES);
+    }
+
+    /** Splitting and moving them would take hours. */
+    private static void layOut(Rewinding shop) {
+        shop.shardByK("orders");
+        shop.admin("{split: 'shop.orders', middle: {k: 1}}");
+        shop.admin("{moveChunk: 'shop.orders', find: {k: 1}, to: '%s', _waitForDelete: true}".formatted(shop.shard(1)));
+        BsonDocument ofOrders = Fields.of("uuid", shop.uuid("orders"));
+        BsonTimestamp since = shop.restoring().judge().time();
+        List<BsonDocument> chunks = IntStream.range(0, RANGES)
+                .mapToObj(k -> Fields.of(
+                        "_id", new BsonObjectId(),
+                        "uuid", ofOrders.get("uuid"),
+                        "min", Fields.of("k", k == 0 ? new BsonMinKey() : k),
+                        "max", Fields.of("k", k == RANGES - 1 ? new BsonMaxKey() : k + 1),
+                        "shard", shop.shard(k % 2),
+                        "lastmod", new BsonTimestamp(10, k),
+                        "onCurrentShardSince", since,
+                        "history", List.of(Fields.of("validAfter", since, "shard", shop.shard(k % 2)))))
+                .toList();
+        chunks(shop).deleteMany(ofOrders);
+        Lists.partition(chunks, 10_000).forEach(chunks(shop)::insertMany);
+        shop.admin("{setAllowMigrations: 'shop.orders', allowMigrations: true}");
+    }
+
+    private static List<String> ranges(Rewinding shop) {
+        return chunks(shop)
+                .find(Fields.of("uuid", shop.uuid("orders")))
+                .sort(Fields.of("min", 1))
+                .map(chunk -> chunk.get("min") + " " + chunk.get("max") + " " + chunk.get("shard"))
+                .into(new ArrayList<>());
+    }
+
+    private static MongoCollection<BsonDocument> chunks(Rewinding shop) {
+        return Menagerie.collection(shop.restoring().client(), "config", "chunks");
+    }
+
+    private static void timed(String step, Supplier<?> work) {
+        Stopwatch watch = Stopwatch.createStarted();
+        assertThat(work.get()).isNotNull();
+        System.out.println("figure: " + step + " with " + RANGES + " ranges took " + watch);
+    }
+}
