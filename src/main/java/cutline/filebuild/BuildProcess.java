@@ -17,8 +17,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.bson.BsonDocument;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,16 +31,19 @@ import org.slf4j.LoggerFactory;
  */
 public final class BuildProcess implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(BuildProcess.class);
+    /** Time for the agent's first look at its member, and less than the JVM takes to get busy. */
+    private static final long FIRST_LIMIT_MILLIS = 100;
 
     private final Process process;
     private final Path folder;
     private final PrintWriter input;
     /** So that a build that does not read cannot hold up its agent. */
-    private final ExecutorService sender =
-            Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory());
+    private final ScheduledExecutorService sender = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().daemon().factory());
 
     private final Thread listener;
-    private final Yielding yielding = new Yielding();
+    private final Yielding yielding = new Yielding(IdleScheduling.isReversible());
+    private volatile boolean hasBeenScheduledIdle;
     private volatile Report latest = new Report(BuildProgress.NONE, null, "");
 
     private BuildProcess(Process process, Path folder) {
@@ -61,7 +66,7 @@ public final class BuildProcess implements AutoCloseable {
                             .start(),
                     folder);
             build.listener.start();
-            build.send(new Start(request, settings, folder.toAbsolutePath().toString()));
+            build.begin(new Start(request, settings, folder.toAbsolutePath().toString()));
             return build;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -101,23 +106,41 @@ public final class BuildProcess implements AutoCloseable {
 
     /** Given the member's {@code serverStatus} about once a second, the build slows down while the member has clients. */
     public void observe(BsonDocument serverStatus) {
-        send(new Limit(yielding.shareAfter(serverStatus)));
+        yielding.observe(serverStatus);
     }
 
     /** Kills the process, and waits until it can write no more. The saved progress stays. */
     @Override
     public void close() {
+        sender.shutdownNow();
+        if (hasBeenScheduledIdle && process.isAlive()) {
+            // Dying takes processor time too.
+            IdleScheduling.set(process.toHandle(), false);
+        }
         process.toHandle().destroyForcibly();
         Uninterruptibles.joinUninterruptibly(listener);
         process.onExit().join();
-        sender.shutdownNow();
         input.close();
     }
 
-    private void send(Record message) {
-        if (process.isAlive()) {
-            sender.execute(() -> input.println(BuildMessages.toLine(message)));
-        }
+    private void begin(Start start) {
+        sender.execute(() -> input.println(BuildMessages.toLine(start)));
+        long every = Yielding.DECIDES_EVERY.toMillis();
+        Future<?> _ = sender.scheduleWithFixedDelay(this::limit, FIRST_LIMIT_MILLIS, every, TimeUnit.MILLISECONDS);
+    }
+
+    private void limit() {
+        process.info()
+                .totalCpuDuration()
+                .filter(_ -> process.isAlive())
+                .map(yielding::decide)
+                .ifPresent(decision -> {
+                    if (hasBeenScheduledIdle || decision.isScheduledIdle()) {
+                        hasBeenScheduledIdle = true;
+                        IdleScheduling.set(process.toHandle(), decision.isScheduledIdle());
+                    }
+                    input.println(BuildMessages.toLine(new Limit(decision.share())));
+                });
     }
 
     private void listen() {

@@ -1,35 +1,86 @@
 package cutline.filebuild;
 
-import java.util.List;
+import java.time.Duration;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.BsonInt64;
 
-/** Decides what share of the time a build may work, from what its member reports. */
+/**
+ * Decides how far a build stands back for its member's clients. Idle scheduling does most for their latency, and pauses
+ * spare the disk, and help where the server is in another control group. See journal/file-build.md.
+ */
 final class Yielding {
-    /** The agents' own reads and writes stay below this. */
-    private static final double SERVING_OPERATIONS_A_SECOND = 100;
+    static final Duration DECIDES_EVERY = Duration.ofMillis(500);
 
-    private static final double SERVING_SHARE = 0.25;
-    private static final List<String> COUNTERS = List.of("opcounters", "opcountersRepl");
-    private static final List<String> OPERATIONS = List.of("insert", "query", "update", "delete");
+    /** The agents' own writes and polling stay below these. */
+    private static final double SERVING_WRITES_A_SECOND = 50;
 
-    private long operations;
-    private long uptimeMillis = Long.MAX_VALUE;
-    private double share = 1;
+    private static final double SERVING_QUERIES_A_SECOND = 500;
+    private static final double SHARE_WHEN_SCHEDULED_IDLE = 0.5;
+    private static final double SHARE_OTHERWISE = 0.25;
+    /** A tenth of one processor. A restore must end even on a machine that has none to spare. */
+    private static final Duration STARVED_BELOW = DECIDES_EVERY.dividedBy(10);
 
-    synchronized double shareAfter(BsonDocument serverStatus) {
-        long counted = COUNTERS.stream()
-                .map(name -> serverStatus.getDocument(name, new BsonDocument()))
-                .flatMapToLong(counters -> OPERATIONS.stream().mapToLong(name -> number(counters, name)))
-                .sum();
-        long uptime = number(serverStatus, "uptimeMillis");
-        if (uptime > uptimeMillis) {
-            double rate = 1000.0 * (counted - operations) / (uptime - uptimeMillis);
-            share = rate > SERVING_OPERATIONS_A_SECOND ? SERVING_SHARE : 1;
+    private static final int DECISIONS_AFTER_STARVING = 20;
+
+    private enum Member {
+        UNOBSERVED,
+        /** Seen once, which gives no rate. */
+        UNKNOWN,
+        SERVING,
+        QUIET
+    }
+
+    /** @param share of the time that the build's threads may work */
+    record Decision(boolean isScheduledIdle, double share) {}
+
+    private final boolean canScheduleIdle;
+    private Member member = Member.UNOBSERVED;
+    private long writes;
+    private long queries;
+    private long uptimeMillis;
+    private Duration processorTime = Duration.ZERO;
+    private boolean isScheduledIdle;
+    private int ordinaryDecisionsLeft;
+
+    Yielding(boolean canScheduleIdle) {
+        this.canScheduleIdle = canScheduleIdle;
+    }
+
+    synchronized void observe(BsonDocument serverStatus) {
+        long writesNow = count(serverStatus, "insert") + count(serverStatus, "update") + count(serverStatus, "delete");
+        long queriesNow = count(serverStatus, "query");
+        long uptimeNow = number(serverStatus, "uptimeMillis");
+        double seconds = (uptimeNow - uptimeMillis) / 1000.0;
+        if (member == Member.UNOBSERVED || seconds <= 0) {
+            member = Member.UNKNOWN;
+        } else {
+            boolean isServing = writesNow - writes > seconds * SERVING_WRITES_A_SECOND
+                    || queriesNow - queries > seconds * SERVING_QUERIES_A_SECOND;
+            member = isServing ? Member.SERVING : Member.QUIET;
         }
-        operations = counted;
-        uptimeMillis = uptime;
-        return share;
+        writes = writesNow;
+        queries = queriesNow;
+        uptimeMillis = uptimeNow;
+    }
+
+    /** Called every {@link #DECIDES_EVERY}, with the processor time that the build has had so far. */
+    synchronized Decision decide(Duration processorTimeNow) {
+        boolean starved =
+                isScheduledIdle && processorTimeNow.minus(processorTime).compareTo(STARVED_BELOW) < 0;
+        processorTime = processorTimeNow;
+        ordinaryDecisionsLeft = starved ? DECISIONS_AFTER_STARVING : Math.max(0, ordinaryDecisionsLeft - 1);
+        boolean mayBeServing = member == Member.SERVING || member == Member.UNKNOWN;
+        isScheduledIdle = canScheduleIdle && mayBeServing && ordinaryDecisionsLeft == 0;
+        double servingShare = isScheduledIdle ? SHARE_WHEN_SCHEDULED_IDLE : SHARE_OTHERWISE;
+        return new Decision(isScheduledIdle, member == Member.SERVING ? servingShare : 1);
+    }
+
+    /** A secondary counts what it replicates apart. */
+    private static long count(BsonDocument serverStatus, String operation) {
+        return Stream.of("opcounters", "opcountersRepl")
+                .mapToLong(counters -> number(serverStatus.getDocument(counters, new BsonDocument()), operation))
+                .sum();
     }
 
     private static long number(BsonDocument document, String name) {

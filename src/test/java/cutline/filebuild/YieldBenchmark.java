@@ -21,7 +21,7 @@ import org.bson.BsonDocument;
 
 /** Compares a member's latency alone, beside a build that yields, and beside one that does not. See {@code scripts/bench-build}. */
 public final class YieldBenchmark {
-    private static final Duration WINDOW = Duration.ofSeconds(15);
+    private static final Duration WINDOW = Duration.ofSeconds(12);
     private static final Duration SECOND = Duration.ofSeconds(1);
     private static final int WRITES_A_SECOND = 1000;
 
@@ -49,7 +49,8 @@ public final class YieldBenchmark {
                     System.out.println("alone:    " + traffic.report());
                     System.out.println("yielding: " + beside(request, folder, traffic, cluster, true));
                     System.out.println("flat out: " + beside(request, folder, traffic, cluster, false));
-                    Thread.sleep(SECOND);
+                    // The writes that it held up take a while to clear.
+                    Thread.sleep(WINDOW.dividedBy(3));
                 }
             }
         }
