@@ -323,6 +323,11 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
             }
             disk.world.files.invariants.swaps(member, order.operation());
             folder.barrier = order.operation();
+            if (disk.world.strikes(disk.world.lastingErrors)) {
+                // The worst moment for both.
+                disk.world.files.switches.putIfAbsent(order.operation(), false);
+                disk.process.crash();
+            }
             finishBegun();
         }
 

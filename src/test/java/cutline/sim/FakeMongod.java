@@ -124,6 +124,11 @@ final class FakeMongod {
         seenOnDisk = disk;
     }
 
+    void emptyFolder() {
+        forgetData();
+        folder = new FakeMemberDisk.Folder();
+    }
+
     /** Takes a whole folder back to now when it is run. */
     Runnable copyFolder() {
         List<Entry> log = List.copyOf(oplog);

@@ -3,6 +3,7 @@ package cutline.sim;
 import cutline.control.Operation;
 import cutline.control.Result;
 import cutline.sim.FakeMongod.State;
+import cutline.sim.ReplicatedData.Documents;
 import cutline.sim.ReplicatedData.Kind;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
@@ -70,6 +71,13 @@ public final class FilesSimulation {
         if (world.random.nextBoolean()) {
             repeat(world.random.nextInt(20, 100), () -> loseDisk(set.members.getFirst()));
         }
+        if (world.strikes(0.3)) {
+            set.members.getFirst().buildPace = 0.02;
+            repeat(1, this::syncFromFlawedFiles);
+        }
+        if (world.strikes(0.3)) {
+            repeat(2, this::leaveCommitsToAStraggler);
+        }
         world.sleep(STORM);
     }
 
@@ -117,20 +125,42 @@ public final class FilesSimulation {
         }
     }
 
-    /** Only while the others hold all that is committed, so that the loss of a write would be the protocol's. */
     private void loseDisk(FakeMongod member) {
         if (oldDisk == null || world.strikes(0.2)) {
-            oldDisk = member.copyFolder();
-        } else if (set.othersHoldAllCommitted(member)) {
+            // A disk from the few milliseconds of a swap is left out.
+            oldDisk = member.folder.barrier == null ? member.copyFolder() : oldDisk;
+        } else {
+            replaceDisk(member, world.random.nextBoolean() ? oldDisk : member::emptyFolder);
+        }
+    }
+
+    /** Only while the others hold all that is committed, so that the loss of a write would be the protocol's. */
+    private void replaceDisk(FakeMongod member, Runnable replacement) {
+        if (set.othersHoldAllCommitted(member)) {
             lostADisk = true;
             member.kill();
-            if (world.random.nextBoolean()) {
-                oldDisk.run();
-            } else {
-                member.forgetData();
-                member.folder = new FakeMemberDisk.Folder();
-            }
+            replacement.run();
             startAfter(member, world.upToSeconds(5));
+        }
+    }
+
+    private void syncFromFlawedFiles() {
+        FakeMongod member = set.members.getFirst();
+        boolean flawServed = set.members.stream()
+                .anyMatch(other -> other.serves() && other.data.staging().containsValue(Documents.ALTERED));
+        if (flawServed && member.serves() && !member.data.staging().containsValue(Documents.ALTERED)) {
+            replaceDisk(member, member::emptyFolder);
+        }
+    }
+
+    /** While one member has an arm ahead of it, another stops replicating. */
+    private void leaveCommitsToAStraggler() {
+        for (FakeMongod straggler : set.members) {
+            boolean armAhead =
+                    set.committed.stream().skip(straggler.oplog.size()).anyMatch(entry -> entry.kind() == Kind.ARM);
+            if (armAhead && !straggler.answers()) {
+                set.members.stream().filter(other -> !other.equals(straggler)).forEach(other -> other.pace = 0);
+            }
         }
     }
 
@@ -151,6 +181,7 @@ public final class FilesSimulation {
         world.processFaults = 0;
         world.lastingErrors = 0;
         set.members.forEach(member -> member.pace = 1);
+        set.members.forEach(member -> member.buildPace = 1);
         world.sleep(SETTLING);
         await("the members' return", () -> isAtRest() || isBeyondHelp());
         if (isBeyondHelp()) {

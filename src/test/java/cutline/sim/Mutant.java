@@ -75,7 +75,7 @@ enum Mutant {
     NO_BALLAST_AS_A_SIGN("restore/files/member/MissedRestores.java", "|| folder.hasBallast(notice.operation())", ""),
     NO_OLD_CHECKPOINT_AS_A_SIGN(
             "restore/files/member/MissedRestores.java", "notice.laidAt().isAfter(checkpoint) ||", ""),
-    NO_OFFLINE_TEST("restore/files/member/MemberRestart.java", "throw new Refused(why);", "");
+    NO_OWN_BUILD("restore/files/member/MemberPart.java", "kept || prepareFiles(wanted)", "true");
 
     @SuppressWarnings("ImmutableEnumChecker") // Nothing changes it.
     private final List<ChangedSource> changes;

@@ -92,6 +92,7 @@ record SimFilesJob(World world, SimProcess process, String id) implements Job, S
                 world.files.append(Kind.ARM, id);
                 if (world.strikes(world.lastingErrors * 2)) {
                     world.files.switches.putIfAbsent(id, false);
+                    process.crash();
                 }
             }
             return Arming.ARMED;

@@ -70,6 +70,10 @@ final class SimProcess implements Clock {
         }
     }
 
+    void crash() {
+        crashed = true;
+    }
+
     boolean hasCrashed() {
         return crashed;
     }

@@ -101,6 +101,7 @@ final class MemberRestart {
         LOG.info("stopping its member for the files of restore {}", operation);
         disk.noteStop(disk.run().orElse(""));
         enter(Phase.STOPPING);
+        withdrawRequest();
         shutdown = server.shutDown(handOver);
         advance();
     }
@@ -111,8 +112,7 @@ final class MemberRestart {
         }
         Optional<String> stopped = disk.stoppedRun();
         if (stopped.isEmpty()) {
-            // Whoever emptied the folder has taken charge of the member.
-            enter(Phase.RUNNING);
+            letGo();
             return;
         }
         switch (phase) {
@@ -159,6 +159,18 @@ final class MemberRestart {
         LOG.info("swapped in the files of restore {}", order.operation());
         disk.discardBuild(order.operation());
         return true;
+    }
+
+    /** Whoever took the note away with the folder has taken charge of the member, unless a request may yet stop their server. */
+    private void letGo() {
+        Optional<String> run = disk.run();
+        if (shutdown != null && !shutdown.isDone() && run.isPresent()) {
+            disk.createSideFolder();
+            disk.noteStop(run.get());
+            enter(Phase.WATCHING);
+        } else {
+            enter(Phase.RUNNING);
+        }
     }
 
     private void finishBegun() {
@@ -263,10 +275,16 @@ final class MemberRestart {
         enter(Phase.RUNNING);
     }
 
-    private void enter(Phase next) {
-        if (next == Phase.RUNNING && shutdown != null) {
+    private void withdrawRequest() {
+        if (shutdown != null) {
             shutdown.cancel(false);
             shutdown = null;
+        }
+    }
+
+    private void enter(Phase next) {
+        if (next == Phase.RUNNING) {
+            withdrawRequest();
         }
         if (next != phase) {
             phase = next;

@@ -1,0 +1,190 @@
+package cutline.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import cutline.kit.ChangedSource;
+import cutline.kit.Lab;
+import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.Cli;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Node;
+import cutline.lab.sandbox.ReplicaSet;
+import cutline.wiredtiger.swap.MemberFolder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.bson.BsonDocument;
+import org.bson.Document;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Agents and members die and freeze at each step of a restore by files. Each case ends with three whole members. */
+class FilesFaultsIT {
+    @RegisterExtension
+    static final Lab LAB = new Lab();
+
+    private static FilesDrill drill;
+    private static ReplicaSet set;
+    private static Path diesInMidSwap;
+
+    @BeforeAll
+    static void backUp() throws IOException {
+        drill = new FilesDrill(LAB.sandboxWithoutAgents(
+                ClusterSpec.replicaSet().withoutLogins().electionTimeout(Duration.ofSeconds(3))));
+        set = drill.set;
+        diesInMidSwap = new ChangedSource(
+                        "restore/files/member/LockedMemberDisk.java",
+                        ".toList());",
+                        ".toList()); Runtime.getRuntime().halt(9);")
+                .buildInto(LAB.newFolder());
+    }
+
+    @Test
+    void agentsDieInTheBuildAndInMidSwapAndLaterWritesSurviveACrash() {
+        Node builder = set.primary();
+        Node swapper = set.secondaries().getFirst();
+        makeDieInMidSwap(swapper);
+        Cli.Running restore = drill.startRestore();
+
+        ProcessHandle build = drill.awaitBuild(builder);
+        drill.restartAgent(builder);
+        awaitBarrier(swapper);
+        swapper.process().start();
+        assertThat(swapper.process().awaitExit())
+                .as("a start behind the barrier")
+                .isNotZero();
+        drill.restartAgent(swapper);
+
+        restore.await().succeeded();
+        drill.assertRestored();
+        assertThat(build.info().command()).as("the dead agent's build").isEmpty();
+
+        for (int i = 0; i < 100; i++) {
+            drill.orders().insertOne(BsonDocument.parse("{_id: 'later%d', tags: [%d]}".formatted(i, i)));
+        }
+        Snapshot later = drill.now();
+        set.members().forEach(Node::kill);
+        set.members().forEach(Node::start);
+        drill.awaitServing();
+        assertThat(new Restoring(drill.sandbox).judge().compare(later)).isEmpty();
+    }
+
+    @Test
+    void aBuildAStoppedMembersAgentAndAStartingMemberAreKilled() {
+        drill.holdStarts();
+        Cli.Running restore = drill.startRestore();
+        drill.awaitBuild(set.primary()).destroyForcibly();
+        Node first = drill.awaitStopped();
+        List<ProcessHandle> waitingStart =
+                drill.sandbox.agent(first).handle().children().toList();
+        drill.sandbox.agent(first).kill();
+        waitingStart.forEach(ProcessHandle::destroyForcibly);
+        drill.releaseStarts();
+
+        drill.restartAgent(first);
+        Await.until("the next agent to start it", first.process()::isAlive);
+        first.restart();
+
+        restore.await().succeeded();
+        drill.assertRestored();
+    }
+
+    @Test
+    void anAgentThatWakesAfterTheRestoreGivesItsMemberTheFilesLate() {
+        drill.holdStarts();
+        Cli.Running restore = drill.startRestore();
+        Node late = othersThan(drill.awaitStopped()).stream()
+                .filter(Node::isSecondary)
+                .findAny()
+                .orElseThrow();
+        drill.awaitOrder(late);
+        late.admin(new Document("fsync", 1));
+        long syncs = FilesDrill.initialSyncs(late);
+        drill.sandbox.agent(late).pause();
+        late.pause();
+        drill.releaseStarts();
+        restore.await().succeeded();
+
+        late.resume();
+        Await.until("the arm to stop it", () -> !late.process().isAlive());
+        assertThat(late.process().log()).contains("this member missed a restore");
+        drill.sandbox.agent(late).resume();
+
+        drill.assertRestored();
+        assertThat(FilesDrill.initialSyncs(late)).isEqualTo(syncs);
+    }
+
+    @Test
+    void aMemberThatWasAwayIsSyncedAfreshOnlyOnceTheOthersCanCommit() {
+        Node away = set.secondaries().getFirst();
+        drill.sandbox.agent(away).kill();
+        away.stop();
+        long syncs = FilesDrill.initialSyncs(away);
+        drill.startRestore().await().succeeded();
+
+        Node other = set.secondaries().getFirst();
+        away.process().start();
+        Await.until("the arm to stop it", () -> !away.process().isAlive());
+        other.stop();
+        drill.restartAgent(away);
+        // With no majority there are no control rows either, so the agent can only wait.
+        drill.awaitAgentLog(away, "cannot see to its member's files");
+        assertThat(away.dataFolder().resolve("WiredTiger.wt")).exists();
+        assertThat(FilesDrill.sideFiles(away)).isEmpty();
+        other.start();
+
+        drill.assertRestored();
+        assertThat(FilesDrill.initialSyncs(away)).isEqualTo(syncs + 1);
+    }
+
+    @Test
+    @Tag("soak")
+    void cancelLeavesNothingInTheBuildInMidSwapAndBetweenRestarts() {
+        drill.holdStarts();
+        drill.damage();
+        Snapshot damaged = drill.now();
+        Cli.Running building = drill.startRestore();
+        ProcessHandle build = drill.awaitBuild(set.primary());
+        cancel(building);
+        drill.releaseStarts();
+        drill.assertHolds(damaged);
+        assertThat(build.isAlive()).isFalse();
+
+        drill.holdStarts();
+        Cli.Running restarting = drill.startRestore();
+        drill.awaitStopped();
+        cancel(restarting);
+        drill.releaseStarts();
+        drill.assertHolds(damaged);
+
+        Node swapper = set.secondaries().getFirst();
+        makeDieInMidSwap(swapper);
+        Cli.Running swapping = drill.startRestore();
+        awaitBarrier(swapper);
+        cancel(swapping);
+        drill.restartAgent(swapper);
+        drill.assertHolds(damaged);
+    }
+
+    private static void cancel(Cli.Running restore) {
+        drill.sandbox.cli().run("cancel").succeeded();
+        FilesDrill.assertCancelled(restore.await());
+    }
+
+    private static void makeDieInMidSwap(Node member) {
+        drill.sandbox.startAgent(member, drill.agentSpec(member).launchedBy(diesInMidSwap));
+    }
+
+    private static void awaitBarrier(Node member) {
+        drill.sandbox.agent(member).awaitExit();
+        assertThat(new MemberFolder(member.dataFolder()).isBarrierUp()).isTrue();
+    }
+
+    private static List<Node> othersThan(Node member) {
+        return set.members().stream().filter(other -> !other.equals(member)).toList();
+    }
+}
