@@ -1,12 +1,13 @@
 package cutline.restore.rewind;
 
+import cutline.base.Budget;
 import cutline.run.Cursor;
 import cutline.run.Sorter;
 import java.util.function.Consumer;
 
 /** Any number of findings, kept in key order in local temporary files. Threads may add side by side. */
 final class Findings implements AutoCloseable {
-    static final long MEMORY_BYTES = 16 << 20;
+    static final long MEMORY_BYTES = Budget.shareOfProcess(18);
 
     private final Sorter sorter = new Sorter(MEMORY_BYTES);
 

@@ -48,7 +48,8 @@ final class Rewriter {
     private final Map<UUID, Kept> damaged;
     private final Set<UUID> hasRivals;
     private Duration lastSaved;
-    private long bytesSeen;
+    private final long visitsNeeded;
+    private long visits;
 
     /** In this order. A unique value may have changed hands between any two batches, so its holders are all replaced or deleted first. */
     public enum Pass {
@@ -81,6 +82,7 @@ final class Rewriter {
         this.hasRivals =
                 Set.copyOf(Maps.filterValues(damaged, Kept::hasRivalValues).keySet());
         this.lastSaved = clock.uptime();
+        this.visitsNeeded = survey.damage().documents() * (hasRivals.isEmpty() ? 1 : 2);
     }
 
     void run() {
@@ -103,6 +105,7 @@ final class Rewriter {
             // Clearing again, once documents are back, would remove them.
             shift.save(new Position(Pass.PUT, null));
         }
+        visits = visitsNeeded - survey.damage().documents();
         run(Pass.PUT, from);
     }
 
@@ -113,8 +116,7 @@ final class Rewriter {
                     BATCH_BYTES,
                     batch -> inFlight.add(admit(pass, batch), batch.getLast().key()));
             survey.visitWrong(finding -> {
-                bytesSeen += pass == Pass.PUT ? finding.body().length : 0;
-                job.hold().report(bytesSeen, survey.wrongBytes());
+                reportProgress();
                 Finding due = from.covers(pass, finding.key()) ? null : dueIn(pass, finding);
                 if (due != null) {
                     batches.add(due.key(), due, due.body().length);
@@ -123,6 +125,12 @@ final class Rewriter {
             batches.flush();
             inFlight.drain();
         }
+    }
+
+    /** By documents and not by their bytes: deleting one takes about as long as replacing one. */
+    private void reportProgress() {
+        double done = Math.min(1, (double) ++visits / visitsNeeded);
+        job.hold().report((long) (done * survey.wrongBytes()), survey.wrongBytes());
     }
 
     /** Under a collation, deleting an unwanted id in the second pass could remove a wanted one that equals it. */

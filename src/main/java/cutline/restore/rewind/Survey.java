@@ -1,5 +1,6 @@
 package cutline.restore.rewind;
 
+import cutline.base.Budget;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Multiset;
@@ -34,7 +35,9 @@ import org.jspecify.annotations.Nullable;
  * log between the two; the result is the same.
  */
 final class Survey implements AutoCloseable {
-    private static final int LOOKUPS_AT_ONCE = 4;
+    /** A lookup mostly waits for the store, so memory bounds these and not processors. */
+    private static final int LOOKUPS_AT_ONCE = Math.clamp(Budget.ofProcess().memoryBytes() >> 26, 4, 16);
+
     private static final int LOOKUP_KEYS = 2500;
     private static final int LOOKUP_BYTES = 4 << 20;
 

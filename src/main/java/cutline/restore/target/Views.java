@@ -62,6 +62,15 @@ record Views(Hosts hosts, Blueprint blueprint, String operation) {
             }
         }
         blueprint.views().forEach((name, view) -> put(name, view.definition(), present, live));
+        // The server lets a definition in beside a collection that a client has made since the listing, and hides the view.
+        Catalog afterwards = listing();
+        wantedNames().forEach(view -> requireNoCollection(view, afterwards));
+    }
+
+    private static void requireNoCollection(Name view, Catalog live) {
+        if (live.collections().containsKey(view)) {
+            throw new Failure("something else created the collection " + view + ", where a view belongs");
+        }
     }
 
     /** Takes back what {@link #define} made for a copy, once its collections are dropped. */
@@ -106,9 +115,7 @@ record Views(Hosts hosts, Blueprint blueprint, String operation) {
         if (namesake != null && Definitions.sameView(namesake, definition)) {
             return;
         }
-        if (live.collections().containsKey(view)) {
-            throw new Failure("something else created the collection " + view + ", where a view belongs");
-        }
+        requireNoCollection(view, live);
         if (namesake != null && isCopy()) {
             throw new Failure(view + " exists, and --as never overwrites");
         }
