@@ -47,7 +47,7 @@ class ManyRangesIT {
         assertThat(ranges).hasSize(RANGES);
         timed("get", () -> sandbox.cli().json("get", "shop.orders", "--id", "7"));
 
-        for (String method : List.of("rewind", "load")) {
+        for (String method : List.of("rewind", "load", "files")) {
             shop.update("orders", "{k: {$lt: 100}}", "{$set: {spoiled: true}}");
             String[] restore = Rewinding.restore(good, "--method", method, "--yes");
             timed(method, () -> sandbox.cli().limitedTo(Duration.ofMinutes(20)).json(restore));

@@ -1,6 +1,5 @@
 package cutline.restore.rewind;
 
-import cutline.base.Budget;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Multiset;
@@ -9,6 +8,7 @@ import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import cutline.archive.Group;
 import cutline.archive.RunSet;
+import cutline.base.Budget;
 import cutline.base.ClusterTime;
 import cutline.base.InFlight;
 import cutline.past.ClusterAt;

@@ -62,7 +62,8 @@ record Views(Hosts hosts, Blueprint blueprint, String operation) {
             }
         }
         blueprint.views().forEach((name, view) -> put(name, view.definition(), present, live));
-        // The server lets a definition in beside a collection that a client has made since the listing, and hides the view.
+        // The server lets a definition in beside a collection that a client has made since the listing, and hides the
+        // view.
         Catalog afterwards = listing();
         wantedNames().forEach(view -> requireNoCollection(view, afterwards));
     }

@@ -1,0 +1,31 @@
+# A collection with 300,000 ranges
+
+## The problem
+With one small document in each of 300,000 ranges, a load ran the leader out of memory. Given 2 GB, it sent a `shardCollection` that never ended: the
+server puts all the first chunks in one insert, which passed 16 MB at about 83,000 ranges, and retried it for ever. A rewind of 100 documents among 50,000
+ranges was unfinished after 80 s, with writes blocked. Comparing two of Guava's range sets is quadratic, and the rewind did it for each collection in each round.
+
+## Keeping the table
+Each chunk was an object with two documents, and each use built its own tree beside it. `ChunkTable` is three arrays: the bounds as bytes, their sort keys, and
+the shards. It is read once from the raw documents, finds an owner by binary search, and compares two layouts in one pass over both. That pass gives the pairs
+of shards between which anything moved, which was all that the rewind's three uses of range sets wanted. Under the write block, the live table is not
+read at all unless its newest `lastmod` differs from the stored one.
+
+## Laying out staging
+
+| Option | Verdict |
+|---|---|
+| Refuse above a safe size | The cluster that this is for has that size |
+| Coarser ranges, with documents routed to them | Each shard would read every other shard's history, and the balancer would then move it all back |
+| `split` and `moveRange` for the ranges beyond the limit | A migration takes about a tenth of a second even when it is empty: hours. Not built |
+| `applyOps` behind the command fence | Not atomic, so a shard could read a table with a hole. Not built |
+| **One range for each shard by zones, and the rest written into `config.chunks` in transactions** | Chosen |
+
+`shardCollection` still creates the collection on every shard that will own a part. Each step then replaces one chunk by up to 2 MB of pieces and a remainder,
+with a higher major version, so the table is whole at every moment. The step begins by deleting that chunk by its id and version, which is its fence: a late
+copy finds nothing and aborts. A successor finds out which steps are done by reading one chunk for each. `setAllowMigrations` at the end makes the shards read the table again.
+Collections of up to about 9,000 ranges are laid out by the server alone, as before.
+
+## Dating a drop
+This came up beside it. `history` took a drop's time from the shard's catalog, while a restore counts it from the coordinator's point of no return, some
+oplog entries earlier. So the time just before `history`'s "deleted" had no collection. `history` now also looks at each step of a coordinator that names the collection or its database.
