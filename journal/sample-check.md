@@ -28,7 +28,7 @@ each shape of index, whatever its fields are called. An index that differs is dr
 server. If it is the one on `_id`, the collection is loaded. A server that rejects the pipeline counts as differing.
 
 For three indexes and 1,000 documents of 1 KB it took 0.28 to 0.34 s in a new JVM and about 0.12 s in a warm one (three runs
-each, on 8.0 over loopback, without reading the sample from the store).
+each, on 8.0 over loopback, sending whole documents, and without reading them from the store).
 
 ## The second check: refuse
 
@@ -47,8 +47,11 @@ server's own. A difference fails the restore with nothing changed, and says to u
 | Every number's first byte off by one | The collection is loaded |
 | A long's type bits say double | The member refuses its files, and the restore fails |
 
-## A false alarm
+## False alarms
 
 The first run disagreed on the decimal 9007199254740993.5, and the first guess, a wrong mark byte, was wrong. The server's
 files hold our bytes for it. But the expression decodes each key and we have it encoded again, and what comes back is the key
 of 9007199254740992.5. A sample with such a value costs a server-built index, and nothing else. The edge cases avoid it.
+
+A second alarm was on 8.3, which refuses a time series' compressed columns as literals, so every time series fell back to a
+load. A sampled document now travels with only the fields that the index reads.

@@ -30,14 +30,16 @@ class WrittenKindsIT {
     @ParameterizedTest
     @ValueSource(strings = {"7.0.34", "8.0.23", "8.3.7"})
     void eachIsWrittenOrLoadedAndComesBack(String version) {
-        Sandbox sandbox =
-                LAB.sandbox(ClusterSpec.sharded(2).members(1).withoutLogins().version(version));
+        Sandbox sandbox = LAB.sandbox(ClusterSpec.sharded(2).members(1).version(version));
         Rewinding shop = Rewinding.in(sandbox, "shop");
         createWritten(shop);
         createLoaded(shop);
         Rewinding.backedUp(sandbox);
         shop.update("orders", "{k: {$lt: 50}}", "{$push: {tags: 2.5}}");
         shop.insert("heat", COUNT, n -> "{t: {$date: %d}, k: %d, v: -1}".formatted(RECENT + 60_000 + n, n));
+        // The oplog does not say what this collMod allows, so only the bucket shows it.
+        shop.run("{collMod: 'mixed', timeseriesBucketsMayHaveMixedSchemaData: true}");
+        shop.run(MixedSchemaIT.BUCKET.formatted("mixed"));
         Snapshot good = shop.remember();
         shop.run("{dropDatabase: 1}");
 
@@ -53,7 +55,7 @@ class WrittenKindsIT {
                 .allSatisfy(
                         name -> assertThat(loggedInserts(shop, name)).as(name).isGreaterThanOrEqualTo(COUNT));
         assertThat(sandbox.cli().run("events").succeeded().out())
-                .contains("a time before 1902 or after 2106", "text under a collation");
+                .contains("measurements of mixed types", "a time before 1902 or after 2106", "text under a collation");
         assertAnswers(shop);
     }
 
@@ -91,6 +93,8 @@ class WrittenKindsIT {
         shop.run("{create: 'words', " + FRENCH + "}");
         shop.insert("words", COUNT, "{_id: 'w%d'}"::formatted);
 
+        shop.run("{create: 'mixed', timeseries: {timeField: 't'}}");
+
         shop.run("{create: 'far', " + SERIES + "}");
         shop.insert("far", COUNT, n -> "{t: {$date: %d}, k: %d}".formatted(FAR, n));
     }
@@ -101,6 +105,7 @@ class WrittenKindsIT {
         assertThat(count(shop, "heat", "{v: -1}")).isEqualTo(COUNT);
         assertThat(shop.collection("eras").countDocuments(Filters.gte("t", LATE)))
                 .isEqualTo(COUNT / 2);
+        assertThat(count(shop, "mixed", "{v: {$gt: 0}}")).isEqualTo(1);
         assertThat(count(shop, "names", "{name: 'zoe 7'}")).isEqualTo(1);
         shop.insert("heat", 1, _ -> "{t: {$date: %d}, k: 5, v: -1}".formatted(RECENT));
         assertThat(count(shop, "heat", "{v: -1}")).isEqualTo(COUNT + 1);

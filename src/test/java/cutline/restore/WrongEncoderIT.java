@@ -24,7 +24,7 @@ class WrongEncoderIT {
     private static final int COUNT = 500;
 
     private final Sandbox sandbox =
-            LAB.sandboxWithoutAgents(ClusterSpec.replicaSet().members(1).withoutLogins());
+            LAB.sandboxWithoutAgents(ClusterSpec.replicaSet().members(1));
     private final Rewinding shop = Rewinding.in(sandbox, "shop");
     private final Restoring restoring = new Restoring(sandbox, "files");
 
