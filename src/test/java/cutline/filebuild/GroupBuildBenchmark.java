@@ -34,12 +34,14 @@ public final class GroupBuildBenchmark {
         ALONE,
         SHARED,
         ONE_LATE,
+        ONE_FAR_BEHIND,
         ONE_SLOW,
         ONE_KILLED
     }
 
     private static final Duration DISTANCE = Duration.ofMillis(20);
     private static final Duration LATE_BY = Duration.ofSeconds(3);
+    private static final Duration FAR_BEHIND_BY = Duration.ofSeconds(12);
 
     private final AtomicLong served = new AtomicLong();
     private final AtomicLong processorMillis = new AtomicLong();
@@ -94,7 +96,7 @@ public final class GroupBuildBenchmark {
             throw new IllegalStateException("the files do not hold the store's documents");
         }
         System.out.printf(
-                "%-10s %.2f GB in %.1f s; the store served %.2f GB; %.1f core-s for each member%n",
+                "%-14s %.2f GB in %.1f s; the store served %.2f GB; %.1f core-s for each member%n",
                 trial, first.bytes() / 1e9, seconds, served.get() / 1e9, processorMillis.get() / 3e3);
         MoreFiles.deleteRecursively(folder);
     }
@@ -104,8 +106,8 @@ public final class GroupBuildBenchmark {
         String self = addresses.get(member);
         PeerGroup peers = PeerGroup.of(
                 self, addresses.stream().filter(other -> !other.equals(self)).toList(), new byte[1], "bench");
-        if (own == Case.ONE_LATE) {
-            Uninterruptibles.sleepUninterruptibly(LATE_BY);
+        if (own == Case.ONE_LATE || own == Case.ONE_FAR_BEHIND) {
+            Uninterruptibles.sleepUninterruptibly(own == Case.ONE_LATE ? LATE_BY : FAR_BEHIND_BY);
         }
         BuildSettings settings =
                 new BuildSettings("snappy", own == Case.ONE_SLOW ? 1 : 4, 2L << 30, trial == Case.ALONE ? null : peers);

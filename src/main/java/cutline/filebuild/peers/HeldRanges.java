@@ -39,6 +39,8 @@ final class HeldRanges implements RangeOwner {
     private final long mostBytes;
     private final Clock clock;
     private final Map<String, Follower> followers = new HashMap<>();
+    /** When another last asked for a range that this build had asked for first. */
+    private final Map<String, Duration> followedAt = new HashMap<>();
     /** Oldest first. */
     private final Map<StoredRange, Held> held = new LinkedHashMap<>();
 
@@ -49,6 +51,7 @@ final class HeldRanges implements RangeOwner {
         this.mostBytes = mostBytes;
         this.clock = clock;
         builds.forEach(build -> followers.put(build, new Follower(clock.uptime(), clock.uptime())));
+        builds.forEach(build -> followedAt.put(build, clock.uptime()));
     }
 
     @Override
@@ -85,6 +88,7 @@ final class HeldRanges implements RangeOwner {
             notifyAll();
         } else if (!found.firstAsker.equals(asker)) {
             followers.put(asker, new Follower(clock.uptime(), found.since));
+            followedAt.put(found.firstAsker, clock.uptime());
         }
         return found;
     }
@@ -129,10 +133,16 @@ final class HeldRanges implements RangeOwner {
         return held.isEmpty() || heldBytes + range.length() <= mostBytes;
     }
 
-    /** A follower that has gone well past a range without asking for it reads other ranges there. */
+    /**
+     * Nobody is awaited for the ranges of a build that nobody follows, such as one that is far behind. And a follower that
+     * has gone well past a range without asking for it reads other ranges there.
+     */
     private boolean isAwaited(String build, Held range) {
         Follower follower = followers.get(build);
+        Duration followed = followedAt.get(range.firstAsker);
         return follower != null
+                && followed != null
+                && clock.since(followed).compareTo(PATIENCE) < 0
                 && range.bytes.isDone()
                 && range.notTakenBy.contains(build)
                 && clock.since(follower.askedAt).compareTo(PATIENCE) < 0

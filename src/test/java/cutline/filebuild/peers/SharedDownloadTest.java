@@ -143,6 +143,20 @@ class SharedDownloadTest {
         assertThat(store.bytesRead()).isEqualTo(9L * RANGE);
     }
 
+    @Test
+    void aBuildThatIsFarBehindDoesNotCrowdOutThoseThatShare() {
+        HeldRanges held = new HeldRanges(store, List.of("first", "second", "behind"), 2L * RANGE, clock);
+        clock.sleep(HeldRanges.PATIENCE);
+
+        for (int next = 0; next < 20; next++) {
+            take(held, "behind", next);
+            take(held, "first", 40 + next);
+            take(held, "second", 40 + next);
+        }
+
+        assertThat(store.bytesRead()).isEqualTo(40L * RANGE);
+    }
+
     private static void take(HeldRanges held, String asker, int number) {
         // A busy machine may be slow to fetch.
         assertThat(Stream.generate(() -> held.ask(asker, range(number)))

@@ -25,6 +25,7 @@ import cutline.wiredtiger.TableDisk;
 import cutline.wiredtiger.TableFile;
 import cutline.wiredtiger.TableFormat;
 import java.io.IOException;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -87,7 +88,7 @@ class MemberFolderIT {
                     copy(state, "shop.source", "shop.staged", compressor),
                     copy(state, "shop.nothing", "shop.emptied", compressor));
         }
-        changeDyingAtEveryStep(folder -> folder.beginSwap(side.resolve("swap"), replacements));
+        changeDyingAtEveryStep(1, folder -> folder.beginSwap(side.resolve("swap"), replacements));
         restart();
 
         assertSame("source", "staged");
@@ -154,6 +155,11 @@ class MemberFolderIT {
                             .isInstanceOf(Refused.class)
                             .hasMessageContaining(reason));
 
+            moveToAnotherFilesystem(data.resolve("shop/index"));
+            assertThatThrownBy(() -> folder.beginSwap(side.resolve("swap"), List.of(good)))
+                    .isInstanceOf(Refused.class)
+                    .hasMessageContaining("another filesystem");
+
             Files.move(
                     Files.createFile(side.resolve("new.lock")),
                     data.resolve("mongod.lock"),
@@ -164,7 +170,7 @@ class MemberFolderIT {
         assertThat(serverFiles()).isEqualTo(before);
 
         Path aside = side.resolve("aside");
-        changeDyingAtEveryStep(folder -> folder.beginSetAside(aside));
+        changeDyingAtEveryStep(2, folder -> folder.beginSetAside(aside));
 
         assertThat(serverFiles()).containsOnlyKeys(Path.of("notes.txt"));
         before.remove(Path.of("notes.txt"));
@@ -173,8 +179,18 @@ class MemberFolderIT {
         assertThat(node.admin(new Document("hello", 1))).containsEntry("isreplicaset", true);
     }
 
-    /** Each try gets one step further than the last. */
-    private void changeDyingAtEveryStep(Consumer<LockedFolder> begin) throws IOException {
+    private static void moveToAnotherFilesystem(Path folder) throws IOException {
+        Path elsewhere = Files.createTempDirectory(Path.of("/dev/shm"), "cutline-test");
+        LAB.closing(() -> MoreFiles.deleteRecursively(elsewhere));
+        for (Path file : MoreFiles.listFiles(folder)) {
+            Files.move(file, elsewhere.resolve(file.getFileName()));
+        }
+        Files.delete(folder);
+        Files.createSymbolicLink(folder, elsewhere);
+    }
+
+    /** Each try gets one step further than the last. A move to another filesystem has two: a copy and a delete. */
+    private void changeDyingAtEveryStep(int stepsInAMove, Consumer<LockedFolder> begin) throws IOException {
         Map<Path, String> before = serverFiles();
         MemberFolder member = new MemberFolder(data);
         for (int steps = 0; !member.isBarrierUp(); steps++) {
@@ -185,7 +201,8 @@ class MemberFolderIT {
             if (moves % 8 == 2) {
                 assertStartFailsWith(StartBarrier.ENGINE);
             }
-            dieAfter(1, LockedFolder::finish);
+            assertThat(moves).as("tries to finish").isLessThan(500);
+            dieAfter(1 + moves % stepsInAMove, LockedFolder::finish);
         }
     }
 
@@ -352,8 +369,8 @@ class MemberFolderIT {
 
     private static Map<Path, String> hashes(Path folder) throws IOException {
         Map<Path, String> hashes = new HashMap<>();
-        for (Path file : MoreFiles.fileTraverser().depthFirstPreOrder(folder)) {
-            if (Files.isRegularFile(file)) {
+        try (Stream<Path> files = Files.walk(folder, FileVisitOption.FOLLOW_LINKS)) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
                 hashes.put(
                         folder.relativize(file),
                         MoreFiles.asByteSource(file).hash(Hashing.crc32c()).toString());
