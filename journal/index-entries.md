@@ -83,3 +83,14 @@ written files would not tell it. Each makes a shortcut of its queries unsafe.
 |---|---|
 | A bucket mixes types in one field | Nothing would set the catalog's flag, so the collection is loaded |
 | A time lies outside 1970 to 2038 | At startup the server looks at the highest bit of the last bucket's id. That finds 1902 to 1969 and 2038 to 2106. With a time that it would miss, the collection is loaded |
+
+One run each of `restore --only`, on a replica set of one member. The machine was overloaded about sixfold, so these show
+little more than that both kinds come back right at this size: `dbHash` was the same after every run.
+
+| Collection | Files | Load |
+|---|---|---|
+| Clustered, 590 MB, two other indexes | 18.3 s | 30.7 s |
+| Time series, 218 MB of buckets, two indexes | 13.0 s | 10.8 s |
+
+The time series lost. Its buckets are large and few, which is a load's best case, and files pay for a restart whatever
+the size. Where the two cross was not measured.
