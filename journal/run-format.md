@@ -20,7 +20,7 @@ save 6% and make every lookup and every open run four times as dear, so blocks a
 copies, made 94-188 MB/s of wall time on one cold thread under that load.
 
 ## Memory when runs overlap
-Chunks copied in storage order all overlap: 47,000 of them for 750 GB. One cursor each would take 5 GB. Runs are arranged in the fewest
+Chunks copied in storage order all overlapped, before [stripes](stripes.md): 100,000 of them for 750 GB. One cursor each would take 10 GB. Runs are arranged in the fewest
 *lanes* of disjoint runs, so a compacted base or layer costs one lane however large it is. Lanes beyond 12 MB of buffers are merged in
 passes through local files. That is slower than reading one layer, which is why compaction runs all the time, and why it rewrites an
 overlapping base.

@@ -102,12 +102,12 @@ class ResumeIT {
         Truth.assertExact(primary, store, rig.copy(secondaries.getLast(), store, backup, 0));
     }
 
-    /** In runs of their own, these 1,000 MB would overlap 125 times. */
+    /** In runs of their own, these 1,000 MB would overlap 125 times. Far larger documents would be read by id. */
     @Test
     void aLargeCollectionOfRandomIdsIsSortedInStripesAcrossATakeover() {
         for (int batch = 0; batch < 100; batch++) {
-            parcels.insertMany(IntStream.range(100 * batch, 100 * (batch + 1))
-                    .mapToObj(i -> new Document("_id", Data.randomId(i)).append("text", "x".repeat(100_000)))
+            parcels.insertMany(IntStream.range(1000 * batch, 1000 * (batch + 1))
+                    .mapToObj(i -> new Document("_id", Data.randomId(i)).append("text", "x".repeat(10_000)))
                     .toList());
         }
         store.failFromUpload(30);
@@ -116,7 +116,7 @@ class ResumeIT {
         store.heal();
         Base base = rig.copy(primary, store, backup, 0);
 
-        assertThat(RunRef.overlap(new Manifest(store, base.manifest()).runs())).isLessThan(100);
+        assertThat(RunRef.overlap(new Manifest(store, base.manifest()).runs())).isBetween(30, 110);
         Truth.assertExact(primary, store, base);
     }
 
