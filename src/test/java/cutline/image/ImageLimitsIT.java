@@ -90,10 +90,12 @@ class ImageLimitsIT {
     /** Each worker then also sorts a stripe through local files. */
     @Test
     void randomIdsThatDoNotCompressFitTheHeap() throws IOException {
-        inParallel(100, batch -> db.getCollection("noise")
-                .insertMany(IntStream.range(1000 * batch, 1000 * (batch + 1))
-                        .mapToObj(i -> noise(i, 10_000).append("_id", Data.randomId(i)))
-                        .toList()));
+        inParallel(
+                100,
+                batch -> db.getCollection("noise")
+                        .insertMany(IntStream.range(1000 * batch, 1000 * (batch + 1))
+                                .mapToObj(i -> noise(i, 10_000).append("_id", Data.randomId(i)))
+                                .toList()));
         backUpExactly();
     }
 
