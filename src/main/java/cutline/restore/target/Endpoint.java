@@ -1,5 +1,6 @@
 package cutline.restore.target;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.base.Suppliers;
 import com.mongodb.MongoCommandException;
 import com.mongodb.MongoException;
@@ -30,6 +31,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -51,6 +53,7 @@ public final class Endpoint {
             .writeConcern(WriteConcern.MAJORITY)
             .build();
     private static final Duration WATCH_EVERY = Duration.ofSeconds(1);
+    private static final int WATCHES_BETWEEN_ELECTION_CHECKS = 10;
     private static final Duration HELLO_LIMIT = Duration.ofSeconds(4);
     private static final RetryPolicy<Object> RETRY = RetryPolicy.builder()
             .handleIf(ServerErrors::passes)
@@ -61,12 +64,22 @@ public final class Endpoint {
 
     private final Server server;
     private final Runnable pulse;
+    private final Predicate<Duration> hasElectedWithin;
     private final Supplier<Boolean> anonymous = Suppliers.memoize(this::isAnonymous);
 
     /** {@code pulse} runs before each command and during long ones, and may throw to stop them. */
     public Endpoint(Server server, Runnable pulse) {
+        this(server, pulse, _ -> false);
+    }
+
+    /**
+     * For a router. It waits five minutes for a primary that lost power, and for ever for a frozen one, so a call ends if
+     * {@code hasElectedWithin} says that a group has had an election since it began.
+     */
+    Endpoint(Server server, Runnable pulse, Predicate<Duration> hasElectedWithin) {
         this.server = server;
         this.pulse = pulse;
+        this.hasElectedWithin = hasElectedWithin;
     }
 
     public Server server() {
@@ -125,6 +138,21 @@ public final class Endpoint {
             throw new MongoException("the primary has stepped down");
         }
         return id.asObjectId().getValue().toHexString();
+    }
+
+    /** Whether the group's primary took office within {@code span}. False while it has none, or none that answers. */
+    boolean wasElectedWithin(Duration span) {
+        try {
+            BsonDocument status = server.run(Server.ADMIN, Server.command("replSetGetStatus"), HELLO_LIMIT);
+            long since = status.getDateTime("date").getValue() - span.toMillis();
+            return status.getArray("members").stream()
+                    .map(BsonValue::asDocument)
+                    .filter(member -> member.containsKey("self") && member.isDateTime("electionDate"))
+                    // The date is cut to the second.
+                    .anyMatch(member -> member.getDateTime("electionDate").getValue() + 1000 > since);
+        } catch (MongoException unanswered) {
+            return false;
+        }
     }
 
     /** Starts a transaction that commits at majority. */
@@ -218,14 +246,20 @@ public final class Endpoint {
         // Noted before the call: by the first probe, a successor may already be the one that answers.
         Set<ObjectId> addressees = likelyAddressees();
         FutureTask<T> task = new FutureTask<>(call::get);
+        Stopwatch waited = Stopwatch.createStarted();
         Thread.startVirtualThread(task);
         try {
-            while (true) {
+            for (int watches = 1; ; watches++) {
                 try {
                     return task.get(WATCH_EVERY.toMillis(), TimeUnit.MILLISECONDS);
                 } catch (TimeoutException stillRunning) {
                     if (!addressees.contains(process())) {
                         throw new MongoException("another server has taken the place of the one that was asked");
+                    }
+                    if (watches % WATCHES_BETWEEN_ELECTION_CHECKS == 0
+                            && hasElectedWithin.test(waited.elapsed())
+                            && !task.isDone()) {
+                        throw new MongoException("the router may be waiting for a primary that has been replaced");
                     }
                     pulse.run();
                 }

@@ -2,6 +2,7 @@ package cutline.restore.target;
 
 import com.google.common.base.Suppliers;
 import cutline.base.Failure;
+import cutline.base.Parallel;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
 import cutline.control.Control;
@@ -10,6 +11,7 @@ import cutline.mongo.MemberStatus;
 import cutline.mongo.Server;
 import cutline.mongo.Shard;
 import cutline.past.ChunkTable;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -50,8 +52,18 @@ public final class Hosts {
                 ? new Endpoint(
                         cluster.connector().primary(cluster.leadingSeeds().toString()), pulse)
                 : leading);
-        this.router = Suppliers.memoize(() -> new Endpoint(cluster.router(routerHints), pulse));
+        this.router = Suppliers.memoize(() -> new Endpoint(cluster.router(routerHints), pulse, this::hasElectedWithin));
         this.shards = Suppliers.memoize(cluster::shards);
+    }
+
+    private boolean hasElectedWithin(Duration span) {
+        if (!isSharded()) {
+            return false;
+        }
+        List<Endpoint> groups = Stream.concat(Stream.of(leadingPrimary()), dataGroups().stream())
+                .toList();
+        return Parallel.map(groups.size(), groups, group -> group.wasElectedWithin(span))
+                .contains(true);
     }
 
     public CommandFence fence() {
