@@ -66,6 +66,12 @@ abstract class EveryKind {
         // This time the backup's only record of the data is the log of the first restore.
         cluster.restore(restored);
         cluster.assertHolds(good);
+
+        menagerie.wreck();
+        new Restoring(sandbox, "files").restore(good);
+        cluster.assertHolds(good);
+        assertThat(zoneRanges(cluster)).isEqualTo(zones);
+        new EveryMember(sandbox.cluster()).assertEqualAndValid();
     }
 
     private static BsonDocument index(Restoring cluster, String collection, String name) {

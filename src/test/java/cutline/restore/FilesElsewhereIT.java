@@ -62,8 +62,8 @@ class FilesElsewhereIT {
     }
 
     @Test
-    void aPlainReplicaSet() {
-        Restoring target = target(ClusterSpec.replicaSet());
+    void aPlainReplicaSetWithoutLogins() {
+        Restoring target = target(ClusterSpec.replicaSet().withoutLogins());
 
         target.restore(good, source.asSource());
 
@@ -73,7 +73,7 @@ class FilesElsewhereIT {
     @Test
     void fromAnEncryptedStore() {
         Sandbox sandbox =
-                LAB.sandboxWithoutAgents(ClusterSpec.replicaSet().members(1).withoutLogins());
+                LAB.sandboxWithoutAgents(ClusterSpec.replicaSet().members(1));
         Path key = LAB.newFolder().resolve("key.json");
         new KeyFile(key).create();
         sandbox.startAgents(member -> AgentSpec.beside(member).with(KeyFile.VARIABLE, key.toString()));
@@ -107,6 +107,6 @@ class FilesElsewhereIT {
     }
 
     private static Restoring target(ClusterSpec spec) {
-        return new Restoring(LAB.sandbox(spec.withoutLogins()), "files");
+        return new Restoring(LAB.sandbox(spec), "files");
     }
 }

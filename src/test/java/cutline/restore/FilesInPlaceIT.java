@@ -1,11 +1,26 @@
 package cutline.restore;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import com.google.common.collect.ObjectArrays;
-import com.mongodb.MongoException;
+import cutline.control.Table;
+import cutline.control.Row;
+import org.bson.BsonInt64;
+import cutline.bson.RawDocument;
+import com.mongodb.ConnectionString;
+import cutline.mongo.Cluster;
+import cutline.control.Control;
+import cutline.archive.Group;
+import cutline.restore.files.FilesRows;
+import cutline.restore.files.MemberReport;
+import cutline.restore.files.MemberReport.Stage;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
+import com.mongodb.MongoException;
+import com.google.common.collect.ObjectArrays;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Updates;
@@ -48,7 +63,7 @@ class FilesInPlaceIT {
 
     @BeforeAll
     static void backUp() {
-        sandbox = LAB.sandbox(ClusterSpec.sharded(1).configShard().withoutLogins());
+        sandbox = LAB.sandbox(ClusterSpec.sharded(1).configShard());
         cluster = sandbox.cluster();
         files = new Restoring(sandbox, "files");
         members = new EveryMember(cluster);
@@ -178,6 +193,41 @@ class FilesInPlaceIT {
         }
     }
 
+    @Test
+    void tooLittleDiskIsRefusedBeforeAnythingIsBuilt() {
+        Node member = cluster.shard(0).secondaries().getFirst();
+        List<Long> before = members.processIds(cluster.shard(0));
+        Cli.Result result;
+        sandbox.agent(member).pause();
+        try {
+            Await.until("the refusal", () -> {
+                sayDiskIsFull(member);
+                return dryRun().err().contains("1.0 KB free");
+            });
+            sayDiskIsFull(member);
+            result = files.attempt(good);
+        } finally {
+            sandbox.agent(member).resume();
+        }
+        Await.until("its own heartbeat", () -> dryRun().status() == 0);
+
+        assertThat(result.status()).as(result.toString()).isEqualTo(3);
+        assertThat(result.json().getString("reason")).contains("it needs about", member.address());
+        assertThat(members.processIds(cluster.shard(0))).isEqualTo(before);
+        members.awaitNothingLeft();
+    }
+
+    /** In the heartbeat of a frozen agent. */
+    private static void sayDiskIsFull(Node member) {
+        try (Cluster connection = Cluster.connect(new ConnectionString(cluster.uri()))) {
+            Table table = connection.control().table();
+            Row<BsonDocument> row = table.get("agent/" + member.address()).orElseThrow();
+            BsonDocument heartbeat = RawDocument.of(row.value()).decode();
+            heartbeat.getDocument("abilities").getDocument("files").put("freeBytes", new BsonInt64(1000));
+            table.replace(row, heartbeat).orElseThrow();
+        }
+    }
+
     /** Runs {@code step} once one member has its files, while the restore waits for another whose agent is frozen. */
     private static Cli.Result whileOneMemberLags(Runnable step) {
         List<Node> secondaries = cluster.shard(0).secondaries();
@@ -185,7 +235,10 @@ class FilesInPlaceIT {
         Node other = secondaries.getLast();
         Object process = other.admin(new Document("serverStatus", 1)).get("pid");
         frozen.pause();
-        try {
+        try (Cluster connection = Cluster.connect(new ConnectionString(cluster.uri()));
+                ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+            Future<?> _ = timer.scheduleWithFixedDelay(
+                    () -> reportProgress(connection.control(), secondaries.getFirst()), 0, 1, TimeUnit.SECONDS);
             Cli.Running restore = files.start(good, "--only", "shop.users");
             Await.until(
                     other + " to restart",
@@ -196,6 +249,15 @@ class FilesInPlaceIT {
         } finally {
             frozen.resume();
         }
+    }
+
+    /** In its agent's place, so that it is waited for however slow the machine is. */
+    private static void reportProgress(Control control, Node member) {
+        Group group = control.agents().value(member.address()).orElseThrow().group();
+        control.operations()
+                .running()
+                .ifPresent(restore -> new FilesRows(control, restore.id(), group)
+                        .report(new MemberReport(member.address(), Stage.BUILDING, 0, 0, System.nanoTime(), 0, "")));
     }
 
     private static void assertLeftAsItWas(Snapshot before) {

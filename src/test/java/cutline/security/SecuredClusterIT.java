@@ -124,7 +124,7 @@ class SecuredClusterIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"rewind", "load"})
+    @ValueSource(strings = {"rewind", "load", "files"})
     @Order(2)
     void aRestoreIsExact(String method) {
         MongoDatabase tollmere = client.getDatabase(Tollmere.DATABASE);
