@@ -20,11 +20,11 @@ public final class FilesReadiness {
     public static void requireOfAgents(LiveAgents agents, List<String> shards) {
         List<AgentInfo> unable = shards.stream()
                 .flatMap(shard -> onShard(agents, shard).all().stream())
-                .filter(agent -> whyNot(agent).isPresent())
+                .filter(agent -> agent.whyNoFiles().isPresent())
                 .toList();
         if (!unable.isEmpty()) {
             throw cannot(unable.getFirst().host() + ": "
-                    + whyNot(unable.getFirst()).orElseThrow()
+                    + unable.getFirst().whyNoFiles().orElseThrow()
                     + (unable.size() == 1 ? "" : "; see also " + Units.some(hosts(unable.subList(1, unable.size())))));
         }
     }
@@ -35,7 +35,7 @@ public final class FilesReadiness {
      */
     static void requireOfMembers(List<StagedGroup.DataMember> members, List<AgentInfo> everSeen) {
         List<String> allowed =
-                hosts(everSeen.stream().filter(agent -> whyNot(agent).isEmpty()).toList());
+                hosts(everSeen.stream().filter(agent -> agent.whyNoFiles().isEmpty()).toList());
         List<String> others = members.stream()
                 .filter(StagedGroup.DataMember::up)
                 .map(StagedGroup.DataMember::host)
@@ -96,12 +96,6 @@ public final class FilesReadiness {
 
     public static Refused cannot(String reason) {
         return new Refused("a restore by files is not possible: " + reason);
-    }
-
-    private static Optional<String> whyNot(AgentInfo agent) {
-        return access(agent)
-                .map(access -> Optional.ofNullable(access.whyNot()))
-                .orElse(Optional.of("its agent has not said that it may restart it"));
     }
 
     private static Optional<FileAccess> access(AgentInfo agent) {

@@ -86,9 +86,10 @@ public final class FilesRoute extends StagingRoute {
                         .distinct()
                         .toList());
         fill(crew, LOAD_LATE);
+        guard.keepUpDuring(crew, loadedBy(LOAD, LOAD_LATE), () -> take(crew));
+        // Not sooner: until its shard has the files, a range can move without a document showing it.
         Parallel.forEach(
                 Hosts.SIDE_BY_SIDE, written(), new StagingLayout(job.hosts(), job.operation())::requireAsPlanned);
-        guard.keepUpDuring(crew, loadedBy(LOAD, LOAD_LATE), () -> take(crew));
         history(crew).keep(filledGroups(crew), job.target().now(), job.hold());
     }
 
