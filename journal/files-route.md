@@ -24,3 +24,29 @@ replication, so for a while they differ. The restore around that had to keep pro
 - **Going on without a member that was stopped and never came back.** The bounded wait treats it as a straggler, and stops the next one. With a broken supervisor that takes the
   majority down for good. Now no second member is stopped until one has come back, unless the first one's agent is gone too.
 - **Waiting is not stalling.** A member that waits for its turn, or is verified, reports nothing new. Counting that as silence dropped healthy members after two minutes behind a slow build.
+- **Checking staging's ranges before the restarts.** Until a shard has its files, a range can move and carry no document, and the donor deletes it only much later. So the ranges are
+  compared after the arm, when any move takes the real documents along.
+
+## The first runs
+
+The route first ran end to end at cf56dae, where the members' side joined it. In place with clients, `cancel`, a write to staging, `--from`, a config shard and an encrypted store
+passed at the first try. The one failure was an exit status: two documents with one `_id` were reported as a failure and not as a refusal.
+
+The first run at 2 GB showed what no small one had. A stopping `mongod` lets go of `mongod.lock` before its port. The swap takes about 0.1 s, so the next one
+found the port taken and exited, and the agent tried again 10 s later. That hit five of six members that restarted together. A start that ends with that status is now repeated at once.
+
+| 2 GB on two shards of three, all on 8 cores | s | MongoDB's core-s/GB |
+|---|---|---|
+| mongorestore into an empty cluster, machine almost idle | 57.6 | 191 |
+| Load, to a second | 116 | 213 |
+| Files, to the same second, in place | 85 | 28 |
+| Files, from the full backup, into the emptied cluster | 52 | 18 |
+
+One run each, all exact. **Only the first row's time means much:** the others shared their cores with other work, at a load of 60 to 120 on 32 cores, and came before the fix above.
+MongoDB's time leaves out what a member used before its restart. Of the 52 s, 31 were the builds, 10 that wait for the port, 4 the restarts themselves, and 1 from the first build to the first stop.
+
+## Not done
+
+- A member that refuses the files offline, for a format that it does not know, fails the restore and names `--method load`. Others may have adopted by then, so falling back would mean staging anew.
+- The forecast's rate for files is six times the load's, and a restart counts 3 s. Both come from a prototype, and were not fitted to this code.
+- The leader notices a finished task within a twentieth of the time that it has waited, at most 0.5 s, and there are two such waits. Polling faster costs the config group for every shard.

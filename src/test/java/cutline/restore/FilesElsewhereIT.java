@@ -71,15 +71,16 @@ class FilesElsewhereIT {
     }
 
     @Test
-    void fromAnEncryptedStore() {
-        Sandbox sandbox =
-                LAB.sandboxWithoutAgents(ClusterSpec.replicaSet().members(1));
+    void muchDataGoesByFilesUnaskedAlsoFromAnEncryptedStore() {
+        Sandbox sandbox = LAB.sandboxWithoutAgents(ClusterSpec.replicaSet().members(1));
         Path key = LAB.newFolder().resolve("key.json");
         new KeyFile(key).create();
         sandbox.startAgents(member -> AgentSpec.beside(member).with(KeyFile.VARIABLE, key.toString()));
         Cli cli = sandbox.cli().with(KeyFile.VARIABLE, key.toString());
         Restoring target = new Restoring(sandbox, "files");
-        Menagerie.insert(target.client(), "vault", "notes", 100, i -> "{_id: %d}".formatted(i));
+        Menagerie.run(target.client(), "vault", """
+                {aggregate: 1, cursor: {}, pipeline: [{$documents: [{n: {$range: [0, 1200]}}]}, {$unwind: '$n'},
+                  {$set: {m: {$range: [0, 1000]}}}, {$unwind: '$m'}, {$out: 'notes'}]}""");
         String[] init = {
             "init",
             "--store",
@@ -94,8 +95,9 @@ class FilesElsewhereIT {
         Snapshot then = target.judge().now();
         target.client().getDatabase("vault").drop();
 
-        cli.json("restore", "--backup", backup, "--method", "files", "--yes");
+        Cli.Result result = cli.run("restore", "--backup", backup, "--yes").succeeded();
 
+        assertThat(result.err()).contains("Route: files, because a load would take");
         assertExact(target, then);
     }
 

@@ -1,30 +1,21 @@
 package cutline.restore;
 
-import cutline.control.Table;
-import cutline.control.Row;
-import org.bson.BsonInt64;
-import cutline.bson.RawDocument;
-import com.mongodb.ConnectionString;
-import cutline.mongo.Cluster;
-import cutline.control.Control;
-import cutline.archive.Group;
-import cutline.restore.files.FilesRows;
-import cutline.restore.files.MemberReport;
-import cutline.restore.files.MemberReport.Stage;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import com.mongodb.client.MongoClient;
-import com.mongodb.client.MongoClients;
-import com.mongodb.MongoException;
-import com.google.common.collect.ObjectArrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ObjectArrays;
+import com.mongodb.ConnectionString;
+import com.mongodb.MongoException;
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoClients;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Updates;
+import cutline.archive.Group;
 import cutline.base.ClusterTime;
+import cutline.bson.RawDocument;
+import cutline.control.Control;
+import cutline.control.Row;
+import cutline.control.Table;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.AgentSpec;
@@ -35,13 +26,22 @@ import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalCluster;
 import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.Sandbox;
+import cutline.mongo.Cluster;
+import cutline.restore.files.FilesRows;
+import cutline.restore.files.MemberReport;
+import cutline.restore.files.MemberReport.Stage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import org.bson.BsonDocument;
+import org.bson.BsonInt64;
 import org.bson.Document;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -224,7 +224,7 @@ class FilesInPlaceIT {
             Row<BsonDocument> row = table.get("agent/" + member.address()).orElseThrow();
             BsonDocument heartbeat = RawDocument.of(row.value()).decode();
             heartbeat.getDocument("abilities").getDocument("files").put("freeBytes", new BsonInt64(1000));
-            table.replace(row, heartbeat).orElseThrow();
+            assertThat(table.replace(row, heartbeat)).isPresent();
         }
     }
 

@@ -34,8 +34,8 @@ public final class FilesReadiness {
      * that has died since.
      */
     static void requireOfMembers(List<StagedGroup.DataMember> members, List<AgentInfo> everSeen) {
-        List<String> allowed =
-                hosts(everSeen.stream().filter(agent -> agent.whyNoFiles().isEmpty()).toList());
+        List<String> allowed = hosts(
+                everSeen.stream().filter(agent -> agent.whyNoFiles().isEmpty()).toList());
         List<String> others = members.stream()
                 .filter(StagedGroup.DataMember::up)
                 .map(StagedGroup.DataMember::host)
