@@ -37,7 +37,7 @@ class FilesSharedDownloadIT {
 
     @Test
     void membersThatShareAskTheStoreLessAndHoldTheSameData() throws IOException {
-        Sandbox sandbox = LAB.sandbox(ClusterSpec.replicaSet().withoutLogins());
+        Sandbox sandbox = LAB.sandbox(ClusterSpec.replicaSet());
         FaultyStoreProxy proxy =
                 LAB.closing(new FaultyStoreProxy(sandbox.store().endpoint()));
         proxy.inject(this::countIfBuild, Fault.NONE);
