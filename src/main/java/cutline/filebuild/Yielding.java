@@ -4,6 +4,8 @@ import java.time.Duration;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.BsonInt64;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides how far a build stands back for its member's clients. Idle scheduling does most for their latency, and pauses
@@ -11,6 +13,8 @@ import org.bson.BsonInt64;
  */
 final class Yielding {
     static final Duration DECIDES_EVERY = Duration.ofMillis(500);
+
+    private static final Logger LOG = LoggerFactory.getLogger(Yielding.class);
 
     /** The agents' own writes and polling stay below these. */
     private static final double SERVING_WRITES_A_SECOND = 50;
@@ -57,6 +61,9 @@ final class Yielding {
         } else {
             boolean isServing = writesNow - writes > seconds * SERVING_WRITES_A_SECOND
                     || queriesNow - queries > seconds * SERVING_QUERIES_A_SECOND;
+            if (isServing != (member == Member.SERVING)) {
+                LOG.info(isServing ? "the build slows down, as its member has clients" : "the build runs flat out again");
+            }
             member = isServing ? Member.SERVING : Member.QUIET;
         }
         writes = writesNow;

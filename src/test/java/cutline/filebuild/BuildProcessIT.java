@@ -19,6 +19,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.bson.BsonBinary;
+import org.bson.BsonDocument;
+import cutline.bson.Fields;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -71,6 +76,32 @@ class BuildProcessIT {
                     .isEqualTo(GENERATED.expected());
             assertThat(build.progress().bytesDone())
                     .isGreaterThan(GENERATED.expected().bytes());
+        }
+    }
+
+    @Test
+    void documentsOf16MegabytesFitInTheLeastMemory() {
+        StoreAddress address = new StoreAddress(LocalStore.BUCKET, "large", store.endpoint());
+        List<BsonDocument> documents = IntStream.range(0, 12)
+                .mapToObj(id -> {
+                    byte[] noise = new byte[16_700_000];
+                    new Random(id).nextBytes(noise);
+                    return Fields.of("_id", id, "tags", List.of(id), "noise", new BsonBinary(noise));
+                })
+                .toList();
+        try (ObjectStore opened = Stores.open(address)) {
+            new StoredImages().unsharded("large", documents).writeTo(opened);
+        }
+        CollectionRequest large = StoredImages.request(
+                "large", StoredImages.SHARDS, StoredImages.indexes("{v: 2, key: {tags: 1}, name: 'tags'}"));
+        BuildRequest request = new BuildRequest(address, StoredImages.TIME, null, List.of(large));
+        Path folder = LAB.newFolder().resolve("build");
+
+        try (BuildProcess build = BuildProcess.start(request, SMALL, folder)) {
+            BuiltCollection built = build.await(PATIENCE).orElseThrow().collection("shop.large");
+
+            assertThat(FileContents.checked(folder, built).documents().documents()).isEqualTo(documents.size());
+            assertThat(built.witnesses()).hasSize(1);
         }
     }
 
