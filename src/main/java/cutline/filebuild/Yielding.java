@@ -62,7 +62,10 @@ final class Yielding {
             boolean isServing = writesNow - writes > seconds * SERVING_WRITES_A_SECOND
                     || queriesNow - queries > seconds * SERVING_QUERIES_A_SECOND;
             if (isServing != (member == Member.SERVING)) {
-                LOG.info(isServing ? "the build slows down, as its member has clients" : "the build runs flat out again");
+                LOG.info(
+                        isServing
+                                ? "the build slows down, as its member has clients"
+                                : "the build runs flat out again");
             }
             member = isServing ? Member.SERVING : Member.QUIET;
         }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import cutline.base.Failure;
+import cutline.bson.Fields;
 import cutline.kit.Lab;
 import cutline.lab.generated.GeneratedRequest;
 import cutline.lab.generated.GeneratedStore;
@@ -23,7 +24,6 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.bson.BsonBinary;
 import org.bson.BsonDocument;
-import cutline.bson.Fields;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -100,7 +100,8 @@ class BuildProcessIT {
         try (BuildProcess build = BuildProcess.start(request, SMALL, folder)) {
             BuiltCollection built = build.await(PATIENCE).orElseThrow().collection("shop.large");
 
-            assertThat(FileContents.checked(folder, built).documents().documents()).isEqualTo(documents.size());
+            assertThat(FileContents.checked(folder, built).documents().documents())
+                    .isEqualTo(documents.size());
             assertThat(built.witnesses()).hasSize(1);
         }
     }
