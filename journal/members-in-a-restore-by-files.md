@@ -42,7 +42,7 @@ has the arm ahead of it. No run misses the offline test, as its parts and the ar
 - A member that takes its files after the switch gets the offline test and has the group's digest, but its counts are not compared: clients have written since.
 - The simulation never puts back a disk that was copied in mid-swap. Before that was left out, a member was seen to stay down after one; the cause was not traced.
 - The simulation takes the lock, the barrier and the order of an initial sync as given. `FilesFaultsIT`, `FilesMembersIT` and the swap's own tests try those on real servers.
-- On one machine every connection is over loopback, so no test shows `mongod` refusing a `shutdown` from elsewhere.
+- On one machine every connection is over loopback, so no test shows `mongod` refusing a `shutdown` from elsewhere. An agent whose member was at 127.0.0.2, with no logins, found it at 127.0.0.1 and restored it.
 
 ## One loop
 The agent's loop had been written three times: in the agent, in the simulation and in the stand-in for a thousand agents. `AgentLoop` is now the only one, so the

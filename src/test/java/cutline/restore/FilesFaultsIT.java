@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.bson.BsonDocument;
 import org.bson.Document;
 import org.junit.jupiter.api.BeforeAll;
@@ -33,8 +34,8 @@ class FilesFaultsIT {
 
     @BeforeAll
     static void backUp() throws IOException {
-        drill = new FilesDrill(LAB.sandboxWithoutAgents(
-                ClusterSpec.replicaSet().withoutLogins().electionTimeout(Duration.ofSeconds(3))));
+        drill = new FilesDrill(
+                LAB.sandboxWithoutAgents(ClusterSpec.replicaSet().electionTimeout(Duration.ofSeconds(3))));
         set = drill.set;
         diesInMidSwap = new ChangedSource(
                         "restore/files/member/LockedMemberDisk.java",
@@ -70,7 +71,11 @@ class FilesFaultsIT {
         set.members().forEach(Node::kill);
         set.members().forEach(Node::start);
         drill.awaitServing();
-        assertThat(new Restoring(drill.sandbox).judge().compare(later)).isEmpty();
+        // Until a restarted server has read its signing keys, it refuses a client's cluster time.
+        assertThat(Await.value(
+                        "a comparison",
+                        () -> Optional.of(new Restoring(drill.sandbox).judge().compare(later))))
+                .isEmpty();
     }
 
     @Test

@@ -135,11 +135,9 @@ class FilesMembersIT {
     }
 
     private static void syncAcrossTheArm(String version) {
-        Sandbox sandbox = LAB.sandboxWithoutAgents(ClusterSpec.replicaSet()
-                .withoutLogins()
-                .members(4)
-                .version(version)
-                .testCommands());
+        Sandbox sandbox = LAB.sandboxWithoutAgents(
+                ClusterSpec.replicaSet().members(4).version(version).testCommands());
+
         ReplicaSet set = sandbox.cluster().config();
         Node syncing = set.members().getLast();
         rejoin(set, syncing, NO_VOTE);
