@@ -89,13 +89,18 @@ public final class ArchiveView {
         return inForce(Stream.concat(withdrawals.get().stream(), withheldBy(AwaitedBase.in(ledger))));
     }
 
+    /** Without those that only wait for an {@link AwaitedBase}, which nobody can put back. */
+    public List<Withdrawal> withdrawnOnRecord() {
+        return inForce(withdrawals.get().stream());
+    }
+
     /** Whether it keeps a time that has not expired out of the window. */
     public boolean isWithholding(AwaitedBase awaited) {
         return !inForce(withheldBy(List.of(awaited))).isEmpty();
     }
 
-    private static Stream<Withdrawal> withheldBy(List<AwaitedBase> awaited) {
-        return awaited.stream().flatMap(each -> each.withheld().stream());
+    private Stream<Withdrawal> withheldBy(List<AwaitedBase> awaited) {
+        return awaited.stream().flatMap(each -> each.withheld(ledger).stream());
     }
 
     private List<Withdrawal> inForce(Stream<Withdrawal> all) {
@@ -157,7 +162,7 @@ public final class ArchiveView {
     }
 
     private void refuseIfWithdrawn(ClusterTime time) {
-        Optional<Withdrawal> withdrawal = inForce(withdrawals.get().stream()).stream()
+        Optional<Withdrawal> withdrawal = withdrawnOnRecord().stream()
                 .filter(heeded)
                 .filter(each -> each.contains(time))
                 .findFirst();

@@ -2,6 +2,7 @@ package cutline.cli;
 
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
+import cutline.archive.Group;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
 import cutline.base.Units;
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -48,6 +50,12 @@ final class ExportCommand implements Runnable {
 
     @Option(names = "--only", paramLabel = "DB[.COLL]", description = "Only this; may be repeated.")
     List<String> only = new ArrayList<>();
+
+    @Option(
+            names = "--shard",
+            paramLabel = "NAME",
+            description = "Only the documents that this shard owned; may be repeated.")
+    List<String> shards = new ArrayList<>();
 
     @Mixin
     StoreOption store;
@@ -80,8 +88,10 @@ final class ExportCommand implements Runnable {
                 .filter(each -> isWanted(each.db(), each.name()))
                 .toList();
         requireEachFound(cluster, collections, views);
+        Predicate<CollectionAt.Part> parts = wantedParts(cluster);
         long total = collections.stream()
                 .flatMap(each -> each.parts().stream())
+                .filter(parts)
                 .mapToLong(cluster::estimateBytes)
                 .sum();
         AtomicLong bytes = new AtomicLong();
@@ -90,7 +100,7 @@ final class ExportCommand implements Runnable {
         try (Progress progress = output.progress()) {
             Export export = new Export(
                     cluster, afresh, out, more -> progress.update("exporting", bytes.addAndGet(more), total));
-            documents = export.write(collections, views);
+            documents = export.write(collections, views, parts);
             export.remarks().forEach(output::note);
         }
         output.result(
@@ -113,6 +123,19 @@ final class ExportCommand implements Runnable {
                                 views.size(),
                                 cluster.time().describe(),
                                 out));
+    }
+
+    private Predicate<CollectionAt.Part> wantedParts(ClusterAt cluster) {
+        if (!shards.isEmpty() && time == null && backup == null) {
+            throw new WrongUsage("with --shard give --time or --backup, so that every shard's share is of one moment");
+        }
+        for (String shard : shards) {
+            if (cluster.groups().stream().map(Group::shard).noneMatch(shard::equals)) {
+                throw new Refused(
+                        "there was no shard " + shard + " at " + cluster.time().describe());
+            }
+        }
+        return part -> shards.isEmpty() || shards.contains(part.shard());
     }
 
     private boolean isWanted(String db, String name) {

@@ -10,6 +10,7 @@ import cutline.base.ClusterTime;
 import cutline.base.Refused;
 import cutline.base.SystemClock;
 import cutline.base.Units;
+import cutline.cli.input.WrongUsage;
 import cutline.cli.output.Json;
 import cutline.cli.output.Output;
 import cutline.cli.output.Progress;
@@ -22,6 +23,7 @@ import cutline.mongo.Server;
 import cutline.past.ClusterAt;
 import cutline.selfcheck.DamageSearch;
 import cutline.store.ObjectStore;
+import cutline.store.StoreAddress;
 import cutline.store.StoreUnavailable;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -54,6 +56,9 @@ final class VerifyCommand implements Callable<Integer> {
     @Option(names = "--store-only", description = "Do not read the cluster's data. --from implies it.")
     boolean storeOnly;
 
+    @Option(names = "--agents", description = "Only check the stored objects, each group's by one of its own agents.")
+    boolean byAgents;
+
     @Mixin
     StoreOption store;
 
@@ -65,13 +70,16 @@ final class VerifyCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
+        if (byAgents && (id != null || store.from().isPresent())) {
+            throw new WrongUsage("--agents checks all of the cluster's own store; leave out the ID and --from");
+        }
         boolean sound;
         try (ObjectStore opened = store.open();
                 Progress progress = output.progress()) {
             Archive archive = new Archive(opened);
-            boolean live = !storeOnly && store.from().isEmpty();
-            sound = checkObjects(archive, progress);
-            if (sound && (id != null || !live)) {
+            boolean live = !storeOnly && !byAgents && store.from().isEmpty();
+            sound = byAgents ? askAgents(archive, progress) : checkObjects(archive, progress);
+            if (sound && !byAgents && (id != null || !live)) {
                 fold(opened, progress);
             }
             sound = sound && (!live || compare(archive, progress));
@@ -82,10 +90,27 @@ final class VerifyCommand implements Callable<Integer> {
         return sound ? ExitStatus.DONE : ExitStatus.FAILED;
     }
 
+    private boolean askAgents(Archive archive, Progress progress) {
+        try (Cluster cluster = store.cluster().connect()) {
+            StoreAddress address = cluster.control().requireSettings().store();
+            VerifyByAgents.Checked checked =
+                    new VerifyByAgents(cluster.control(), address, archive, new SystemClock()).run(progress);
+            List<String> reasons =
+                    checked.bad().stream().map(Withdrawal::reason).distinct().toList();
+            json.putAll(Json.object("time", checked.through(), "groups", checked.groups(), "withdrawn", reasons));
+            lines.add("The agents of %s have read the images and layers that were stored by %s."
+                    .formatted(
+                            Units.count(checked.groups(), "group"),
+                            checked.through().describe()));
+            reasons.forEach(reason -> lines.add("WITHDRAWN: " + reason));
+            return reasons.isEmpty();
+        }
+    }
+
     private boolean checkObjects(Archive archive, Progress progress) {
         ObjectCheck check = new ObjectCheck((done, total) -> progress.update("reading the store", done, total));
         ArchiveView view = archive.view().ignoringWithdrawals();
-        List<Withdrawal> known = view.withdrawn();
+        List<Withdrawal> known = view.withdrawnOnRecord();
         List<Damage> damage = check.check(view, times(view));
         if (!damage.isEmpty()) { // Compaction may only have replaced what seems to be missing.
             view = archive.view().ignoringWithdrawals();

@@ -1,6 +1,7 @@
 package cutline.compaction;
 
 import cutline.archive.Archive;
+import cutline.base.Budget;
 import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.control.Row;
@@ -32,11 +33,9 @@ public final class CompactionJob implements Job {
 
     /** Of a base. The member has the rest of the processors. */
     static final int PIECES_AT_ONCE = Math.clamp(
-            Math.min(
-                    Runtime.getRuntime().availableProcessors() / 2,
-                    Runtime.getRuntime().maxMemory() / HEAP_FOR_A_PIECE),
+            Budget.ofProcess().processors() / 2,
             1,
-            4);
+            Math.min(4, Budget.ofProcess().threads(HEAP_FOR_A_PIECE)));
 
     private final Site site;
     private final Settings initial;

@@ -31,6 +31,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.bson.BsonDocument;
 
@@ -64,13 +65,18 @@ public final class Export {
      * is lost it fails only after that, so that every document can still be had.
      */
     public long write(List<CollectionAt> collections, List<ViewAt> views) {
+        return write(collections, views, _ -> true);
+    }
+
+    /** The same with only some {@code parts}' documents, so that several machines can share one export. */
+    public long write(List<CollectionAt> collections, List<ViewAt> views, Predicate<CollectionAt.Part> parts) {
         try {
             if (!MoreFiles.listFiles(DumpFiles.createFolders(folder)).isEmpty()) {
                 throw new Refused(folder + " is not empty; choose a new folder");
             }
             Path partial = DumpFiles.createFolders(files.root());
             try {
-                long documents = writeFiles(collections, views);
+                long documents = writeFiles(collections, views, parts);
                 for (Path database : MoreFiles.listFiles(partial)) {
                     Files.move(database, folder.resolve(database.getFileName()));
                 }
@@ -91,7 +97,8 @@ public final class Export {
         return remarks;
     }
 
-    private long writeFiles(List<CollectionAt> collections, List<ViewAt> views) throws IOException {
+    private long writeFiles(List<CollectionAt> collections, List<ViewAt> views, Predicate<CollectionAt.Part> parts)
+            throws IOException {
         Release release = Release.ofFeatures(cluster.version());
         for (ViewAt view : views) {
             writeMetadata(view.db(), view.name(), "view", Creatable.view(view.options()), List.of());
@@ -99,7 +106,7 @@ public final class Export {
         for (CollectionAt collection : collections) {
             files.createDocuments(collection.db(), collection.name());
         }
-        long documents = Piece.sum(cluster, collections, this::write);
+        long documents = Piece.sum(cluster, collections, parts, this::write);
         for (CollectionAt collection : collections) {
             writeMetadata(collection, release);
         }

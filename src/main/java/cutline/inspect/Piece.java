@@ -13,6 +13,7 @@ import cutline.run.Cursor;
 import cutline.run.KeyRange;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
@@ -28,18 +29,20 @@ record Piece(ClusterAt cluster, CollectionAt collection, Part part, KeyRange ran
 
     private static final int LARGE_AT_ONCE = 3;
 
-    /** Gives every piece of {@code collections} to {@code work}, side by side, and adds up what that returns. */
-    static long sum(ClusterAt cluster, List<CollectionAt> collections, ToLongFunction<Piece> work) {
+    /** Gives every piece of those {@code parts} of {@code collections} to {@code work}, side by side, and adds up what that returns. */
+    static long sum(
+            ClusterAt cluster, List<CollectionAt> collections, Predicate<Part> parts, ToLongFunction<Piece> work) {
         Map<Boolean, List<CollectionAt>> large = collections.stream()
-                .collect(Collectors.partitioningBy(collection -> cluster.hasLargeDocuments(collection.parts())));
+                .collect(Collectors.partitioningBy(collection -> cluster.hasLargeDocuments(
+                        collection.parts().stream().filter(parts).toList())));
         // All are cut first, while the view is new.
-        List<Piece> usual = cut(cluster, requireNonNull(large.get(false)));
-        List<Piece> heavy = cut(cluster, requireNonNull(large.get(true)));
+        List<Piece> usual = cut(cluster, requireNonNull(large.get(false)), parts);
+        List<Piece> heavy = cut(cluster, requireNonNull(large.get(true)), parts);
         return sum(AT_ONCE, usual, work) + sum(LARGE_AT_ONCE, heavy, work);
     }
 
-    private static List<Piece> cut(ClusterAt cluster, List<CollectionAt> collections) {
-        return Parallel.map(AT_ONCE, collections, collection -> cut(cluster, collection)).stream()
+    private static List<Piece> cut(ClusterAt cluster, List<CollectionAt> collections, Predicate<Part> parts) {
+        return Parallel.map(AT_ONCE, collections, collection -> cut(cluster, collection, parts)).stream()
                 .flatMap(List::stream)
                 .toList();
     }
@@ -58,8 +61,9 @@ record Piece(ClusterAt cluster, CollectionAt collection, Part part, KeyRange ran
         return collection.keepsInsertionOrder() ? InsertionOrder.of(documents()) : documents();
     }
 
-    private static List<Piece> cut(ClusterAt cluster, CollectionAt collection) {
+    private static List<Piece> cut(ClusterAt cluster, CollectionAt collection, Predicate<Part> parts) {
         return collection.parts().stream()
+                .filter(parts)
                 .flatMap(part -> ranges(cluster, collection, part).stream()
                         .map(range -> new Piece(cluster, collection, part, range)))
                 .toList();

@@ -13,7 +13,7 @@ public final class TrialFold {
     private TrialFold() {}
 
     public static Result run(ClusterAt cluster, Consumer<String> onCollection) {
-        long documents = Piece.sum(cluster, cluster.collections(), piece -> {
+        long documents = Piece.sum(cluster, cluster.collections(), _ -> true, piece -> {
             onCollection.accept(piece.collection().namespace());
             return count(piece);
         });

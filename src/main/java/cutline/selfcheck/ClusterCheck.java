@@ -1,4 +1,6 @@
 package cutline.selfcheck;
+import cutline.archive.Fill;
+import java.util.Set;
 
 import com.google.common.collect.Iterables;
 import com.mongodb.MongoException;
@@ -66,8 +68,14 @@ final class ClusterCheck {
         this.members = Witnesses.of(site);
         this.member = members.firstAt(moment.time());
         boolean readsCapped = Release.of(member.server()).readsCappedAtSnapshot();
+        Set<UUID> inAnotherStore = moment.state().fills().stream()
+                .map(Fill.Logged::fill)
+                .filter(fill -> fill.from() != null)
+                .map(Fill::collection)
+                .collect(Collectors.toSet());
         this.collections = moment.state().catalog().stream()
                 .filter(ClusterCheck::counts)
+                .filter(collection -> !inAnotherStore.contains(collection.uuid()))
                 .filter(collection -> readsCapped || !collection.isCapped())
                 .filter(collection -> withdrawn.stream().noneMatch(known -> isWithdrawn(collection, known)))
                 .collect(Collectors.toMap(CatalogEntry::uuid, Function.identity()));

@@ -118,9 +118,15 @@ public final class SelfCheck {
             return SHORTEST_REST;
         }
         ClusterTime now = view.log().settled();
-        Place from = Optional.ofNullable(save(now, UnaryOperator.identity()).reading())
+        CheckProgress before = save(now, UnaryOperator.identity());
+        Optional<ClusterTime> asked = PassRequest.latest(site.control())
+                .filter(request -> !request.isMetBy(before) && !request.time().isAfter(now))
+                .map(PassRequest::time);
+        Place from = Optional.ofNullable(before.reading())
+                .filter(place -> !place.start().isBefore(asked.orElse(ClusterTime.MIN)))
                 .orElse(StorePass.beginning(now));
-        Optional<Place> next = new StorePass(archive.store(), retain.get(), this::rest, this::suspect).step(view, from);
+        StorePass pass = new StorePass(archive.store(), retain.get(), this::rest, this::suspect);
+        Optional<Place> next = asked.isPresent() ? pass.stepAtFullSpeed(view, from) : pass.step(view, from);
         save(now, saved -> next.map(saved::at).orElse(saved.read(from.start())));
         return next.isPresent() ? Duration.ZERO : BETWEEN_PASSES;
     }

@@ -2,6 +2,7 @@ package cutline.selfcheck;
 
 import cutline.archive.GroupView;
 import cutline.archive.Manifest;
+import cutline.base.Budget;
 import cutline.base.ClusterTime;
 import cutline.base.Damaged;
 import cutline.run.RunRef;
@@ -32,6 +33,9 @@ record StorePass(ObjectStore store, Duration retain, Consumer<Duration> pause, C
 
     private static final Duration STEP = Duration.ofSeconds(20);
 
+    private static final int RUNS_AT_ONCE =
+            Math.min(4, Budget.ofProcess().memoryDividedBy(3).threads(48 << 20));
+
     static Place beginning(ClusterTime now) {
         return new Place(now, "", 0, 0);
     }
@@ -40,10 +44,21 @@ record StorePass(ObjectStore store, Duration retain, Consumer<Duration> pause, C
     Optional<Place> step(GroupView group, Place from) {
         List<Dependency> all = Dependency.of(group, group.bases());
         long bytes = all.stream().mapToLong(Dependency::storedBytes).sum();
-        Step step = new Step(Math.clamp(
-                PASSES_IN_THE_WINDOW * bytes / Math.max(1, retain.toSeconds()),
-                LEAST_BYTES_PER_SECOND,
-                MOST_BYTES_PER_SECOND));
+        Step step = new Step(
+                Math.clamp(
+                        PASSES_IN_THE_WINDOW * bytes / Math.max(1, retain.toSeconds()),
+                        LEAST_BYTES_PER_SECOND,
+                        MOST_BYTES_PER_SECOND),
+                true);
+        return step(all, from, step);
+    }
+
+    /** The same with no rests, several runs at once, for an operator who is waiting. */
+    Optional<Place> stepAtFullSpeed(GroupView group, Place from) {
+        return step(Dependency.of(group, group.bases()), from, new Step(MOST_BYTES_PER_SECOND * RUNS_AT_ONCE, false));
+    }
+
+    private static Optional<Place> step(List<Dependency> all, Place from, Step step) {
 
         for (Dependency dependency : all) {
             int order = dependency.manifest().compareTo(from.manifest());
@@ -60,27 +75,30 @@ record StorePass(ObjectStore store, Duration retain, Consumer<Duration> pause, C
 
     private final class Step {
         private final long bytesPerSecond;
+        private final boolean isPaced;
         private long bytesRead;
 
-        Step(long bytesPerSecond) {
+        Step(long bytesPerSecond, boolean isPaced) {
+            this.isPaced = isPaced;
             this.bytesPerSecond = bytesPerSecond;
         }
 
         /** Returns where it stopped, if the step ended first. One bad object spoils the rest, which is then left. */
         Optional<Place> read(Dependency dependency, Place from) {
+            int atOnce = isPaced ? 1 : RUNS_AT_ONCE;
             try {
                 Manifest manifest = new Manifest(store, dependency.manifest());
                 rest(0);
                 for (int page = from.page(); page < manifest.pages().size(); page++) {
                     List<RunRef> runs = manifest.runsOn(manifest.pages().get(page));
-                    for (int run = page == from.page() ? from.run() : 0; run < runs.size(); run++) {
+                    for (int run = page == from.page() ? from.run() : 0; run < runs.size(); run += atOnce) {
                         if (bytesRead > bytesPerSecond * STEP.toSeconds()) {
                             return Optional.of(new Place(from.start(), from.manifest(), page, run));
                         }
-                        if (dependency.needs(runs.get(run))) {
-                            DamageSearch.read(store, runs.get(run));
-                            rest(runs.get(run).storedBytes());
-                        }
+                        List<RunRef> needed = runs.subList(run, Math.min(runs.size(), run + atOnce)).stream()
+                                .filter(dependency::needs)
+                                .toList();
+                        store.each(needed, this::check).forEach(this::rest);
                     }
                 }
             } catch (Damaged damaged) {
@@ -91,10 +109,15 @@ record StorePass(ObjectStore store, Duration retain, Consumer<Duration> pause, C
             return Optional.empty();
         }
 
+        private long check(RunRef run) {
+            DamageSearch.read(store, run);
+            return run.storedBytes();
+        }
+
         private void rest(long bytes) {
             long charged = Math.max(bytes, BYTES_OF_A_REQUEST);
             bytesRead += charged;
-            pause.accept(Duration.ofSeconds(charged).dividedBy(bytesPerSecond));
+            pause.accept(isPaced ? Duration.ofSeconds(charged).dividedBy(bytesPerSecond) : Duration.ZERO);
         }
     }
 }

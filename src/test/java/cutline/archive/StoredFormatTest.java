@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class StoredFormatTest {
     @ParameterizedTest
-    @ValueSource(strings = "format-1")
+    @ValueSource(strings = {"format-1", "filled"})
     void anOldStoreOpensWhole(String fixture) throws IOException {
         ArchiveView view = new Archive(unzip(fixture + ".zip")).view();
         List<String> snapshots =

@@ -175,7 +175,7 @@ class HistoryAcrossFilesTest {
         otherStore.list("").forEach(object -> otherStore.delete(object.key()));
 
         assertAllExact();
-        assertThat(archive.view().withdrawn()).allMatch(each -> each.through().isBefore(clean));
+        assertThat(archive.view().withdrawn()).isEmpty();
 
         model.advance(9 * DAY, 10);
         model.done("late");

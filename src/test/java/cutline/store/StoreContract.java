@@ -1,4 +1,5 @@
 package cutline.store;
+import java.util.ArrayList;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -117,6 +118,9 @@ public abstract class StoreContract {
         store.each(keys, key -> store.create(key, new byte[0]));
         assertThat(keys("many/", Integer.MAX_VALUE)).isEqualTo(keys);
         assertThat(keys("many/", 1001)).isEqualTo(keys.subList(0, 1001));
+        List<String> paged = new ArrayList<>();
+        store.forEachUnder("many/", object -> paged.add(object.key()));
+        assertThat(paged).isEqualTo(keys);
     }
 
     @Test
