@@ -1,4 +1,6 @@
 package cutline.inspect;
+import cutline.past.Fills;
+import cutline.archive.Fill;
 
 import com.google.common.primitives.Bytes;
 import cutline.archive.GroupView;
@@ -43,7 +45,9 @@ final class GroupTrail {
     private final IdRepair repair;
     private final RunSet log;
     private final RunSet runs;
+    private final Sources first;
     private final Map<Key, Life> lives = new HashMap<>();
+    private final Map<UUID, Fill.Logged> fills = new HashMap<>();
 
     /** Something that may change what users saw. With no {@code key} it is a change to the collection as a whole. */
     record Event(ClusterTime time, Part part, @Nullable Key key, byte @Nullable [] document, boolean dropsPart) {}
@@ -52,7 +56,7 @@ final class GroupTrail {
     private record Life(UUID uuid, List<String> names, List<Event> events) {}
 
     GroupTrail(RunReader reader, GroupView group, Span span) {
-        Sources first = group.sourcesAt(span.from());
+        this.first = group.sourcesAt(span.from());
         ClusterTime end = span.to()
                 .min(group.coverage().epochAt(span.from()).orElseThrow().settled());
         this.reader = reader;
@@ -135,8 +139,9 @@ final class GroupTrail {
 
     private Cursor<Event> statesOf(Key key) {
         Part part = new Part(shard, key.collection());
-        return fold.states(
-                        reader.lookup(runs.around(List.of(key)), List.of(key)).map(repair::apply))
+        Cursor<Version> own = reader.lookup(runs.around(List.of(key)), List.of(key)).map(repair::apply);
+        Fill.Logged fill = fills.get(key.collection());
+        return fold.states(fill == null ? own : Fills.replacing(own, fill, key, first, reader))
                 .map(state -> new Event(state.cause().time(), part, key, state.document(), false));
     }
 
@@ -152,6 +157,7 @@ final class GroupTrail {
             return;
         }
         ClusterTime time = state.cause().time();
+        Fill.Logged.of(state.cause()).ifPresent(fill -> fills.put(life.uuid(), fill));
         if (!time.isAfter(span.from())) {
             life.names().clear();
         }

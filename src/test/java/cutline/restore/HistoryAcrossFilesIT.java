@@ -50,7 +50,7 @@ class HistoryAcrossFilesIT {
     /** At {@code good}, the first shard still has the range that it gave away. */
     @BeforeEach
     void backUpWithOrphans() {
-        sandbox = LAB.sandbox(ClusterSpec.sharded(2).members(1).withoutLogins());
+        sandbox = LAB.sandbox(ClusterSpec.sharded(2).members(1));
         files = new Restoring(sandbox, "files");
         admin("{enableSharding: 'shop', primaryShard: '%s'}"
                 .formatted(sandbox.cluster().shard(0).name()));
@@ -71,6 +71,11 @@ class HistoryAcrossFilesIT {
         files.restore(good);
         orders().updateOne(Filters.eq(150), Updates.inc("n", 1));
         Snapshot between = files.remember();
+        assertThat(sandbox.cli().json("history", "shop.orders", "--id", "150").getList("versions", Document.class))
+                .map(version -> Optional.ofNullable(version.get("document", Document.class))
+                        .map(order -> order.getInteger("n"))
+                        .orElse(null))
+                .containsExactly(0, 1, null, 1, 2);
         assertStoreEqualsCluster();
 
         orders().deleteMany(Filters.lt("_id", 20));
@@ -106,7 +111,7 @@ class HistoryAcrossFilesIT {
     void aClusterWithFewerShardsImportsWhatItGotFromAnotherStoreWhileItsOwnWasAway() {
         sandbox.destroyCluster();
         String[] source = files.asSource();
-        sandbox = LAB.sandbox(ClusterSpec.sharded(1).members(1).prefix("new-").withoutLogins());
+        sandbox = LAB.sandbox(ClusterSpec.sharded(1).members(1).prefix("new-"));
         files = new Restoring(sandbox, "files");
         sandbox.init();
         sandbox.cli().json("backup");

@@ -157,6 +157,21 @@ class DamageSearchTest {
         assertThat(search.missingSince(base)).singleElement().asString().contains("054321");
     }
 
+    @Test
+    void aPassAtFullSpeedFindsDamageAndNeverRests() {
+        group.storeSomeHours();
+        String lost = view().runsOf(view().bases().getLast().manifest()).getLast().object();
+        store.delete(lost);
+        List<String> suspects = new ArrayList<>();
+        List<Duration> rests = new ArrayList<>();
+
+        StorePass pass = new StorePass(store, Compactor.WEEK, rests::add, suspects::add);
+
+        assertThat(pass.stepAtFullSpeed(view(), StorePass.beginning(group.now()))).isEmpty();
+        assertThat(suspects).containsExactly(lost);
+        assertThat(rests).containsOnly(Duration.ZERO);
+    }
+
     /** Each step has a reader of its own, as after a takeover. Returns the number of steps. */
     private int pass(Consumer<Duration> pause, Consumer<String> suspect) {
         int steps = 0;
