@@ -76,7 +76,8 @@ public record AwaitedBase(String operation, Kind kind, String group, ClusterTime
 
     /** The times that an import keeps out of the window. Like those of a missing object, they end at the next base. */
     Optional<Withdrawal> withheld(LedgerState ledger) {
-        ClusterTime after = cleanAt(ledger).map(ClusterTime::previous).orElse(time).max(time);
+        ClusterTime after =
+                cleanAt(ledger).map(ClusterTime::previous).orElse(time).max(time);
         String reason = "the documents of restore " + operation + " have not been copied from the other store";
         return kind == Kind.IMPORT
                 ? Optional.of(new Withdrawal(after, ClusterTime.MAX, null, reason, time.instant(), missing()))

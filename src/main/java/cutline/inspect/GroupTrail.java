@@ -1,8 +1,7 @@
 package cutline.inspect;
-import cutline.past.Fills;
-import cutline.archive.Fill;
 
 import com.google.common.primitives.Bytes;
+import cutline.archive.Fill;
 import cutline.archive.GroupView;
 import cutline.archive.RunSet;
 import cutline.archive.Sources;
@@ -13,6 +12,7 @@ import cutline.fold.CatalogEntry;
 import cutline.fold.Fold;
 import cutline.oplog.Namespaces;
 import cutline.past.CollectionAt.Part;
+import cutline.past.Fills;
 import cutline.past.IdRepair;
 import cutline.run.Cursor;
 import cutline.run.Key;
@@ -139,7 +139,8 @@ final class GroupTrail {
 
     private Cursor<Event> statesOf(Key key) {
         Part part = new Part(shard, key.collection());
-        Cursor<Version> own = reader.lookup(runs.around(List.of(key)), List.of(key)).map(repair::apply);
+        Cursor<Version> own =
+                reader.lookup(runs.around(List.of(key)), List.of(key)).map(repair::apply);
         Fill.Logged fill = fills.get(key.collection());
         return fold.states(fill == null ? own : Fills.replacing(own, fill, key, first, reader))
                 .map(state -> new Event(state.cause().time(), part, key, state.document(), false));

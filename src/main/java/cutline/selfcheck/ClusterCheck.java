@@ -1,10 +1,9 @@
 package cutline.selfcheck;
-import cutline.archive.Fill;
-import java.util.Set;
 
 import com.google.common.collect.Iterables;
 import com.mongodb.MongoException;
 import cutline.archive.BadHistory;
+import cutline.archive.Fill;
 import cutline.archive.Withdrawal;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;

@@ -1,6 +1,4 @@
 package cutline.compaction;
-import cutline.retention.Retention;
-import cutline.archive.Membership;
 
 import static cutline.compaction.ModelGroup.PLAIN;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +10,7 @@ import cutline.archive.Base;
 import cutline.archive.DirtySpan;
 import cutline.archive.Group;
 import cutline.archive.GroupView;
+import cutline.archive.Membership;
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
@@ -21,6 +20,7 @@ import cutline.control.ManualClock;
 import cutline.fold.Folded;
 import cutline.inspect.ObjectCheck;
 import cutline.past.GroupAt;
+import cutline.retention.Retention;
 import cutline.run.KeyRange;
 import cutline.run.Runs;
 import cutline.selfcheck.FillSourceCheck;

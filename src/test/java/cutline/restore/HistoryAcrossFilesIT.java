@@ -88,7 +88,9 @@ class HistoryAcrossFilesIT {
         files.assertHolds(after);
         files.restore(good, "--only", "shop.orders", "--as", "shop.then");
         sandbox.cli().json("backup");
-        assertThat(ledger().lastDone().orElseThrow().bases()).as("images copied").isEmpty();
+        assertThat(ledger().lastDone().orElseThrow().bases())
+                .as("images copied")
+                .isEmpty();
         assertStoreEqualsCluster();
 
         Await.until(

@@ -160,14 +160,16 @@ class DamageSearchTest {
     @Test
     void aPassAtFullSpeedFindsDamageAndNeverRests() {
         group.storeSomeHours();
-        String lost = view().runsOf(view().bases().getLast().manifest()).getLast().object();
+        String lost =
+                view().runsOf(view().bases().getLast().manifest()).getLast().object();
         store.delete(lost);
         List<String> suspects = new ArrayList<>();
         List<Duration> rests = new ArrayList<>();
 
         StorePass pass = new StorePass(store, Compactor.WEEK, rests::add, suspects::add);
 
-        assertThat(pass.stepAtFullSpeed(view(), StorePass.beginning(group.now()))).isEmpty();
+        assertThat(pass.stepAtFullSpeed(view(), StorePass.beginning(group.now())))
+                .isEmpty();
         assertThat(suspects).containsExactly(lost);
         assertThat(rests).containsOnly(Duration.ZERO);
     }
