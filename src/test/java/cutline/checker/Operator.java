@@ -3,9 +3,13 @@ package cutline.checker;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import cutline.checker.act.Backups;
+import cutline.checker.act.Delays;
 import cutline.checker.act.Restores;
+import cutline.checker.act.Timelines;
 import cutline.checker.fault.Nemesis;
+import cutline.checker.fault.PlannedFaults;
 import cutline.checker.record.History;
+import cutline.checker.record.LastingFault;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -14,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Deals the steps of a run: a fixed opening, which every run finishes, then shuffled decks until time is up. */
 record Operator(
-        Backups backups, Restores restores, @Nullable Nemesis nemesis, History history) {
+        Backups backups, Restores restores, @Nullable PlannedFaults faults, History history) {
     private static final List<Step> OPENING = List.of(Step.FULL, Step.CONTEST, Step.LOAD, Step.REWIND);
     private static final int LONGEST_REST_S = 8;
 
@@ -28,6 +32,7 @@ record Operator(
         TIDY,
         LOAD,
         REWIND,
+        FILES,
         AUTO,
         PART,
         DOCUMENTS,
@@ -36,7 +41,18 @@ record Operator(
         WRITE_TO_STAGING,
         LOSE_MAJORITY,
         BLACK_OUT_BACKUP,
-        BLACK_OUT_RESTORE
+        BLACK_OUT_RESTORE,
+        FROZEN_PRIMARY_BACKUP,
+        FROZEN_PRIMARY_RESTORE,
+        FULL_STORE_BACKUP,
+        FULL_STORE_RESTORE,
+        LATE_COMMANDS,
+        DELETE_IMAGE,
+        OLD_BUCKET,
+        OLD_DISKS,
+        CLOCK_JUMP,
+        CLONE,
+        FILES_SWAP
     }
 
     /** With {@code only}, every step is one of those. */
@@ -65,26 +81,42 @@ record Operator(
             case TIDY -> backups.tidy();
             case LOAD -> restores.whole("load", dice);
             case REWIND -> restores.whole("rewind", dice);
+            case FILES -> restores.whole("files", dice);
             case AUTO -> restores.whole("auto", dice);
             case PART -> restores.part(dice);
             case DOCUMENTS -> restores.documents(dice);
             case CANCEL_RESTORE -> restores.cancelled(dice);
             case MOVE_IN_REWIND -> restores.amidChunkMoves(dice);
             case WRITE_TO_STAGING -> restores.withIntruder(dice);
-            case CUT_OFF_BACKUP, LOSE_MAJORITY, BLACK_OUT_BACKUP, BLACK_OUT_RESTORE -> {
-                if (nemesis != null) {
-                    takeWithOwnFault(step, nemesis, dice);
+            default -> {
+                if (faults != null) {
+                    takeWithOwnFault(step, faults, dice);
                 }
             }
         }
     }
 
-    private void takeWithOwnFault(Step step, Nemesis faults, Dice dice) {
+    private void takeWithOwnFault(Step step, PlannedFaults planned, Dice dice) {
+        Nemesis nemesis = planned.nemesis();
+        Delays delays = new Delays(backups, restores, restores.clients(), planned);
+        Timelines timelines = new Timelines(backups, restores, restores.clients(), planned);
         switch (step) {
-            case CUT_OFF_BACKUP -> backups.cutOff(faults, dice);
-            case LOSE_MAJORITY -> backups.withoutMajority(faults, dice);
-            case BLACK_OUT_BACKUP -> backups.throughBlackout(faults, dice);
-            default -> restores.throughBlackout(faults::blackOutAfter, dice);
+            case CUT_OFF_BACKUP -> backups.cutOff(nemesis, dice);
+            case LOSE_MAJORITY -> backups.withoutMajority(nemesis, dice);
+            case BLACK_OUT_BACKUP -> backups.throughBlackout(nemesis, dice);
+            case BLACK_OUT_RESTORE -> restores.throughBlackout(nemesis::blackOutAfter, dice);
+            case FROZEN_PRIMARY_BACKUP -> delays.backUpPastFrozenPrimary(dice);
+            case FROZEN_PRIMARY_RESTORE -> delays.restoreUnder(LastingFault.Kind.FROZEN_PRIMARY, dice);
+            case FULL_STORE_BACKUP -> delays.backUpIntoFullStore(dice);
+            case FULL_STORE_RESTORE -> delays.restoreUnder(LastingFault.Kind.FULL_STORE, dice);
+            case LATE_COMMANDS -> delays.deliverCommandsLate(dice);
+            case FILES_SWAP -> delays.restoreByFilesWithoutAMember(dice);
+            case DELETE_IMAGE -> timelines.deleteImage(dice);
+            case OLD_BUCKET -> timelines.putBucketBack(dice);
+            case OLD_DISKS -> timelines.putDisksBack(dice);
+            case CLOCK_JUMP -> timelines.jumpClock(dice);
+            case CLONE -> timelines.startClone(dice);
+            default -> throw new IllegalArgumentException(step + " needs no fault of its own");
         }
     }
 }

@@ -1,6 +1,7 @@
 package cutline.checker;
 
 import cutline.checker.fault.NodeFaults;
+import cutline.checker.fault.SwapFaults;
 import cutline.lab.sandbox.ClusterSpec;
 import java.time.Duration;
 import java.util.List;
@@ -34,11 +35,14 @@ final class Options {
     @Option(names = "--steps", split = ",", description = "Take only these steps: ${COMPLETION-CANDIDATES}.")
     List<Operator.Step> steps = List.of();
 
-    @Option(names = "--methods", split = ",", description = "Those of the restores that meet a cancel or a blackout.")
-    List<String> methods = List.of("auto", "load", "rewind");
+    @Option(names = "--methods", split = ",", description = "Those of the restores whose step names none.")
+    List<String> methods = List.of("auto", "load", "rewind", "files");
 
     @Option(names = "--faults", split = ",", description = "What may happen to a member or its agent.")
     List<NodeFaults.Kind> faults = List.of(NodeFaults.Kind.values());
+
+    @Option(names = "--swap-faults", split = ",", description = "What may happen to a member in files_swap.")
+    List<SwapFaults.Kind> swapFaults = List.of(SwapFaults.Kind.values());
 
     @Option(names = "--megabytes", description = "The size of the data.")
     int megabytes = 4;

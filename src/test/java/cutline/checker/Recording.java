@@ -14,6 +14,7 @@ import cutline.checker.act.Members;
 import cutline.checker.act.Restores;
 import cutline.checker.act.Terminal;
 import cutline.checker.fault.Nemesis;
+import cutline.checker.fault.PlannedFaults;
 import cutline.checker.fault.Rig;
 import cutline.checker.record.Command;
 import cutline.checker.record.Elsewhere;
@@ -85,12 +86,13 @@ final class Recording {
             Auditor auditor = new Auditor(terminal, camera, history, folder);
             Backups backups = new Backups(terminal, camera, auditor, history, database.bytesEach());
             try (Clients clients = new Clients(database, camera, history, dice.split());
-                    Members members = new Members(database, terminal, history)) {
+                    Members members = new Members(database, terminal, history, rig != null)) {
                 clients.start();
                 backups.hourlyForSure();
                 try (auditor;
                         Nemesis nemesis =
                                 rig == null ? null : new Nemesis(rig, options.faults, history, dice.split())) {
+                    members.keepGlancing(dice.split());
                     auditor.start(dice.split());
                     if (nemesis != null) {
                         nemesis.start();
@@ -105,11 +107,20 @@ final class Recording {
                             history,
                             options.retain,
                             options.methods);
-                    new Operator(backups, restores, nemesis, history)
+                    new Operator(
+                                    backups,
+                                    restores,
+                                    rig == null || nemesis == null
+                                            ? null
+                                            : new PlannedFaults(rig, nemesis, options.swapFaults, history),
+                                    history)
                             .work(Instant.now().plus(options.length), options.steps, dice.split());
                 }
                 clients.close();
                 members.compare();
+                if (rig != null) {
+                    history.add(rig.sideFiles());
+                }
             }
             Picture judged = camera.now();
             Picture last = backups.hourlyForSure();
@@ -127,9 +138,16 @@ final class Recording {
 
     private void restoreElsewhere(Picture target, Terminal old, Rig rig) {
         try (Sandbox fresh = rig.startAnotherCluster()) {
-            Terminal terminal = old.at(fresh.cli());
+            Terminal terminal = old.at(fresh.cli(), history);
             String time = Times.spell(target.mark().time());
-            Command request = terminal.run(terminal.withStore("--from", "restore", "--time", time, "--yes"));
+            Command request = terminal.run(terminal.withStore(
+                    "--from",
+                    "restore",
+                    "--time",
+                    time,
+                    "--yes",
+                    "--method",
+                    options.methods.contains("files") ? "files" : "load"));
             Operation restore = terminal.follow(request, false);
             Camera camera = new Camera(new Database(fresh.cluster().client(), options.megabytes), history);
             history.add(new Elsewhere(restore, target, camera.nowOffTheRecord()));

@@ -264,6 +264,43 @@ class PastTheBlockIT {
         run(db, "{dropDatabase: 1}");
     }
 
+    @Test
+    void aClientThatKeepsWritingToStagingLeavesARewindDirtyUntilTheNext() {
+        run("yard", "{insert: 'kept', documents: [{_id: 1}]}");
+        run("yard", "{insert: 'dropped', documents: [{_id: 1}]}");
+        Snapshot whole = cluster.remember();
+        run("yard", "{insert: 'kept', documents: [{_id: 2}]}");
+        run("yard", "{drop: 'dropped'}");
+        Cli.Running restore;
+        try (Trap rewrite = Trap.on(shard(), "delete", "namespace: 'yard.kept'")) {
+            restore = sandbox.cli().start(restore("rewind", whole));
+            rewrite.awaitHits(1);
+            spoilStaging("yard");
+        }
+        Await.until("the rewind to end", () -> {
+            spoilStaging("yard");
+            return restore.result().isDone();
+        });
+        Cli.Result failed = restore.await();
+
+        assertThat(failed.status()).as(failed.toString()).isOne();
+        assertThat(failed.json().getString("reason")).contains("yard.dropped", "mixed state");
+        sandbox.cli().run(restore("rewind", whole)).succeeded();
+        cluster.assertHolds(whole);
+        run("yard", "{dropDatabase: 1}");
+    }
+
+    /** An update, since an insert would create the collection if it had just gone. */
+    private static void spoilStaging(String db) {
+        names(db).stream()
+                .filter(name -> name.startsWith("cutline.staging."))
+                .forEach(name -> Menagerie.run(
+                        shard(),
+                        db,
+                        "{update: '%s', updates: [{q: {}, u: {$inc: {n: 1}}}], mayBypassWriteBlocking: true}"
+                                .formatted(name)));
+    }
+
     private static void inTransaction(String command) {
         try (ClientSession session = cluster.client().startSession()) {
             session.withTransaction(

@@ -3,6 +3,7 @@ package cutline.sim;
 import cutline.archive.Outcome;
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
+import cutline.control.DirtySpans;
 import cutline.control.Result;
 import cutline.control.Rows;
 import cutline.restore.plan.Name;
@@ -59,7 +60,8 @@ final class ExactOrFailed {
     void liveDataChanged(String restore, ClusterTime time) {
         liveChanges.put(time, restore);
         Violation.unless(
-                fromAnotherStore.contains(restore)
+                // Such a restore must not need the cluster's own store, so the span may be only in the control tables.
+                (fromAnotherStore.contains(restore) && new DirtySpans(world.control).has(restore))
                         || world.archive.ledger().read().dirty().stream().anyMatch(span -> span.contains(time)),
                 this,
                 "%s changed live data at %s, outside any dirty span",

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** What an operator does with backups. */
@@ -25,9 +26,8 @@ public record Backups(Terminal terminal, Camera camera, Auditor auditor, History
     /** Hours. */
     private static final String[] ENDLESS = {"backup", "--full", "--max-rate", "200", "--no-wait"};
 
-    private static final String[] QUICK = {"backup", "--full", "--no-wait"};
-    private static final List<String[]> WAITED_FOR =
-            List.of(new String[] {"backup"}, new String[] {"backup", "--full"});
+    static final String[] QUICK = {"backup", "--full", "--no-wait"};
+    static final List<String[]> WAITED_FOR = List.of(new String[] {"backup"}, new String[] {"backup", "--full"});
     private static final int RACERS = 3;
     private static final int ROW = 4;
 
@@ -39,6 +39,15 @@ public record Backups(Terminal terminal, Camera camera, Auditor auditor, History
     /** Until one is done and its time has been read. */
     public Picture hourlyForSure() {
         return terminal.until("a good backup", this::hourly, Optional::isPresent)
+                .orElseThrow();
+    }
+
+    Picture fullForSure() {
+        Supplier<Optional<Picture>> attempt = () -> {
+            terminal.awaitIdle();
+            return finish(terminal.run(QUICK), false);
+        };
+        return terminal.until("a good full backup", attempt, Optional::isPresent)
                 .orElseThrow();
     }
 
@@ -150,7 +159,7 @@ public record Backups(Terminal terminal, Camera camera, Auditor auditor, History
         return readBack(terminal.follow(request, cancelSent));
     }
 
-    private Optional<Picture> readBack(Operation backup) {
+    Optional<Picture> readBack(Operation backup) {
         if (!backup.isDone()) {
             return Optional.empty();
         }

@@ -10,6 +10,7 @@ import cutline.checker.record.Times;
 import cutline.lab.judge.Judge;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Await;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
@@ -49,7 +50,10 @@ public final class Camera {
     Optional<Picture> tryNow(boolean atEndOfSecond) {
         catalog.lock();
         try {
-            BsonTimestamp time = atEndOfSecond ? Times.endOfSecond(judge.time()) : judge.time();
+            BsonTimestamp now = judge.time();
+            // After a clock's jump, this second lasts for minutes.
+            boolean endsSoon = Times.second(now).isBefore(Instant.now().plusSeconds(1));
+            BsonTimestamp time = atEndOfSecond && endsSoon ? Times.endOfSecond(now) : now;
             return Optional.of(keep(picture(time)));
         } catch (MongoException e) {
             history.note("a snapshot read failed: " + e.getMessage());

@@ -12,6 +12,7 @@ import cutline.checker.Dice;
 import cutline.checker.record.Key;
 import cutline.checker.record.Names;
 import cutline.checker.record.Seen;
+import cutline.lab.sandbox.Await;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,12 @@ public record Database(MongoClient client, int megabytes) {
             240);
     private static final Map<String, String> RANGE_KEYS =
             Map.of(Names.PARCELS, "_id", Names.ROUTES, DEPOT, Names.LABELS, Seen.NUMBER);
+    private static final Map<String, String> INDEXES = Map.of(Names.PARCELS, """
+            {key: {write: 1}, name: 'write'}, {key: {trail: 1}, name: 'multikey'},
+            {key: {depot: 1, write: -1}, name: 'compound'},
+            {key: {paid: 1}, name: 'partial', partialFilterExpression: {paid: {$gt: 500}}}""", Names.SCANS, """
+            {key: {expires: 1}, name: 'ttl', expireAfterSeconds: 3600}, {key: {depot: 'hashed'}, name: 'hashed'},
+            {key: {'stops.at': 1, edits: -1}, name: 'nested', hidden: true}""");
     private static final Collation IGNORING_CASE = Collation.builder()
             .locale("en")
             .collationStrength(CollationStrength.SECONDARY)
@@ -83,10 +90,23 @@ public record Database(MongoClient client, int megabytes) {
                             .mapToObj(id -> document(new Key(namespace, id), 0, dice))
                             .toList());
         }
-        collection(Names.PARCELS).createIndex(new Document(Seen.WRITE, 1));
+        INDEXES.forEach((namespace, indexes) -> command(namespace, "createIndexes", "indexes: [" + indexes + "]"));
         collection(Names.DEPOTS)
                 .createIndex(
                         new Document(BADGE, 1), new IndexOptions().unique(true).sparse(true));
+    }
+
+    /** No document has the field, so only the catalog shows it. */
+    void changeExpiry(Dice dice) {
+        String index = "index: {name: 'ttl', expireAfterSeconds: " + (1 + dice.below(MEGABYTE)) + "}";
+        Await.until(
+                "a TTL to change", () -> command(Names.SCANS, "collMod", index).containsKey("ok"));
+    }
+
+    private Document command(String namespace, String verb, String fields) {
+        MongoNamespace name = new MongoNamespace(namespace);
+        return client.getDatabase(name.getDatabaseName())
+                .runCommand(Document.parse("{%s: '%s', %s}".formatted(verb, name.getCollectionName(), fields)));
     }
 
     /** A shard's share of the data. */

@@ -23,6 +23,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -61,14 +63,23 @@ public record Restores(
         WRITE_TO_STAGING
     }
 
-    /** {@code surround} is given the command that starts the restore, and must run it. */
-    private record Plan(String method, Scope scope, Meddling meddling, Consumer<Runnable> surround) {
+    /**
+     * @param surround is given the command that starts the restore, and must run it
+     * @param lasting the same for all of the restore, to its end
+     */
+    private record Plan(
+            String method,
+            Scope scope,
+            Meddling meddling,
+            boolean fromStore,
+            Consumer<Runnable> surround,
+            @Nullable Consumer<Runnable> lasting) {
         Plan(String method, Scope scope) {
             this(method, scope, Meddling.NONE);
         }
 
         Plan(String method, Scope scope, Meddling meddling) {
-            this(method, scope, meddling, Runnable::run);
+            this(method, scope, meddling, false, Runnable::run, null);
         }
 
         boolean cancels() {
@@ -84,9 +95,9 @@ public record Restores(
         String only = dice.pick(Names.WITHOUT_MONEY);
         if (dice.oneIn(3)) {
             String as = Names.CHURN + "." + new MongoNamespace(only).getCollectionName() + dice.below(1_000_000);
-            restore(new Plan("auto", new Scope(only, as, List.of())), dice);
+            restore(new Plan(dice.pick(stagingMethods()), new Scope(only, as, List.of())), dice);
         } else {
-            restore(new Plan(dice.pick(List.of("auto", "load", "rewind")), new Scope(only, only, List.of())), dice);
+            restore(new Plan(dice.pick(methods), new Scope(only, only, List.of())), dice);
         }
     }
 
@@ -110,7 +121,12 @@ public record Restores(
     public void withIntruder(Dice dice) {
         // A rewind of one of these collections alone would stage nothing.
         Scope scope = wholeOr(dice.pick(Names.WITHOUT_MONEY), dice);
-        restore(new Plan(scope.isWhole() && dice.oneIn(2) ? "rewind" : "load", scope, Meddling.WRITE_TO_STAGING), dice);
+        restore(
+                new Plan(
+                        scope.isWhole() && dice.oneIn(3) ? "rewind" : dice.pick(stagingMethods()),
+                        scope,
+                        Meddling.WRITE_TO_STAGING),
+                dice);
     }
 
     public void throughBlackout(Consumer<Runnable> blackOutAfter, Dice dice) {
@@ -119,7 +135,31 @@ public record Restores(
             start.run();
             sleepUninterruptibly(delay);
         });
-        restore(new Plan(dice.pick(methods), Scope.WHOLE, Meddling.NONE, surround), dice);
+        restore(new Plan(dice.pick(methods), Scope.WHOLE, Meddling.NONE, false, surround, null), dice);
+    }
+
+    /** The other clients go on writing, since the fault may need their transactions. */
+    void under(String method, Consumer<Runnable> lasting, boolean fromStore, Dice dice) {
+        Meddling meddling = dice.oneIn(4) ? Meddling.CANCEL : Meddling.NONE;
+        restore(new Plan(method, Scope.WHOLE, meddling, fromStore, Runnable::run, lasting), dice);
+    }
+
+    /** Those of the run's methods that stage every collection. */
+    public List<String> stagingMethods() {
+        List<String> staging =
+                methods.stream().filter(Set.of("load", "files")::contains).toList();
+        return staging.isEmpty() ? List.of("load") : staging;
+    }
+
+    /** Until the window has reached it. Whether it is in a hole is for the rules to say. */
+    void awaitRestorable(Picture picture) {
+        terminal.until(
+                picture + " to be restorable",
+                () -> terminal.run("list"),
+                list -> list.rows("restorable").stream()
+                        .anyMatch(span -> !Times.isBefore(
+                                Times.parse(Command.text(span, "to")),
+                                picture.mark().time())));
     }
 
     private static Scope wholeOr(String only, Dice dice) {
@@ -131,14 +171,22 @@ public record Restores(
         terminal.awaitIdle();
         clients.close();
         // A collection with a collation is rewound in place only if its ranges have stood still since the target.
-        Supplier<Picture> target =
-                plan.meddling() == Meddling.MOVE_CHUNKS ? this::newestTarget : () -> recentTarget(dice);
-        if (!attempt(plan, dice.oneIn(2), target, dice)) {
+        // A lasting fault waits for the others to end, and an older target would expire meanwhile.
+        Supplier<Picture> target = plan.meddling() == Meddling.MOVE_CHUNKS || plan.lasting() != null
+                ? this::newestTarget
+                : () -> recentTarget(dice);
+        if (!attempt(plan, dice.oneIn(2) || plan.lasting() != null, target, dice)) {
             Plan repair = new Plan("load", Scope.WHOLE);
             terminal.until(
                     "a restore to repair the cluster",
                     () -> attempt(repair, false, this::newestTarget, dice),
                     clean -> clean);
+        }
+        Restore last = history.all(Restore.class).getLast();
+        if (last.isBy("files") && last.operation().isDone() && !plan.fromStore()) {
+            // Its documents are in no log, and yet the seconds after it must be restorable.
+            awaitRestorable(last.after());
+            auditor.export(last.after().mark(), dice.oneIn(3));
         }
         members.compare();
         clients.start();
@@ -155,16 +203,20 @@ public record Restores(
             return late.getLast();
         };
         Picture target = chooseTarget.get();
-        Operation operation;
+        List<Operation> ended = new ArrayList<>();
         try (Loops loops = new Loops()) {
-            loops.repeat(() -> BETWEEN_LATE_WRITES, () -> late.add(writer.insertLate()));
             if (amidWrites) {
                 clients.write(loops, plan.scope().as(), write -> busy.add(history.add(write)));
             }
             meddle(plan, loops, () -> !late.isEmpty() && !late.getLast().isAcknowledged(), dice.split());
-            operation = run(plan, target, dice);
+            Objects.requireNonNullElse(plan.lasting(), (Consumer<Runnable>) Runnable::run)
+                    .accept(() -> {
+                        loops.repeat(() -> BETWEEN_LATE_WRITES, () -> late.add(writer.insertLate()));
+                        ended.add(run(plan, target, dice));
+                    });
             terminal.awaitIdle();
         }
+        Operation operation = ended.getFirst();
         boolean clean = operation.isDone() || operation.changedNothing();
         if (clean) {
             terminal.until("writes to be let in after " + operation, insert, Write::isAcknowledged);
@@ -227,7 +279,10 @@ public record Restores(
         }
         scope.documents().forEach(key -> arguments.addAll(List.of("--id", Ids.typed(key))));
         List<Command> request = new ArrayList<>();
-        plan.surround().accept(() -> request.add(terminal.run(arguments.toArray(String[]::new))));
+        String[] typed = arguments.toArray(String[]::new);
+        plan.surround()
+                .accept(() ->
+                        request.add(terminal.run(plan.fromStore() ? terminal.withStore("--from", typed) : typed)));
         if (plan.cancels()) {
             sleepUninterruptibly(beforeInterrupting(dice));
             terminal.run("cancel");

@@ -44,8 +44,8 @@ public final class Terminal {
     }
 
     /** The same store, and another cluster. */
-    public Terminal at(Cli other) {
-        return new Terminal(other, history, store);
+    public Terminal at(Cli other, History record) {
+        return new Terminal(other, record, store);
     }
 
     public String[] withStore(String option, String... arguments) {

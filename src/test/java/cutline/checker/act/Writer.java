@@ -34,6 +34,18 @@ final class Writer {
     static final int HOT_KEYS = 40;
     private static final int TRAIL_LENGTH = 5;
     private static final int BADGES_EACH = 5;
+    /** Each fits every document that the others can leave. N stands for a small number. */
+    private static final List<String> CHANGES = List.of(
+            "{$inc: {edits: {$numberLong: '1'}}}",
+            "{$mul: {weight: N.5}, $min: {low: N}, $max: {high: 'N'}}",
+            "{$bit: {flags: {xor: N}}, $currentDate: {seen: true, stamp: {$type: 'timestamp'}}}",
+            "{$rename: {low: 'old.low', high: 'old.N'}}",
+            "{$unset: {old: 1, weight: 1}, $setOnInsert: {born: N}}",
+            "{$push: {stops: {$each: [{at: N}, {at: [N, 'N']}], $position: N, $slice: 6}}}",
+            "{$pull: {stops: {at: N}}, $addToSet: {tags: N}}",
+            "{$pop: {stops: -1}, $pullAll: {tags: [N]}}",
+            "{$set: {'sizes.N.z': N, 'sizes.N.a': [[N], {}]}}");
+
     private static final AtomicInteger IDS = new AtomicInteger();
     private static final TransactionOptions MAJORITY =
             TransactionOptions.builder().writeConcern(WriteConcern.MAJORITY).build();
@@ -89,7 +101,8 @@ final class Writer {
     }
 
     private Write touch(Key key) {
-        return send(List.of(key), false, (session, id) -> edit(session, key, id, Updates.inc("edits", 1L)));
+        Document change = Document.parse(dice.pick(CHANGES).replace("N", "" + dice.below(TRAIL_LENGTH)));
+        return send(List.of(key), false, (session, id) -> edit(session, key, id, change));
     }
 
     /** The server logs these pipelines as if they had moved or dropped {@code _id}. */

@@ -18,6 +18,7 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -118,6 +119,26 @@ public final class Nemesis implements AutoCloseable {
                 mended.join();
             }
         }
+    }
+
+    /** Waits for the faults under way to end, and starts none while {@code action} runs. */
+    public void resting(Runnable action) {
+        holding(turn.writeLock(), action);
+    }
+
+    /** Runs a fault of the caller's with no other beside it, and returns once everything is well again. */
+    public void alone(String kind, boolean takesMajority, Runnable fault) {
+        resting(() -> {
+            history.note("injecting " + kind);
+            Instant from = Instant.now();
+            fault.run();
+            groups.values().forEach(NodeFaults::heal);
+            history.add(new Outage(kind, "all", from, Instant.now(), takesMajority));
+        });
+    }
+
+    NodeFaults faultsOf(ReplicaSet group) {
+        return Objects.requireNonNull(groups.get(group));
     }
 
     /** Returns once everything is well. */

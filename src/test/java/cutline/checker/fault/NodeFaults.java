@@ -14,9 +14,6 @@ import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.ReplicaSet;
 import cutline.lab.server.Fault;
 import cutline.lab.server.FaultyStoreProxy.Rule;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -24,7 +21,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.bson.Document;
 import org.jspecify.annotations.Nullable;
 
@@ -127,7 +123,20 @@ public final class NodeFaults {
         member.kill();
     }
 
+    /** Copies the member's disk, runs {@code meanwhile}, and puts the copy back. */
+    void withDiskPutBack(Node member, Runnable meanwhile) {
+        copied = null;
+        oldDisk(member, rig.sandbox().agent(member));
+        heal();
+        meanwhile.run();
+        heal();
+        oldDisk(member, rig.sandbox().agent(member));
+    }
+
     private boolean isWell(Node member) {
+        if (rig.foundFolderLocked(member)) {
+            member.process().start();
+        }
         Optional<String> crash = rig.crashOf(member);
         if (crash.isPresent()) {
             history.add(new Crash(member.name(), crash.get(), hadOldDisk.contains(member)));
@@ -197,7 +206,7 @@ public final class NodeFaults {
         primary.process().start();
     }
 
-    private static void setFailPoint(Node member, String name, String mode) {
+    static void setFailPoint(Node member, String name, String mode) {
         Document command = new Document("configureFailPoint", name).append("mode", mode);
         Await.until(
                 member + " to take a fail point", () -> member.admin(command).containsKey("ok"));
@@ -215,17 +224,20 @@ public final class NodeFaults {
 
     /** The first time it copies a member's disk, and the next time it puts that copy back. The agent sleeps through it. */
     private void oldDisk(Node member, Child agent) {
-        Path copy = rig.oldDisk(group.name());
+        Path copy = rig.savedCopy(group.name());
         agent.pause();
+        // A build would go on writing into the folder.
+        agent.handle()
+                .children()
+                .filter(child -> child.info().command().orElse("").endsWith("java"))
+                .forEach(ProcessHandle::destroyForcibly);
         sleepUninterruptibly(SERVICE_SETTLES);
         member.kill();
         if (copied == null) {
-            copy(member.dataFolder(), copy);
+            VolumeSnapshots.copy(member.dataFolder(), copy);
             copied = member;
         } else {
-            Folders.delete(member.dataFolder());
-            copy(copy, member.dataFolder());
-            Folders.delete(copy);
+            VolumeSnapshots.putBack(copy, member.dataFolder());
             copied = null;
             hadOldDisk.add(member);
             awaitSuccessor();
@@ -244,15 +256,5 @@ public final class NodeFaults {
                 return false;
             }
         });
-    }
-
-    private static void copy(Path from, Path to) {
-        try (Stream<Path> files = Files.walk(from)) {
-            for (Path file : files.toList()) {
-                Files.copy(file, to.resolve(from.relativize(file)));
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 }

@@ -1,7 +1,12 @@
 package cutline.checker.fault;
 
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+
 import cutline.checker.record.History;
+import cutline.checker.record.Leftovers;
+import cutline.checker.record.SideFiles;
 import cutline.lab.sandbox.AgentSpec;
+import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Folders;
 import cutline.lab.sandbox.Node;
@@ -11,10 +16,14 @@ import cutline.lab.server.FaultyStoreProxy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** A sandbox whose agents reach MongoDB and the store through relays that can be cut. */
 public final class Rig implements AutoCloseable {
@@ -23,11 +32,15 @@ public final class Rig implements AutoCloseable {
     /** By default they stay for 15 minutes, during which their range cannot move back. */
     private static final int ORPHANS_STAY_S = 20;
 
+    private static final List<String> MEANT_EXITS =
+            List.of("this member missed a restore", "cutline_is_swapping_files");
+
     private final Path folder;
     private final String mongodbVersion;
     private final Sandbox sandbox;
     private final FaultyStoreProxy proxy;
     private final StoreTap tap;
+    private final CommandDelay commandDelay = new CommandDelay();
     private final Map<Node, Cable> cables = new HashMap<>();
 
     public Rig(Path folder, String mongodbVersion) throws IOException {
@@ -42,7 +55,7 @@ public final class Rig implements AutoCloseable {
         proxy = new FaultyStoreProxy(sandbox.store().endpoint());
         tap = new StoreTap(proxy, sandbox.store().bucketFolder().resolve("..").normalize());
         for (Node member : sandbox.cluster().members()) {
-            cables.put(member, new Cable());
+            cables.put(member, new Cable(commandDelay::admit));
         }
         sandbox.cluster().members().forEach(this::startAgent);
     }
@@ -69,6 +82,15 @@ public final class Rig implements AutoCloseable {
         return Sandbox.start(spec, Folders.create(folder.resolve("another")));
     }
 
+    public CommandDelay commandDelay() {
+        return commandDelay;
+    }
+
+    Sandbox startClusterToCloneInto() {
+        ClusterSpec spec = ClusterSpec.sharded(SHARDS).members(1).version(mongodbVersion);
+        return Sandbox.startWithoutAgents(spec, Folders.createTemporary(folder, "clone"));
+    }
+
     public void recordStoreInto(History history) {
         tap.recordInto(history);
     }
@@ -78,9 +100,44 @@ public final class Rig implements AutoCloseable {
                 member, AgentSpec.of(member.uri() + cable(member).uriOptions()).withArguments("--listen", "off"));
     }
 
-    /** The first fatal line of its last run, if it has ended by itself. */
+    /** Whether its last start met the lock of an agent that was looking at its files. A service manager tries again. */
+    boolean foundFolderLocked(Node member) {
+        return !member.process().isAlive()
+                && firstOfLastRun(member, "DBPathInUse").isPresent();
+    }
+
+    /** Once the agents have had {@link Leftovers#BOUND} to tidy. */
+    public SideFiles sideFiles() {
+        Instant deadline = Instant.now().plus(Leftovers.BOUND);
+        while (true) {
+            boolean overdue = Instant.now().isAfter(deadline);
+            List<String> left = Await.value(
+                    "the members' folders",
+                    () -> Optional.of(sandbox.cluster().members().stream()
+                            .flatMap(Rig::sideFiles)
+                            .toList()));
+            if (left.isEmpty() || overdue) {
+                return new SideFiles(left);
+            }
+            sleepUninterruptibly(Duration.ofSeconds(1));
+        }
+    }
+
+    private static Stream<String> sideFiles(Node member) {
+        Stream<String> folders = Stream.of(
+                        Objects.requireNonNull(member.dataFolder().toFile().list()))
+                .filter(name -> name.startsWith("cutline."));
+        Stream<String> tripwires =
+                member.client().getDatabase("admin").listCollectionNames().into(new ArrayList<>()).stream()
+                        .filter(name -> name.startsWith("cutline.tripwire."));
+        return Stream.concat(folders, tripwires).map(name -> member + " has " + name);
+    }
+
+    /** The first fatal line of its last run, if it has ended by itself and not as docs/files.md says that it must. */
     Optional<String> crashOf(Node member) {
-        if (member.process().isAlive()) {
+        if (member.process().isAlive()
+                || MEANT_EXITS.stream()
+                        .anyMatch(words -> firstOfLastRun(member, words).isPresent())) {
             return Optional.empty();
         }
         return firstOfLastRun(member, "\"s\":\"F\"");
@@ -99,6 +156,10 @@ public final class Rig implements AutoCloseable {
                 .findFirst();
     }
 
+    String mongodbVersion() {
+        return mongodbVersion;
+    }
+
     FaultyStoreProxy proxy() {
         return proxy;
     }
@@ -107,8 +168,12 @@ public final class Rig implements AutoCloseable {
         return Objects.requireNonNull(cables.get(member));
     }
 
-    Path oldDisk(String group) {
-        return folder.resolve("data").resolve("old-" + group);
+    StoreTap tap() {
+        return tap;
+    }
+
+    Path savedCopy(String name) {
+        return folder.resolve("data").resolve("old-" + name);
     }
 
     @Override

@@ -1,6 +1,9 @@
 package cutline.checker.fault;
 
 import com.github.luben.zstd.Zstd;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import cutline.checker.record.History;
 import cutline.checker.record.StoreWrite;
 import cutline.checker.record.StoredObject;
@@ -15,8 +18,10 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.RawBsonDocument;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +35,8 @@ final class StoreTap {
     private final Path buckets;
     private final Map<String, StoredObject> objects = new ConcurrentHashMap<>();
 
+    private final RangeSet<Instant> forgotten = TreeRangeSet.create();
+
     StoreTap(FaultyStoreProxy proxy, Path buckets) {
         this.proxy = proxy;
         this.buckets = buckets;
@@ -39,7 +46,7 @@ final class StoreTap {
     void recordInto(History history) {
         for (FaultyStoreProxy.Exchange exchange : proxy.exchanges()) {
             StoreCall call = exchange.call();
-            if (call.isPut() || isDelete(call)) {
+            if ((call.isPut() || isDelete(call)) && !forgotten.contains(exchange.answered())) {
                 history.add(new StoreWrite(
                         call.method(),
                         call.target(),
@@ -49,16 +56,40 @@ final class StoreTap {
                         exchange.answered()));
             }
         }
-        objectsOnDisk();
+        objectsOnDisk("");
         objects.values().forEach(history::add);
     }
 
-    /** Also finds what the store saved just before it was killed, and never answered for. */
-    private void objectsOnDisk() {
-        proxy.exchanges().stream()
-                .map(FaultyStoreProxy.Exchange::call)
-                .filter(StoreCall::isPut)
-                .forEach(call -> look(call.target(), null));
+    /** The bucket has been put back to {@code saved}, so the record leaves out what happened to it since. */
+    void forgetSince(Instant saved) {
+        forgotten.add(Range.closed(saved, Instant.now()));
+        objects.values()
+                .removeIf(object ->
+                        object.deleteAsked() != null && object.deleteAsked().isAfter(saved));
+    }
+
+    /**
+     * Looks at the objects whose keys contain {@code part}, and returns the files of those that are not plugs. It also finds
+     * what the store saved just before it was killed, and never answered for.
+     */
+    List<Path> objectsOnDisk(String part) {
+        List<String> keys = puts().map(StoreCall::target)
+                .filter(key -> key.contains(part))
+                .distinct()
+                .toList();
+        keys.forEach(key -> look(key, null));
+        return keys.stream()
+                .map(this::file)
+                .filter(file -> file.toFile().length() > 0)
+                .toList();
+    }
+
+    private Stream<StoreCall> puts() {
+        return proxy.exchanges().stream().map(FaultyStoreProxy.Exchange::call).filter(StoreCall::isPut);
+    }
+
+    private Path file(String key) {
+        return buckets.resolve(key.substring(1));
     }
 
     /** Matches no call, so that the rules after it apply. */
@@ -70,9 +101,14 @@ final class StoreTap {
     }
 
     private void look(String key, @Nullable Instant deleteAsked) {
+        objects.computeIfPresent(
+                key,
+                (_, seen) -> seen.deleteAsked() == null
+                        ? new StoredObject(key, seen.bytes(), seen.link(), deleteAsked)
+                        : seen);
         objects.computeIfAbsent(key, _ -> {
             try {
-                byte[] bytes = Files.readAllBytes(buckets.resolve(key.substring(1)));
+                byte[] bytes = Files.readAllBytes(file(key));
                 return new StoredObject(key, bytes.length, key.contains("/links/") ? decode(bytes) : null, deleteAsked);
             } catch (NoSuchFileException e) {
                 return null;

@@ -4,6 +4,7 @@ import cutline.checker.record.Biography;
 import cutline.checker.record.Command;
 import cutline.checker.record.History;
 import cutline.checker.record.Key;
+import cutline.checker.record.Loss;
 import cutline.checker.record.Mark;
 import cutline.checker.record.Names;
 import cutline.checker.record.Operation;
@@ -120,7 +121,14 @@ final class DataRules {
         BsonArray differences = verify.part("live")
                 .map(live -> live.getArray("differences", new BsonArray()))
                 .orElseGet(BsonArray::new);
-        verdict.require(Promise.VERIFY, verify.rows("damaged").isEmpty() && differences.isEmpty(), verify::toString);
+        List<Loss> losses = history.all(Loss.class);
+        boolean onlyWhatWasDeleted = verify.rows("damaged").stream()
+                .allMatch(damage ->
+                        losses.stream().flatMap(loss -> loss.objects().stream()).anyMatch(damage.toJson()::contains));
+        boolean disksWentBack =
+                losses.stream().anyMatch(loss -> loss.kind() == Loss.Kind.OLD_DISKS && loss.overlaps(verify));
+        verdict.require(
+                Promise.VERIFY, onlyWhatWasDeleted && (differences.isEmpty() || disksWentBack), verify::toString);
     }
 
     /** Faults excuse a read that fails, but only a store of release 0.1.0 excuses this failure. */

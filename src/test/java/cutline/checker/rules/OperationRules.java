@@ -4,6 +4,8 @@ import cutline.checker.record.Command;
 import cutline.checker.record.Contest;
 import cutline.checker.record.History;
 import cutline.checker.record.Intrusion;
+import cutline.checker.record.LastingFault;
+import cutline.checker.record.Loss;
 import cutline.checker.record.MajorityLoss;
 import cutline.checker.record.Operation;
 import cutline.checker.record.Outage;
@@ -62,6 +64,7 @@ record OperationRules(History history, Verdict verdict, boolean majorityMayFail)
                                 && intrusion.sent().isBefore(operation.outcome().ended()));
         boolean excused = operation.cancelSent()
                 || intruded
+                || mayGiveUp(operation)
                 || (lostMajority && operation.request().verb().equals("backup"));
         verdict.require(Promise.COMPLETES, operation.isDone() || excused, operation::toString);
         if (operation.cancelSent() && operation.request().verb().equals("restore") && !operation.isDone()) {
@@ -72,25 +75,37 @@ record OperationRules(History history, Verdict verdict, boolean majorityMayFail)
         }
     }
 
+    /** The manual lets a restore give up under a lasting fault, unless that is its own store's and it reads another. */
+    private boolean mayGiveUp(Operation operation) {
+        Command request = operation.request();
+        return request.verb().equals("restore")
+                && !request.arguments().contains("--from")
+                && history.all(LastingFault.class).stream().anyMatch(fault -> fault.covers(request));
+    }
+
+    private boolean mayCopy(Command command) {
+        return history.all(Loss.class).stream().anyMatch(loss -> loss.excusesCopying(command));
+    }
+
     private void checkHourlyBackupsReadNothing() {
         history.all(Operation.class).stream()
                 .filter(operation ->
                         operation.isDone() && operation.request().verb().equals("backup"))
                 .skip(1)
-                .filter(backup -> !backup.request().arguments().contains("--full"))
+                .filter(backup -> !backup.request().arguments().contains("--full") && !mayCopy(backup.request()))
                 .forEach(backup -> verdict.require(
                         Promise.HOURLY,
                         backup.outcome().json().getNumber("bytesRead").longValue() == 0,
                         backup::toString));
     }
 
-    /** A run has no gap, no new shard and no store of an earlier release. */
+    /** Apart from a {@link Loss}, a run has no gap, no new shard and no store of an earlier release. */
     private void checkAgentsCopyNothingUnasked() {
         for (Command status : history.answers("status")) {
             status.part("operation")
                     .ifPresent(running -> verdict.require(
                             Promise.HOURLY,
-                            !Command.text(running, "startedBy").contains("needs a new image"),
+                            !Command.text(running, "startedBy").contains("needs a new image") || mayCopy(status),
                             status::toString));
         }
     }

@@ -11,13 +11,17 @@ public enum Promise {
     ONE_OUTCOME("The first outcome stands for ever"),
     RESTORE("A restore reports success at exactly T or reports failure"),
     UNDO("The time that a restore names for undoing it holds every write that it undid"),
-    EVERY_MEMBER("Every member of a shard holds what its primary holds, and only an old disk makes one exit"),
+    EVERY_MEMBER("Every member of a shard holds what its primary holds, and only a missed restore makes one exit"),
     STORE_ALONE("The store alone restores into a new cluster"),
     LIVE_DATA("Outside a restore, the cluster holds what its clients wrote"),
     KEPT("What was confirmed as saved stays restorable until it expires"),
     EXPIRES("History older than --retain goes"),
     HISTORY("history lists each version of a document with its time"),
     VERIFY("verify finds nothing in an undamaged store"),
+    ENDS("Under a fault that lasts, a restore ends by itself and leaves no writes blocked without need"),
+    GREEN("What is offered can be read, and status tells when it cannot"),
+    OWN_HISTORY("A copy of the cluster stands back from the original's store"),
+    TIME_OF_DAY("A time of day that a wrong clock skipped is refused"),
     INTERFACE("Exit statuses and JSON are as documented");
 
     private final String words;

@@ -7,17 +7,23 @@ import cutline.checker.record.Crash;
 import cutline.checker.record.Elsewhere;
 import cutline.checker.record.History;
 import cutline.checker.record.Key;
+import cutline.checker.record.LateDelivery;
 import cutline.checker.record.Leftovers;
+import cutline.checker.record.Loss;
 import cutline.checker.record.MemberCopy;
+import cutline.checker.record.MemberGlance;
 import cutline.checker.record.Names;
 import cutline.checker.record.Operation;
 import cutline.checker.record.Picture;
 import cutline.checker.record.Restore;
 import cutline.checker.record.Seen;
+import cutline.checker.record.SideFiles;
 import cutline.checker.record.State;
 import cutline.checker.record.Times;
+import cutline.checker.record.Validation;
 import cutline.lab.judge.Contents;
 import cutline.lab.judge.Snapshot;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -54,8 +60,15 @@ record RestoreRules(History history, Verdict verdict) {
             }
         }
         history.all(Leftovers.class).forEach(left -> verdict.requireNone(Promise.RESTORE, left.staging(), left));
+        history.all(LateDelivery.class).forEach(this::checkLateDelivery);
         history.all(Elsewhere.class).forEach(this::checkElsewhere);
         history.all(MemberCopy.class).forEach(this::checkMember);
+        history.all(MemberGlance.class).forEach(this::checkGlance);
+        history.all(Validation.class)
+                .forEach(check -> verdict.requireNone(
+                        Promise.EVERY_MEMBER, check.errors(), check.member() + ", " + check.namespace()));
+        history.all(SideFiles.class)
+                .forEach(files -> verdict.requireNone(Promise.RESTORE, files.left(), "left behind"));
         history.all(Crash.class).forEach(crash -> verdict.require(Promise.EVERY_MEMBER, false, crash::toString));
     }
 
@@ -65,10 +78,34 @@ record RestoreRules(History history, Verdict verdict) {
         verdict.require(
                 Promise.RESTORE, reported.equals(restore.target().mark().time()), () -> "another time: " + restore);
         checkAfter(restore, whole ? Expected.of(restore.target()) : afterPart(restore), whole);
+        if (whole) {
+            checkSwitchIsNotOffered(restore);
+        }
         State undo = restore.undo();
         if (undo != null && whole) {
             verdict.requireNone(Promise.UNDO, new Meanwhile(restore).objectionsToUndo(undo), restore);
         }
+    }
+
+    /** In the switch the cluster was a mixture, so no span may reach from before it to after it. */
+    private void checkSwitchIsNotOffered(Restore restore) {
+        List<String> offers = history.answers("list").stream()
+                .filter(list -> list.listsRestorable(
+                        restore.before().mark().time(), restore.after().mark().time()))
+                .map(Command::toString)
+                .toList();
+        verdict.requireNone(Promise.RESTORE, offers, "the switch is offered of " + restore);
+    }
+
+    /** The clients' record judges the documents, as one of their own writes may be late too. */
+    private void checkLateDelivery(LateDelivery late) {
+        Predicate<String> live = namespace -> !Names.isStaging(namespace);
+        Snapshot before = Objects.requireNonNull(late.before().judged()).only(live);
+        Snapshot after = Objects.requireNonNull(late.after().judged()).only(live);
+        verdict.requireNone(
+                Promise.LIVE_DATA,
+                withoutDocuments(before, Names::isSteady).differencesTo(withoutDocuments(after, Names::isSteady)),
+                late);
     }
 
     private void checkAfter(Restore restore, Expected expected, boolean switched) {
@@ -79,8 +116,8 @@ record RestoreRules(History history, Verdict verdict) {
         List<String> differences = new ArrayList<>();
         if (expected.judged() != null) {
             Snapshot after = Objects.requireNonNull(restore.after().judged()).only(due);
-            differences.addAll(withoutWritten(expected.judged().only(due), meanwhile)
-                    .differencesTo(withoutWritten(after, meanwhile)));
+            differences.addAll(withoutDocuments(expected.judged().only(due), meanwhile::wroteTo)
+                    .differencesTo(withoutDocuments(after, meanwhile::wroteTo)));
         }
         differences.addAll(expected.state()
                 .only(compared)
@@ -114,12 +151,12 @@ record RestoreRules(History history, Verdict verdict) {
     }
 
     /** Of a collection that clients wrote to meanwhile, the judge compares only the options, indexes and shard key. */
-    private static Snapshot withoutWritten(Snapshot snapshot, Meanwhile meanwhile) {
+    private static Snapshot withoutDocuments(Snapshot snapshot, Predicate<String> written) {
         return new Snapshot(
                 snapshot.time(),
                 Map.copyOf(Maps.transformEntries(
                         snapshot.namespaces(),
-                        (namespace, contents) -> meanwhile.wroteTo(namespace)
+                        (namespace, contents) -> written.test(namespace)
                                 ? new Contents(contents.facts(), 0, 0, "", "", List.of())
                                 : contents)));
     }
@@ -130,7 +167,22 @@ record RestoreRules(History history, Verdict verdict) {
                 .differencesTo(Objects.requireNonNull(restore.after().judged())));
         differences.addAll(
                 target.mark().state().differencesTo(restore.after().mark().state()));
+        verdict.require(Promise.STORE_ALONE, restore.operation().isDone(), restore::toString);
         verdict.requireNone(Promise.STORE_ALONE, differences, restore);
+    }
+
+    /** The two reads may straddle the moment at which every disk went back. */
+    private void checkGlance(MemberGlance glance) {
+        verdict.require(
+                Promise.EVERY_MEMBER,
+                glance.answer().equals(glance.peersAnswer())
+                        || history.all(Loss.class).stream()
+                                .anyMatch(loss -> loss.kind() == Loss.Kind.OLD_DISKS
+                                        && Duration.between(glance.asked(), loss.from())
+                                                        .abs()
+                                                        .toSeconds()
+                                                < 5),
+                glance::toString);
     }
 
     private void checkMember(MemberCopy copy) {

@@ -1,7 +1,11 @@
 package cutline.checker.rules;
 
+import com.google.common.collect.Comparators;
+import cutline.checker.record.ClockJump;
 import cutline.checker.record.Command;
 import cutline.checker.record.History;
+import cutline.checker.record.LastingFault;
+import cutline.checker.record.Loss;
 import cutline.checker.record.Mark;
 import cutline.checker.record.Operation;
 import cutline.checker.record.Reading;
@@ -30,12 +34,16 @@ final class RetentionRules {
     private final List<Command> lists;
     private final Set<BsonTimestamp> listedCuts;
     private final List<Operation> backups;
+    private final List<Loss> losses;
+    private final List<ClockJump> jumps;
     private final Map<BsonTimestamp, Instant> confirmed = new HashMap<>();
 
     RetentionRules(History history, Verdict verdict, Duration retain) {
         this.history = history;
         this.verdict = verdict;
         this.retain = retain;
+        losses = history.all(Loss.class);
+        jumps = history.all(ClockJump.class);
         lists = history.answers("list");
         listedCuts = lists.stream()
                 .flatMap(list -> list.rows("backups").stream())
@@ -62,6 +70,8 @@ final class RetentionRules {
                         checkNotRefused(reading.command(), reading.mark().time()));
         history.all(Restore.class).stream()
                 .filter(restore -> !restore.isBy("rewind"))
+                .filter(restore -> history.all(LastingFault.class).stream()
+                        .noneMatch(fault -> fault.covers(restore.operation().request())))
                 .filter(restore -> !wasDeleted(String.valueOf(restore.target().backup())))
                 .forEach(restore -> checkNotRefused(
                         restore.operation().outcome(), restore.target().mark().time()));
@@ -79,7 +89,15 @@ final class RetentionRules {
 
     private boolean isOwed(BsonTimestamp time, Command command) {
         Instant since = confirmed.get(time);
-        return since != null && since.isBefore(command.started()) && isRetained(time, command);
+        return since != null
+                && since.isBefore(command.started())
+                && isRetained(time, command)
+                && losses.stream().noneMatch(loss -> loss.excusesLackOf(time, command));
+    }
+
+    private boolean isTimeOfDayInAJump(BsonTimestamp time) {
+        return time.equals(Times.endOfSecond(time))
+                && jumps.stream().anyMatch(jump -> jump.mayHide(Times.second(time)));
     }
 
     /** The floor never passes the last good backup. */
@@ -114,7 +132,10 @@ final class RetentionRules {
             if (!listed
                     && backup.outcome().ended().isBefore(list.started())
                     && isRetained(cut(backup), list)
-                    && !wasDeleted(backup.id())) {
+                    && !wasDeleted(backup.id())
+                    && losses.stream()
+                            .noneMatch(loss ->
+                                    loss.took(cut(backup)) && list.ended().isAfter(loss.from()))) {
                 missing.add("backup " + backup.id() + " was done by "
                         + backup.outcome().ended());
             }
@@ -125,7 +146,7 @@ final class RetentionRules {
     private void checkNotRefused(Command command, BsonTimestamp time) {
         verdict.require(
                 Promise.KEPT,
-                command.status() != Command.REFUSED || !isOwed(time, command),
+                command.status() != Command.REFUSED || !isOwed(time, command) || isTimeOfDayInAJump(time),
                 () -> command + ", though the time was confirmed at " + confirmed.get(time));
     }
 
@@ -143,7 +164,12 @@ final class RetentionRules {
                 .map(backup -> Times.second(cut(backup)))
                 .findFirst()
                 .orElse(Instant.EPOCH);
-        Instant limit = lastBackup.minus(retain).minus(EXPIRY_SLACK);
+        Instant due = lastBackup.minus(retain).minus(EXPIRY_SLACK);
+        // What was written while cluster time was ahead is kept longer, and holds the floor.
+        Instant limit = jumps.stream()
+                .filter(jump -> jump.to().isAfter(due))
+                .map(jump -> jump.at().minus(retain).minus(EXPIRY_SLACK))
+                .reduce(due, Comparators::min);
         verdict.require(
                 Promise.EXPIRES,
                 lists.getLast().rows("restorable").stream()

@@ -27,6 +27,8 @@ public final class Verdict {
         new OperationRules(history, verdict, majorityMayFail).check();
         new RetentionRules(history, verdict, retain).check();
         new FenceRules(history, verdict).check();
+        new StallRules(history, verdict).check();
+        new TimelineRules(history, verdict).check();
         return verdict;
     }
 

@@ -108,6 +108,7 @@ public final class Cable implements AutoCloseable {
                     .array();
             in.readFully(message, Integer.BYTES, message.length - Integer.BYTES);
             beforeRequest.accept(message, server.getPort());
+            Uninterruptibles.awaitUninterruptibly(mended);
             server.getOutputStream().write(message);
         }
     }

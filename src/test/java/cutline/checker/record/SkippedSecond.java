@@ -1,0 +1,4 @@
+package cutline.checker.record;
+
+/** A read at a time of day that cluster time jumped over. */
+public record SkippedSecond(Command read) {}
