@@ -57,8 +57,9 @@ The reader and the fold were written together, so the first rows are their sum. 
 | A stream's memory: 12, 32, 128 MB | 1,944, 818, 424 requests a GB, and 9.2, 6.8, 6.0 core-s/GB. The speed stays: one thread is the bound |
 | For lookups, reading through gaps of 192 KB instead of 128, with 160 requests in flight instead of 128 | 4,750 to 3,350 requests, and 525 to 755 MB |
 
-With local files in place of the server, and the same 20 ms, lookups then ran at 12,400 to 13,600 keys/s, at a load of 80. Through the shared server at loads of 100 to 270
-they made 3,000 to 4,100, with two of the eight cores in use. They were not timed through a server on a quiet machine after that last change.
+On 10.5 GB, 32,000 keys then took 11,400 to 11,900 a second through the server at a load of 77, and 4,900 in a cold JVM. The goal was 12,000. With local files in place of the
+server, and the same 20 ms, the small store gave 12,400 to 13,600. At loads of 100 to 270 it fell to 3,000 to 4,100. At 80 KB a key, 12,000 keys/s needs 8 Gbit/s; the gap is
+not chosen from the link's speed.
 
 ## Wrong guesses, and what lost
 - I took 6.3 core-s/GB for the fold's cost. A profile showed a fifth of it in the collector, marking the generator's 3.6 million writes. With those out of the heap

@@ -36,8 +36,9 @@ The backup pays. `lab bench --shape random-ids --size 2500MB --shards 1 --member
 |---|---|---|---|
 | Release 0.1.0 (load 200) | 16.8 | 13.4 | 481 |
 | Stripes through local files, a heap of 288 MB (load 50) | 17.3 | 24.1 | 474 |
+| Stripes in memory, a heap of 2 GB (load 80 to 180) | 21.6 | 19.2 | 2,344 |
 
-The loads differ, and so do the two builds in other ways, so only the processor time means much: about 10 core-s/GB more. A large collection always goes through files.
+The loads differ, and so do the two builds in other ways, so only the processor time means much: 6 to 11 core-s/GB more. A large collection always goes through files.
 Compaction's rewrite of the image no longer does, which was not timed.
 
 ## What I got wrong
