@@ -1,0 +1,118 @@
+# Journal
+
+Each entry records one decision: the problem, the options with their numbers, the choice and the wrong guesses. Entries are as they were written, so their figures and class names may
+be out of date, and an older one may say "0.1.0" of a build before that release. [The manual](../README.md#manual) describes today's product, and [experiments](../experiments) keeps the designs that lost.
+
+To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md), [the switch](restore-switch.md) and [the restore by files](files-route.md).
+
+## Coordination
+
+| Entry | Question |
+|---|---|
+| [The chain is the fence](chain-as-fence.md) | How can S3 refuse a holder that has been replaced? |
+| [A doorbell, and one table](doorbell.md) | How do 147 agents notice a command quickly, at little cost? |
+| [A takeover storm](takeover-storm.md) | Why did one frozen config primary cost 611 leases? |
+| [Agents that cannot work](agents-that-cannot-work.md) | How does an agent prove itself, and when does a job give up? |
+| [Whose history a store holds](whose-history.md) | How is a cluster told from its copy, or from its old disks? |
+| [Cluster time and the time of day](cluster-time-and-time-of-day.md) | What may one fast clock do to restores and retention? |
+
+## The log and the fold
+
+| Entry | Question |
+|---|---|
+| [Fold against replay](fold-against-replay.md) | Should the log be applied by the database, or outside it? |
+| [Sorted slices](sorted-slices.md) | When should the oplog be decoded? |
+| [The log's lag](log-lag.md) | How does the restorable second stay fresh when secondaries trail? |
+| [Stuck transactions](stuck-transactions.md) | How does the log get past a transaction that stays prepared? |
+| [Raw BSON](raw-bson.md) | How are ids ordered and diffs applied exactly as the server does? |
+| [What the server stored](what-the-server-stored.md) | What if an update's oplog entry differs from its result? |
+| [Lossless metadata](lossless-metadata.md) | How do bounds and definitions keep invalid UTF-8 and repeated fields? |
+| [DDL in flight](ddl-in-flight.md) | What does a time inside a sharded drop or rename show? |
+| [A capped collection's order](capped-order.md) | How is it kept when many inserts share one time? |
+
+## Copying a group
+
+| Entry | Question |
+|---|---|
+| [`_id` ranges against storage order](id-ranges-against-storage-order.md) | Which scan is both fast and resumable on another member? |
+| [Stripes](stripes.md) | How is an image of random ids made readable at once? |
+| [Reading past a prepare](reading-past-a-prepare.md) | Why did a snapshot read miss a committed transaction? |
+| [A backup's speed](copy-speed.md) | Where did a full backup's time go? |
+
+## The store
+
+| Entry | Question |
+|---|---|
+| [The shape of a run](run-format.md) | Which compression and block size, and how are many runs read at once? |
+| [Manifests](manifests.md) | How are 100,000 runs listed without holding them all? |
+| [Long ids](long-ids.md) | What does metadata keep of an id of several megabytes? |
+| [One moving front](moving-front.md) | How is a deep log read from a distant store near the hardware's limit? |
+| [One record](one-record.md) | How does `get` answer quickly from a week of layers? |
+| [Compaction](compaction.md) | When is a new base written, and how is garbage found? |
+| [Compaction at full size](compaction-at-size.md) | What do the sweep and a new base need at 750 GB a shard? |
+| [Damaged objects](damaged-objects.md) | What may one bad reply or object cost? |
+| [The S3 client and the directory server](store-client-and-server.md) | Why a lean client, and a server of our own? |
+| [Encryption](encryption.md) | How is the store encrypted without losing ranged reads? |
+
+## Every restore
+
+| Entry | Question |
+|---|---|
+| [Staging, and one switch](restore-switch.md) | How does a restore end at exactly T, or say that it failed? |
+| [A restore under faults](restore-faults.md) | Which races broke that promise? |
+| [Late commands](late-commands.md) | How does the server refuse a frozen agent's or router's commands? |
+| [Checks before the first change](checks-before-the-first-change.md) | Which failures can be seen coming? |
+| [Without the cluster's own store](restore-without-own-store.md) | What has to happen before the point of no return? |
+| [The write block's deadlock](write-block-deadlock.md) | How are writes blocked while transactions are prepared? |
+| [Clients past the block](clients-past-the-block.md) | What happens when a privileged client keeps writing? |
+| [Writes to staging](staging-guard.md) | How is a client's change to staging noticed? |
+| [TTL after a restore](ttl-after-a-restore.md) | When may restored documents expire? |
+| [Old definitions](old-definitions.md) | How are indexes and options restored that a server holds but will not create? |
+| [Placing by zone](placing-by-zone.md) | Which shard gets the data of one that the target lacks? |
+| [Many ranges](many-ranges.md) | How is a collection of 300,000 ranges staged and compared? |
+| [Which document is meant](which-document-is-meant.md) | What exactly do `--id` and `--only` name? |
+
+## Load and rewind
+
+| Entry | Question |
+|---|---|
+| [A load's speed](load-speed.md) | Why can no client load much faster than mongorestore? |
+| [Rewind in place](rewind.md) | How does a restore cost only the damage, and prove its result? |
+| [Fixed costs](recovery-fixed-costs.md) | What does a small restore spend its time on? |
+
+## Restore by files
+
+| Entry | Question |
+|---|---|
+| [Files built in a standalone](standalone-files.md) | Does leaving out replication make a load faster? Hardly |
+| [From the command to the switch](files-route.md) | How does a restore stay exact while members differ? |
+| [A member's part](members-in-a-restore-by-files.md) | How does an agent stop, swap and recover its member with no lease? |
+| [One member's build](file-build.md) | How fast can a base and its layers become table files? |
+| [Table files](table-files.md) | How are they written in parallel, read back and swapped in? |
+| [Index entries](index-entries.md) | Which indexes can be written byte for byte? |
+| [The sample check](sample-check.md) | How is a wrong key noticed on a server that was never tested? |
+| [History across the restore](history-across-files.md) | How does the store learn of documents that are in no oplog? |
+| [Sharing the download](shared-download.md) | Should a group share the download, or the build? |
+
+## For the operator
+
+| Entry | Question |
+|---|---|
+| [What the operator sees](what-the-operator-sees.md) | What should metrics, progress and times show, and at what cost? |
+| [Safe defaults](safe-defaults.md) | Which slips cost the history, or gave away documents? |
+| [Logins and TLS](security.md) | How do the URIs that work in `mongosh` work here? |
+| [The self-check](self-check.md) | How do agents find wrong history without false alarms? |
+| [Withdrawn times](withdrawn-times.md) | How does a wrong time leave the window? |
+| [Start-up and memory](start-up-and-memory.md) | How are commands quick, and agents small, on the JVM? |
+
+## Testing and measuring
+
+| Entry | Question |
+|---|---|
+| [The outside check](outside-check.md) | What does a checker find that knows only the manual? |
+| [A random mix](random-mix.md) | What goes wrong where two features meet? |
+| [The code against its servers](against-the-source.md) | Which errors and settings does no test meet? |
+| [The baseline](baseline.md) | How fast was the first working version? |
+| [The first quiet timings](first-quiet-timings.md) | What had a busy machine hidden? |
+| [48 shards](forty-eight-shards.md) | What broke on a cluster of that shape? |
+| [The scaling curve](scaling-curve.md) | Why were more shards slower? |
