@@ -142,7 +142,7 @@ public final class MongoMemberServer implements MemberServer {
 
     @Override
     public void start() {
-        supervision.start();
+        supervision.start(new ServerAddress(member.address()).getPort());
     }
 
     @Override

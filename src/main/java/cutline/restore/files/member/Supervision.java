@@ -1,18 +1,20 @@
 package cutline.restore.files.member;
 
 import dev.failsafe.Failsafe;
-import dev.failsafe.FailsafeException;
 import dev.failsafe.RetryPolicy;
 import java.io.File;
+import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** What starts a member again after its agent has stopped it. The operator says which. */
 public sealed interface Supervision {
-    /** Returns at once. */
-    default void start() {}
+    /** Returns at once. The server listens on {@code port}. */
+    default void start(int port) {}
 
     /** Nothing is known to, so Cutline never stops the server. */
     record None() implements Supervision {}
@@ -27,32 +29,39 @@ public sealed interface Supervision {
         /** The agent's secrets, and its own limit on memory arenas, are not the server's. */
         private static final String OWN_VARIABLES = "CUTLINE_.*|AWS_.*|MALLOC_ARENA_MAX";
 
-        /** A server lets go of its data folder before its port, and the next one then exits with this status. */
-        private static final int PORT_IN_USE = 48;
-
-        private static final RetryPolicy<Integer> UNTIL_THE_PORT_IS_FREE = RetryPolicy.<Integer>builder()
-                .handleResult(PORT_IN_USE)
-                .abortOn(Exception.class)
-                .withDelay(Duration.ofMillis(50))
+        /** A server lets go of its data folder before its port, and one that started in between would exit. */
+        private static final RetryPolicy<Boolean> UNTIL_THE_PORT_IS_FREE = RetryPolicy.<Boolean>builder()
+                .handleResult(false)
+                .withDelay(Duration.ofMillis(20))
                 .withMaxAttempts(-1)
                 .withMaxDuration(Duration.ofSeconds(5))
                 .build();
 
         /** Whether the server answers is what counts, so a failure is only logged. */
         @Override
-        public void start() {
+        public void start(int port) {
             LOG.info("starting its member");
             Thread.ofPlatform().daemon().start(() -> {
                 try {
-                    int status = Failsafe.with(UNTIL_THE_PORT_IS_FREE)
-                            .get(() -> shell().start().waitFor());
+                    Failsafe.with(UNTIL_THE_PORT_IS_FREE).get(() -> isFree(port));
+                    int status = shell().start().waitFor();
                     if (status != 0) {
                         LOG.warn("the start command ended with status {}", status);
                     }
-                } catch (FailsafeException e) {
+                } catch (IOException | InterruptedException e) {
                     LOG.warn("cannot run the start command", e);
                 }
             });
+        }
+
+        private static boolean isFree(int port) {
+            try (Socket probe = new Socket()) {
+                probe.setReuseAddress(true);
+                probe.bind(new InetSocketAddress(port));
+                return true;
+            } catch (IOException taken) {
+                return false;
+            }
         }
 
         private ProcessBuilder shell() {
