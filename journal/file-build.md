@@ -85,3 +85,5 @@ makes recovery five times slower, and hardly faster than a load. `Yielding.SHARE
 
 `SCHED_IDLE` can starve a build, and only a process with a nice limit of 20 can leave it. So the agent first tries on a spare thread whether it can, and lifts a starving build for 10 s.
 It does nothing between control groups, which is one reason to keep the pauses.
+
+On an idle cluster the restore's own writes made every member look busy for a second. So the pauses begin only at the second busy look in a row, which came after the runs above.

@@ -31,6 +31,8 @@ final class Yielding {
         UNOBSERVED,
         /** Seen once, which gives no rate. */
         UNKNOWN,
+        /** The restore's own writes look like this. */
+        BUSY_ONCE,
         SERVING,
         QUIET
     }
@@ -59,15 +61,18 @@ final class Yielding {
         if (member == Member.UNOBSERVED || seconds <= 0) {
             member = Member.UNKNOWN;
         } else {
-            boolean isServing = writesNow - writes > seconds * SERVING_WRITES_A_SECOND
+            boolean isBusy = writesNow - writes > seconds * SERVING_WRITES_A_SECOND
                     || queriesNow - queries > seconds * SERVING_QUERIES_A_SECOND;
-            if (isServing != (member == Member.SERVING)) {
+            boolean wasServing = member == Member.SERVING;
+            member = !isBusy
+                    ? Member.QUIET
+                    : wasServing || member == Member.BUSY_ONCE ? Member.SERVING : Member.BUSY_ONCE;
+            if (wasServing != (member == Member.SERVING)) {
                 LOG.info(
-                        isServing
-                                ? "the build slows down, as its member has clients"
-                                : "the build runs flat out again");
+                        wasServing
+                                ? "the build runs flat out again"
+                                : "the build slows down, as its member has clients");
             }
-            member = isServing ? Member.SERVING : Member.QUIET;
         }
         writes = writesNow;
         queries = queriesNow;
@@ -80,7 +85,7 @@ final class Yielding {
                 isScheduledIdle && processorTimeNow.minus(processorTime).compareTo(STARVED_BELOW) < 0;
         processorTime = processorTimeNow;
         ordinaryDecisionsLeft = starved ? DECISIONS_AFTER_STARVING : Math.max(0, ordinaryDecisionsLeft - 1);
-        boolean mayBeServing = member == Member.SERVING || member == Member.UNKNOWN;
+        boolean mayBeServing = member != Member.UNOBSERVED && member != Member.QUIET;
         isScheduledIdle = canScheduleIdle && mayBeServing && ordinaryDecisionsLeft == 0;
         double servingShare = isScheduledIdle ? SHARE_WHEN_SCHEDULED_IDLE : SHARE_OTHERWISE;
         return new Decision(isScheduledIdle, member == Member.SERVING ? servingShare : 1);

@@ -30,6 +30,7 @@ import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.BsonMaxKey;
 import org.bson.BsonMinKey;
+import org.bson.BsonTimestamp;
 
 /** A backup of two shards that hold whatever a test gives them. Sharded collections are cut at {@code {side: 1}}. */
 final class StoredImages {
@@ -75,6 +76,8 @@ final class StoredImages {
                     name + shard,
                     "uuid",
                     uuid,
+                    "lastmod",
+                    new BsonTimestamp(1, shard),
                     "min",
                     range.min(),
                     "max",

@@ -23,8 +23,10 @@ class YieldingTest {
         observe(yielding, 2, "opcounters", "query", 70_200);
         assertThat(decide(yielding, 400)).isEqualTo(FLAT_OUT);
         observe(yielding, 3, "opcounters", "query", 72_000);
+        assertThat(decide(yielding, 400)).isEqualTo(new Decision(true, 1));
+        observe(yielding, 4, "opcounters", "query", 74_000);
         assertThat(decide(yielding, 400)).isEqualTo(new Decision(true, 0.5));
-        observe(yielding, 4, "opcounters", "query", 72_000);
+        observe(yielding, 5, "opcounters", "query", 74_000);
         assertThat(decide(yielding, 400)).isEqualTo(FLAT_OUT);
     }
 
@@ -47,6 +49,7 @@ class YieldingTest {
         Yielding yielding = new Yielding(canScheduleIdle);
         observe(yielding, 1, "opcountersRepl", "update", 0);
         observe(yielding, 2, "opcountersRepl", "update", 200);
+        observe(yielding, 3, "opcountersRepl", "update", 400);
         return yielding;
     }
 
