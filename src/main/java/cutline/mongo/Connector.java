@@ -96,11 +96,11 @@ public final class Connector implements AutoCloseable {
 
     @Override
     public void close() {
-        servers.values().forEach(server -> server.client().close());
+        servers.values().forEach(Server::close);
     }
 
     private Server server(String name, Consumer<ClusterSettings.Builder> target) {
-        return servers.computeIfAbsent(name, _ -> new Server(MongoClients.create(settings(target)), gossip));
+        return servers.computeIfAbsent(name, _ -> new Server(new RenewedClient(() -> MongoClients.create(settings(target))), gossip));
     }
 
     /** A URI only offers compressors to the server, so one whose library is not here can be left out. */

@@ -30,11 +30,11 @@ public final class MongoBulletin implements Bulletin {
     private static final Duration LIMIT = Duration.ofSeconds(2);
     private static final Logger LOG = LoggerFactory.getLogger(MongoBulletin.class);
 
-    private final MongoDatabase admin;
+    private final Server server;
     private final Set<String> created = ConcurrentHashMap.newKeySet();
 
     public MongoBulletin(Server server) {
-        this.admin = server.client().getDatabase(Server.ADMIN).withTimeout(LIMIT.toMillis(), TimeUnit.MILLISECONDS);
+        this.server = server;
     }
 
     @Override
@@ -81,7 +81,7 @@ public final class MongoBulletin implements Bulletin {
 
     private void create(String name, long capBytes) {
         try {
-            admin.createCollection(
+            admin().createCollection(
                     name, new CreateCollectionOptions().capped(true).sizeInBytes(capBytes));
         } catch (MongoCommandException e) {
             if (e.getErrorCode() != ErrorCodes.NAMESPACE_EXISTS) {
@@ -91,6 +91,10 @@ public final class MongoBulletin implements Bulletin {
     }
 
     private MongoCollection<BsonDocument> collection(String name) {
-        return admin.getCollection(name, BsonDocument.class);
+        return admin().getCollection(name, BsonDocument.class);
+    }
+
+    private MongoDatabase admin() {
+        return server.client().getDatabase(Server.ADMIN).withTimeout(LIMIT.toMillis(), TimeUnit.MILLISECONDS);
     }
 }

@@ -31,7 +31,7 @@ public final class MongoTable implements Table {
     private static final BsonDocument WITH_CLOCK = BsonDocument.parse("{version: 1, at: 1, value: 1, now: '$$NOW'}");
 
     private final Server server;
-    private final MongoCollection<BsonDocument> rows;
+    private final String collection;
 
     public MongoTable(Server server) {
         this(server, "cutline.state");
@@ -39,7 +39,11 @@ public final class MongoTable implements Table {
 
     MongoTable(Server server, String collection) {
         this.server = server;
-        this.rows = server.collection(Server.ADMIN, collection)
+        this.collection = collection;
+    }
+
+    private MongoCollection<BsonDocument> rows() {
+        return server.collection(Server.ADMIN, collection)
                 .withReadConcern(ReadConcern.MAJORITY)
                 .withTimeout(LIMIT.toMillis(), TimeUnit.MILLISECONDS);
     }
@@ -77,11 +81,11 @@ public final class MongoTable implements Table {
     @Override
     public boolean delete(Row<?> expected) {
         return server.inSession(
-                session -> rows.deleteOne(session, unchanged(expected)).getDeletedCount() == 1);
+                session -> rows().deleteOne(session, unchanged(expected)).getDeletedCount() == 1);
     }
 
     private List<Row<BsonDocument>> find(Bson filter) {
-        return server.inSession(session -> rows.find(session, filter)
+        return server.inSession(session -> rows().find(session, filter)
                 .projection(WITH_CLOCK)
                 .sort(Sorts.ascending("_id"))
                 .batchSize(Integer.MAX_VALUE)
@@ -96,7 +100,7 @@ public final class MongoTable implements Table {
                 "$currentDate",
                 Fields.of("at", true));
         return server.inSession(session -> Optional.ofNullable(
-                        rows.findOneAndUpdate(session, filter, update, options.returnDocument(ReturnDocument.AFTER))))
+                        rows().findOneAndUpdate(session, filter, update, options.returnDocument(ReturnDocument.AFTER))))
                 .map(document -> row(document, "at"));
     }
 

@@ -32,10 +32,10 @@ public final class Server {
     private static final ClientSessionOptions SESSION =
             ClientSessionOptions.builder().causallyConsistent(false).build();
 
-    private final MongoClient client;
+    private final RenewedClient client;
     private final Gossip gossip;
 
-    Server(MongoClient client, Gossip gossip) {
+    Server(RenewedClient client, Gossip gossip) {
         this.client = client;
         this.gossip = gossip;
     }
@@ -62,18 +62,18 @@ public final class Server {
 
     /** The limit may be shorter or longer than the usual one. The driver also sends it as {@code maxTimeMS}. */
     public RawBsonDocument run(String database, BsonDocument command, Duration limit) {
-        MongoDatabase timed = client.getDatabase(database).withTimeout(limit.toMillis(), TimeUnit.MILLISECONDS);
+        MongoDatabase timed = client().getDatabase(database).withTimeout(limit.toMillis(), TimeUnit.MILLISECONDS);
         return inSession(session -> timed.runCommand(session, Lossless.forDriver(command), RawBsonDocument.class));
     }
 
     /** Opens the cursor of a {@code find}, {@code aggregate} or similar command. It reads at {@code local} unless it says otherwise. */
     public RawCursor open(String database, BsonDocument command) {
-        return open(client.getDatabase(database), command);
+        return open(client().getDatabase(database), command);
     }
 
     /** The same, but a reply is valid only until {@code replies} receives the next. */
     public RawCursor open(String database, BsonDocument command, ReplyBuffer replies) {
-        return open(client.getDatabase(database).withCodecRegistry(replies.codecs()), command);
+        return open(client().getDatabase(database).withCodecRegistry(replies.codecs()), command);
     }
 
     private RawCursor open(MongoDatabase database, BsonDocument command) {
@@ -105,7 +105,7 @@ public final class Server {
 
     /** For the driver's own API. What it reads is decoded by {@link Lossless}. */
     MongoCollection<BsonDocument> collection(String database, String name) {
-        MongoCollection<BsonDocument> collection = client.getDatabase(database).getCollection(name, BsonDocument.class);
+        MongoCollection<BsonDocument> collection = client().getDatabase(database).getCollection(name, BsonDocument.class);
         return collection.withCodecRegistry(CodecRegistries.fromRegistries(
                 CodecRegistries.fromCodecs(Lossless.DOCUMENTS), collection.getCodecRegistry()));
     }
@@ -119,12 +119,17 @@ public final class Server {
         }
     }
 
+    /** Ask for it at each use, as it may be replaced. */
     public MongoClient client() {
-        return client;
+        return client.get();
+    }
+
+    void close() {
+        client.close();
     }
 
     public RawBsonDocument run(ClientSession session, String database, BsonDocument command) {
-        return run(session, client.getDatabase(database), command);
+        return run(session, client().getDatabase(database), command);
     }
 
     RawBsonDocument run(ClientSession session, MongoDatabase database, BsonDocument command) {
@@ -134,7 +139,7 @@ public final class Server {
     }
 
     private ClientSession startSession() {
-        ClientSession session = client.startSession(SESSION);
+        ClientSession session = client().startSession(SESSION);
         gossip.tell(session);
         return session;
     }

@@ -1,5 +1,10 @@
 package cutline.owner;
 
+import cutline.lab.sandbox.LocalCluster;
+import cutline.mongo.Connector;
+import cutline.mongo.MongoTable;
+import com.mongodb.ConnectionString;
+import org.bson.BsonDocument;
 import static cutline.owner.Shop.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -50,6 +55,27 @@ class OldDisksIT {
         shop.assertBacksUpExactly();
         Await.until("the pins to go", () -> archive.contents().pins().isEmpty());
         shop.assertRestores(lost);
+    }
+
+    @Test
+    void aPrimaryFromBeforeLaterElectionsIsAccepted() {
+        LocalCluster cluster = LAB.cluster(ClusterSpec.replicaSet().members(1).withoutLogins());
+        ReplicaSet group = cluster.config();
+        Node member = group.primary();
+        Path disk = Disks.snapshot(member, LAB.newFolder());
+        for (int elections = 0; elections < 2; elections++) {
+            member.restart();
+            group.primary();
+        }
+        try (Connector connector = new Connector(new ConnectionString(cluster.uri()))) {
+            MongoTable table = new MongoTable(connector.primary(group.seedList()));
+            assertThat(table.insert("lost", new BsonDocument())).isPresent();
+
+            Disks.putBack(member, disk);
+            member.start();
+
+            Await.until("the table to be read from the old disk", () -> table.get("lost").isEmpty());
+        }
     }
 
     @Test
