@@ -100,7 +100,8 @@ public final class Connector implements AutoCloseable {
     }
 
     private Server server(String name, Consumer<ClusterSettings.Builder> target) {
-        return servers.computeIfAbsent(name, _ -> new Server(new RenewedClient(() -> MongoClients.create(settings(target))), gossip));
+        return servers.computeIfAbsent(
+                name, _ -> new Server(new RenewedClient(() -> MongoClients.create(settings(target))), gossip));
     }
 
     /** A URI only offers compressors to the server, so one whose library is not here can be left out. */

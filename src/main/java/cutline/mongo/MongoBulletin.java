@@ -82,7 +82,7 @@ public final class MongoBulletin implements Bulletin {
     private void create(String name, long capBytes) {
         try {
             admin().createCollection(
-                    name, new CreateCollectionOptions().capped(true).sizeInBytes(capBytes));
+                            name, new CreateCollectionOptions().capped(true).sizeInBytes(capBytes));
         } catch (MongoCommandException e) {
             if (e.getErrorCode() != ErrorCodes.NAMESPACE_EXISTS) {
                 throw e;

@@ -105,7 +105,8 @@ public final class Server {
 
     /** For the driver's own API. What it reads is decoded by {@link Lossless}. */
     MongoCollection<BsonDocument> collection(String database, String name) {
-        MongoCollection<BsonDocument> collection = client().getDatabase(database).getCollection(name, BsonDocument.class);
+        MongoCollection<BsonDocument> collection =
+                client().getDatabase(database).getCollection(name, BsonDocument.class);
         return collection.withCodecRegistry(CodecRegistries.fromRegistries(
                 CodecRegistries.fromCodecs(Lossless.DOCUMENTS), collection.getCodecRegistry()));
     }

@@ -35,6 +35,7 @@ import org.bson.BsonInt32;
 import org.bson.BsonMaxKey;
 import org.bson.BsonMinKey;
 import org.bson.BsonString;
+import org.bson.BsonTimestamp;
 
 /**
  * Stores a week of {@code a.parcels} on three shards with no database: an image, then slices that the real compactor
@@ -156,6 +157,7 @@ record SyntheticWeek(Archive archive, int documents, String shardKey) {
                     chunks,
                     new BsonDocument("_id", new BsonInt32(min))
                             .append("uuid", uuid)
+                            .append("lastmod", new BsonTimestamp(1, 0))
                             .append("min", new BsonDocument(shardKey, min == 0 ? new BsonMinKey() : new BsonInt32(min)))
                             .append(
                                     "max",

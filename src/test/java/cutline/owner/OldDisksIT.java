@@ -1,14 +1,10 @@
 package cutline.owner;
 
-import cutline.lab.sandbox.LocalCluster;
-import cutline.mongo.Connector;
-import cutline.mongo.MongoTable;
-import com.mongodb.ConnectionString;
-import org.bson.BsonDocument;
 import static cutline.owner.Shop.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.mongodb.ConnectionString;
 import cutline.archive.Archive;
 import cutline.base.ClusterTime;
 import cutline.image.ImageCopy;
@@ -17,16 +13,20 @@ import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.AgentSpec;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.LocalCluster;
 import cutline.lab.sandbox.LocalStore;
 import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.ReplicaSet;
 import cutline.lab.sandbox.Sandbox;
 import cutline.lab.server.Fault;
 import cutline.lab.server.FaultyStoreProxy;
+import cutline.mongo.Connector;
+import cutline.mongo.MongoTable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.bson.BsonDocument;
 import org.bson.Document;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -74,7 +74,9 @@ class OldDisksIT {
             Disks.putBack(member, disk);
             member.start();
 
-            Await.until("the table to be read from the old disk", () -> table.get("lost").isEmpty());
+            Await.until(
+                    "the table to be read from the old disk",
+                    () -> table.get("lost").isEmpty());
         }
     }
 
