@@ -12,24 +12,30 @@ some 20 for the build itself (computed). Two cures bring the store's share to a 
 `scripts/bench-build FOLDER 4000000-68 group LINK` runs three cold builds of 4.2 GB with 68 layers and three indexes. Each has 4 threads and 2 GB. They share one machine, one disk and one
 capped link to a store 20 ms away, and reach each other over loopback. Every page is read back, the digests must agree, and one member's files are compared with the generator's documents.
 
-On 12 cores of a machine that others kept at a load of 60 to 100, with a link of 150 MB/s. One run each. The bytes are exact, and the times only show that the processor was the bound:
+On 24 cores of an idle AMD EPYC machine. Medians of three runs, with the range of the seconds:
 
-| Design | The store served, GB | Seconds | core-s for each member |
-|---|---|---|---|
-| Each alone | 6.49 | 51 | 75 |
-| Shared download | 2.27 | 50 | 71 |
-| The same, one member killed half-way | 2.17 | 33 | 69 |
-| The same, one member 3 s late | 2.75 | 47 | 76 |
-| The same, one member on one thread | 2.55 | 56 | 73 |
-| The same, one member 12 s late | 4.34 | 48 | 74 |
-| Shared build | 2.19 | 34 | 65 |
+| The store's link | Design | Seconds | The store served, GB | core-s for each member |
+|---|---|---|---|---|
+| 150 MB/s | Each alone | 46.0 (45.9-46.1) | 6.49 | 62 |
+| | **Shared download** | **17.5** (17.2-17.6) | 2.16 | 77 |
+| | The same, one member killed half-way | 18.4 (18.3-18.5) | 2.23 | |
+| | Shared build | 24.3 (23.9-25.1) | 2.19 | 60 |
+| 5,000 MB/s | Each alone | 12.8 (12.6-12.8) | 6.49 | 64 |
+| | Shared download | 13.2 (13.1-13.5) | 2.16 | 70 |
+| | Shared build | 14.1 (12.3-14.5) | 2.19 | 60 |
+
+Behind the slow link the shared download takes 1.2 times the link's own 14.4 s. The experiment joins only after its third is built, which adds 7 to 10 s.
+Overlapping the two might bring it level there, but it cannot beat the link.
+
+Uneven members were tried once each at 150 MB/s on a busy machine, where only the bytes mean anything. The store served 2.75 GB with one member 3 s late, 2.55 with one on a
+single thread, and 4.34 with one 12 s late.
 
 In a whole restore of a replica set, through the agents, the three builds asked the store for 27 MB in place of 80.
 
 ## The choice
 The product shares the download.
 
-- It takes the store out of the way just as well, and that was the problem.
+- It takes the store out of the way just as well, and that was the problem. With a fast store neither design gained anything at this size.
 - A member depends on no other. With a shared build, a lost member's third must be built again by someone, and the experiment simply waits for ever.
 - Three independent builds check each other through their digest. With a shared build, one member's bad memory would be on all three.
 - A member receives the store's zstd blocks, 0.52 of the data. Finished pages are about a fifth larger, so on a slow link the shared build is the slower.
@@ -49,8 +55,8 @@ It is **off by default**, because it opens a port on a database host and needs a
 ## Wrong guesses
 - I took AES-GCM to be nearly free. In a cold build it was 30% of the samples in Java code. The JVM uses the processor's instructions only once their caller has run thousands of times, and messages of 2 MB are too few.
   Sealing and opening the first gigabyte cost 12.3 core-s, against 0.8 when warm. Sealing 5,000 small messages first brings that to 4.2, the warm-up included. More of them gained nothing.
-  The shared download's rows above are from before this change, except the last.
-- I expected the shared build to cut a member's processor time to well under half. At this size it saved an eighth: building a third took 38 core-s, much of it a cold JVM's fixed cost, and the untuned join 27.
+- I expected the shared build to cut a member's processor time to well under half. At this size it saved almost nothing: building a third took 32 core-s, half of what the whole takes, and the untuned join 27.
+  Much of both is probably a cold JVM's fixed cost.
 
 ## Not measured
 Separate machines, slow links between members, and any size at which the cold JVM no longer matters. The shared build would gain most there, given 10 Gbit/s and a fast disk.
