@@ -234,5 +234,87 @@ The checker never moves a capped collection, so it is unlikely to meet the first
 capped collections went through `moveCollection`, `movePrimary`, `convertToCapped` and a rename across databases, with `--retain 20s`. Three
 times the earlier log expired and the agents restarted. No compacted base lacked an order, no full backup began, and a rewind and a load were exact.
 
-One run on 5139e2c (seed 141, 15 minutes, 154 faults, 40,888 operations) had no violation. [The results](../docs/promises.md#results) have the rest.
+One run on 5139e2c (seed 141, 15 minutes, 154 faults, 40,888 operations) had no violation. The table below has the rest.
 These runs of 15 minutes each completed only 6 to 10 restores, so they say far more about the log and reads than about any one step of a restore.
+
+The pass ended with five runs on commit 1a647cc, one or two at a time on a shared 32-core machine, with no violation.
+
+| Kind | MongoDB | Seed | Minutes | Faults | Operations checked |
+|---|---|---|---|---|---|
+| All steps | 8.0.23 | 151 | 15 | 160 | 56,506 |
+| | 7.0.34 | 152 | 15 | 158 | 53,809 |
+| | 8.3.7 | 153 | 15 | 168 | 57,212 |
+| Restores | 8.0.23 | 142 | 5 | 57 | 18,430 |
+| Namespaces | 8.0.23 | 154 | 8 | 52 | 17,988 |
+
+Three of `RandomMixIT`'s six soaks, one on each version, passed with 3a248e2, and all six on d771139. In one soak between the two,
+MongoDB 8.0.23 itself [crashed](random-mix.md#not-covered) before the restores.
+
+## The sixth pass
+
+Until now every fault passed within 46 s, the store and the cluster always had one history, and no restore wrote files. The product had
+since gained promises about each. This pass read the product where it had to aim a fault or break a build, and wrote none of it.
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| How long must a member stay frozen, to tell going round it from waiting for it? | A long fixed time; until the command ends | Until the command ends. A build that waits then never finishes, and a right one costs seconds: two backups took 7 s past two prepared transactions |
+| What is owed after the checker has destroyed something? | Drop the retention rules for such runs; record the loss | A `Loss` names its times, objects and period, and excuses only those. An old bucket's times are owed again after the next backup |
+| How is a command made late? | Freeze its agent at a random moment; hold the message in the relay | The relay. A freeze rarely falls between a send and its arrival, and the relay picks commands by name |
+| How is an agent stopped in mid-swap, which takes milliseconds? | A hook in the product; watch the folder | The folder. A table's file name appears a second time only when it is renamed over. It fired in each of the three restores that reached a swap, and in the broken build left the files half swapped |
+| How is a member seen that serves wrong data only until it is mended? | Compare after the restore; read all the time | Both. Each member sums a collection at a snapshot of its own choice, and a peer is asked at that time |
+| How does a clock jump? | libfaketime under `mongod`; send the time as a peer would | Both, as 8.0 hangs at its start under libfaketime. That cost the first run its end |
+
+No loser was built, except that last one.
+
+### Broken builds
+
+One build with five switches, each a line or a few. Each was run with one step, and the first two together.
+
+| Break | Reported as |
+|---|---|
+| One document in a collection gets a wrong index key, which no sample holds | `EVERY_MEMBER`: `validate` on all three members. The restore had reported success |
+| No witnesses are inserted, and the flags are not checked | `EVERY_MEMBER`: `validate` on all three members of a shard. Only the check straight after the restore saw it, and not the last one, as later writes set the flag |
+| The barrier lets `mongod` start | `EVERY_MEMBER`: the member ran on half-swapped files, and aborted on one of them |
+| The ballast is 1 MB smaller, so the arm stops nobody | The record had 10 direct reads that differed from a peer's, one with 9 documents of 53, and a peer that aborted on a duplicate key. The run was stopped before its verdict, to free the machine |
+| A restore's catalog commands carry no token | **Missed.** The one that was held back set a zone on a staging collection, which shows nowhere. The step should always hold one that sets a TTL |
+
+**Wrong guesses.** My first break of the guard shrank the arm's padding to one byte, and the run was clean. I had forgotten that the arm also
+carries the record for the log, which is probably more than the ballast leaves room for; that run's logs were not kept. The second removed
+the ballast, and the members refused the files, as they took them for swapped already. So a broken build proves nothing until its break has
+been seen to bite.
+
+### Runs
+
+On a 32-core machine shared with other work, at load averages of 50 to 300. At the upper end a step took two to three times as long.
+
+| Commit | Seed | MongoDB | Steps that ran | Faults | Operations checked | Result |
+|---|---|---|---|---|---|---|
+| 6867576 | 201 | 8.0.23 | Deleted image, frozen primary, old bucket, old disks, clone, late commands | 103 | 155,444 | No violation. Ended early at the clock jump, by the checker's fault |
+| cf56dae and a little later | 202 | 8.0.23 | Files: whole, one collection, an agent frozen in the swap | 35 | 19,255 | Clean |
+| The same | 204 | 7.0.34 | Full store in a backup and a rewind, frozen primary in a load, an old disk after a swap | 59 | 23,804 | Clean |
+| Just before d89f6a2 | 208 | 8.3.7 | One restore by files | 28 | 3,770 | No violation. Ended early: the client that writes to staging met a view |
+| The same | 209 | 8.0.23 | A cancelled restore by files, old disks | Not counted | Not counted | **A backup never ended.** Stopped by hand after 6 minutes |
+| d89f6a2 | 208 | 8.3.7 | Two clock jumps, an agent frozen in the swap, two writes to staging in restores by files | 65 | 20,753 | Clean |
+| ed46485 | 209 | 8.0.23 | The same as before, then a frozen member that misses the swap | 23 | 23,546 | Clean |
+
+**Old disks cut off the agents that outlived them.** The driver remembers a replica set's highest election, and takes any primary with a lower
+one for stale, for as long as the client lives. The step holds one election on the timeline that is then lost. In seed 209 that was the config
+group's and the agents kept running, so all nine lost the control tables. `status` showed it, and no data was wrong. `OldDisksIT` could not
+see it, with one member and the same term on both timelines. A client that rejects its group's only primary for 15 s is now replaced. With that, the
+same seed met the same rejection, and its backup was done 60 s after the disks went back.
+
+### Seen, and not violations
+
+- With three of a rewind's commands held back, among random faults, writes stayed blocked for 141 s. A command that gets no answer holds its
+  job for about a minute.
+- A store that takes no writes fails a restore after 2 minutes and 45 takeovers.
+
+### The tests that other changes had touched
+
+All 77 test files that were changed or deleted between e7d4c2e and 6867576 were compared with their earlier form. Three checks had become less strict.
+
+| Test | What had gone | Now |
+|---|---|---|
+| `LostOrderIT` | It took the full backup that it used to wait for. The agents had stopped starting it, and no record says why | **Open.** Found by reading. On such a store, backups are done and their restores fail on the order until someone takes a full one |
+| `FailedRestoreIT`, `PastTheBlockIT` | Both had failed a rewind while it rewrote, and repaired it with a rewind. The product now survives both faults, which left that path untested | A client that keeps writing to staging brings it about |
+| The simulation's `ExactOrFailed` | A restore from another store needed no dirty span at all when it changed data | It needs one in the ledger or in the control tables |
