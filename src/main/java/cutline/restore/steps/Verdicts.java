@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides a restore's outcome other than through its leader, and reports outcomes. It needs only the control tables, so a
@@ -75,16 +76,20 @@ public record Verdicts(Control control) {
             }
             Optional<State> last = row.map(Row::value);
             State state = last.filter(own -> own.operation().equals(operation.id()))
-                    .orElseGet(() -> State.begin(
-                            operation.id(),
-                            Records.fromDocument(operation.request(), Request.class),
-                            Placement.NONE,
-                            last.orElse(null)));
+                    .orElseGet(() -> neverLed(operation, last.orElse(null)));
             State next = state.phase().isDecided() ? state : verdict.apply(state);
             if (next.equals(state) || states.writeOver(row, Rows.ONLY, next).isPresent()) {
                 return;
             }
         }
+    }
+
+    /** An accepted mixture is decided anew without the lock, so its block may be unlifted yet. That passes to this restore. */
+    private static State neverLed(Operation operation, @Nullable State previous) {
+        Request request = Records.fromDocument(operation.request(), Request.class);
+        State state = State.begin(operation.id(), request, Placement.NONE, previous);
+        boolean owesLift = previous != null && previous.phase() == Phase.DECIDED && !previous.wantsWritesBlocked();
+        return owesLift ? state.with(Objects.requireNonNull(previous).block()) : state;
     }
 
     Optional<Row<State>> decided(String operation) {
@@ -94,11 +99,14 @@ public record Verdicts(Control control) {
                         && row.value().phase().isDecided());
     }
 
+    /** Accepting a mixture changes the verdict and goes back a phase, so what was done for the earlier one does not count. */
     void advance(State state, Phase from, Phase to) {
         State.rows(control)
                 .update(
                         Rows.ONLY,
-                        latest -> latest.operation().equals(state.operation()) && latest.phase() == from
+                        latest -> latest.operation().equals(state.operation())
+                                        && latest.phase() == from
+                                        && Objects.equals(latest.verdict(), state.verdict())
                                 ? latest.in(to)
                                 : latest);
     }
