@@ -80,7 +80,9 @@ final class Intruder {
             MongoDatabase owner = database.client().getDatabase(name);
             for (BsonDocument listed : owner.listCollections(BsonDocument.class).into(new ArrayList<>())) {
                 String collection = listed.getString("name").getValue();
-                if (Names.isStaging(name + "." + collection)) {
+                // A restore tries its views under staging names too, and those have no UUID.
+                if (Names.isStaging(name + "." + collection)
+                        && listed.getDocument("info").containsKey("uuid")) {
                     found.add(new Staging(
                             owner, collection, listed.getDocument("info").getBinary("uuid")));
                 }

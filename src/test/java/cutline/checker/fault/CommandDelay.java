@@ -13,16 +13,16 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
-import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.RawBsonDocument;
 
 /** Holds back a few of the agents' commands to MongoDB, as a frozen agent or router would, and delivers them on request. */
 public final class CommandDelay {
-    /** It carries every change of a TTL, index flag, view, zone or migration setting, so one is always held. */
-    private static final String FENCED = "applyOps";
+    /** One that sets a TTL is always held: users change that afterwards, so it would show if it took effect. */
+    private static final String SETS_TTL = "expireAfterSeconds";
 
     private static final List<String> CHANGING = List.of(
+            "applyOps",
             "collMod",
             "create",
             "createIndexes",
@@ -54,7 +54,9 @@ public final class CommandDelay {
 
     public synchronized void arm(Dice dice) {
         delivered = new CountDownLatch(1);
-        Stream.concat(Stream.of(FENCED), dice.shuffled(CHANGING).stream().limit(MOST_HELD - 1))
+        countdowns.put(SETS_TTL, 0);
+        dice.shuffled(CHANGING).stream()
+                .limit(MOST_HELD - 1)
                 .forEach(name -> countdowns.put(name, dice.below(MOST_PASSED_FIRST)));
     }
 
@@ -79,9 +81,10 @@ public final class CommandDelay {
     }
 
     private synchronized Optional<CountDownLatch> gate(BsonDocument command, int port) {
-        String name = command.getFirstKey();
+        String verb = command.getFirstKey();
+        String name = verb.equals("applyOps") && command.toJson().contains(SETS_TTL) ? SETS_TTL : verb;
         if (!countdowns.containsKey(name)
-                || CONTROL_TABLES.contains(Command.text(command, name))
+                || CONTROL_TABLES.contains(Command.text(command, verb))
                 || countdowns.merge(name, -1, Integer::sum) != -1) {
             return Optional.empty();
         }
