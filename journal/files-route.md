@@ -33,7 +33,7 @@ The route first ran end to end at cf56dae, where the members' side joined it. In
 passed at the first try. The one failure was an exit status: two documents with one `_id` were reported as a failure and not as a refusal.
 
 The first run at 2 GB showed what no small one had. A stopping `mongod` lets go of `mongod.lock` before its port. The swap takes about 0.1 s, so the next one
-found the port taken and exited, and the agent tried again 10 s later. That hit five of six members that restarted together. A start that ends with that status is now repeated at once.
+found the port taken and exited, and the agent tried again 10 s later. That hit five of six members that restarted together. The agent now [waits for the port](files-on-separate-machines.md).
 
 | 2 GB on two shards of three, all on 8 cores | s | MongoDB's core-s/GB |
 |---|---|---|

@@ -69,3 +69,7 @@ frozen router delivers just then stays until the operator lifts it: the safe sid
 
 The simulation found one more race, in 1 of 2,048 seeds. A lift was answered, a late block arrived, and only then did the sender read the time up to
 which all counts as settled. The late block then passed for an operator's, for ever. The sender now looks at the block again after reading that time.
+
+It found two more after `accept-dirty`, in 3 of 2,048 seeds, both of which left writes blocked for good. Accepting takes an ended restore back to its decided phase, without the lock, so that the
+block is lifted by the usual step. A restore that ended before it had a leader could overwrite that state, and a slow agent could mark it ended for work done under the earlier verdict. The next restore
+then took the block for an operator's. The lift now passes to the restore that overwrites it, and a phase advances only for the verdict that was acted on.

@@ -45,3 +45,11 @@ A writer looks for its last link and then writes the next. If the bucket goes ba
 of 1,024 seeds. Readers fail on the hole, so nothing wrong came out, but the lost times stayed on offer when only full backups followed: a full backup
 needs nothing earlier, and so listed nothing earlier. Deleting the link after a second look would close the hole, but a paused writer cannot tell a bucket
 that went back from a sweep, and would delete a sound link. So every backup now lists what the last image and the log since need, and withdraws what is lost.
+
+## Two faults that came later
+
+**A sweep outlived the bucket.** Garbage was found in one round and deleted in the next. A bucket that was put back in between needed those objects again, and lost them. The simulation showed it once it
+was told that a bucket which is put back may lose no time, unless a write or a sweep was under way at that moment. A round now deletes only what it and the round before both found.
+
+**The driver remembers elections.** After a group's disks were put back, its primary had a lower term than one that the agents had seen, and the driver rejected it for ever. Our test of old disks had
+no later election; the outside checker had. A client that has rejected its only primary for 15 s is now replaced. That is as safe as restarting the agent, since fencing rests on majority writes.

@@ -40,7 +40,9 @@ class ManyRangesIT {
                 LAB.sandbox(ClusterSpec.sharded(2).members(1).version(VERSION).snapshotHistory(Duration.ofMinutes(30)));
         Rewinding shop = Rewinding.in(sandbox, "shop");
         layOut(shop);
-        shop.insert("orders", RANGES, k -> "{_id: %d, k: %d}".formatted(k, k));
+        // One shard's at a time: a router is quadratic in an ordered insert that alternates.
+        shop.insert("orders", RANGES / 2, i -> "{_id: %1$d, k: %1$d}".formatted(2 * i));
+        shop.insert("orders", RANGES / 2, i -> "{_id: %1$d, k: %1$d}".formatted(2 * i + 1));
         timed("backup", () -> Rewinding.backedUp(sandbox));
         Snapshot good = shop.remember();
         List<String> ranges = ranges(shop);
