@@ -93,6 +93,7 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [The sample check](sample-check.md) | How is a wrong key noticed on a server that was never tested? |
 | [History across the restore](history-across-files.md) | How does the store learn of documents that are in no oplog? |
 | [Sharing the download](shared-download.md) | Should a group share the download, or the build? |
+| [On separate machines](files-on-separate-machines.md) | What broke under power loss, and how fast was the whole restore? |
 
 ## For the operator
 
