@@ -26,6 +26,11 @@ with a higher major version, so the table is whole at every moment. The step beg
 copy finds nothing and aborts. A successor finds out which steps are done by reading one chunk for each. `setAllowMigrations` at the end makes the shards read the table again.
 Collections of up to about 9,000 ranges are laid out by the server alone, as before.
 
+## Result
+On one 4-core machine, once each: the rewind among 50,000 ranges takes 7.2 s, and among 300,000 16 s. A load takes 18 and 73 s, and files 25 and 135 s. All were exact, with the same ranges, clean
+metadata, and a migration afterwards. The same passes on 7.0 and 8.3 with 12,000. Why files take a minute longer than a load at that size was not looked into.
+My first full-size run spent ten minutes in its own set-up: a router is very slow at an ordered insert that alternates between shards.
+
 ## Dating a drop
 This came up beside it. `history` took a drop's time from the shard's catalog, while a restore counts it from the coordinator's point of no return, some
 oplog entries earlier. So the time just before `history`'s "deleted" had no collection. `history` now also looks at each step of a coordinator that names the collection or its database.

@@ -144,7 +144,15 @@ final class Posting implements AgentLoop.Surroundings, AutoCloseable {
         files.tell(MemberDuty.Sighting.NOTHING);
         doorbell.interrupt();
         chores.close();
-        seats.handOver("the agent is stopping");
+        // The interrupt that stops the agent would cut the hand-over short too.
+        boolean interrupted = Thread.interrupted();
+        try {
+            seats.handOver("the agent is stopping");
+        } finally {
+            if (interrupted) {
+                Thread.currentThread().interrupt();
+            }
+        }
     }
 
     private void inspectMember() {
