@@ -41,3 +41,8 @@ I expected sharing to win here, as it does behind a capped link on one machine (
 finished and closed their ports, and took 60 s. A restore waits for its slowest member, so sharing stays off by default. A finished build should go on serving what it holds.
 
 The check of free disk asked for 12.9 GB where about 5 were used, and refused one run that would have fitted.
+
+## Beside it, one machine
+On 32 idle cores with the 2 GB reference job, three runs each in turn: files 11.9, 12.5 and 11.9 s; mongorestore 22.7, 23.0 and 24.5; the previous release's load 27.7, 21.5 and 22.1. That is 1.9 times
+mongorestore, where the goal was 4. Six cold builds share the machine, and Cutline used about 30 core-s/GB for each copy, three times a warm build's. In the same runs a full backup went from 5.6 to 6.7 s by the
+medians, and the ranges do not overlap. It has gained checks and a new reader since, and the loss was not divided among them.
