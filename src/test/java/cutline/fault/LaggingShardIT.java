@@ -42,7 +42,8 @@ class LaggingShardIT {
             Await.until(
                     group + "'s copy",
                     () -> drill.lease(backup, group)
-                            .filter(lease -> lease.state() == Lease.State.DONE)
+                            .filter(lease -> lease.state() == Lease.State.DONE
+                                    || (group.equals(SHARD) && awaitsOnlyItsLog(lease)))
                             .isPresent());
         }
         Instant copied = Instant.now();
@@ -105,6 +106,11 @@ class LaggingShardIT {
         assertThat(drill.holder(Lease.LOG, SHARD)).isEqualTo(holder);
         secondaries.forEach(member -> pauseApplying(member, "off"));
         drill.requireExact(unapplied);
+    }
+
+    /** The image is whole. Its time is ahead of the log if the log's member had not heard of the last commit when it stopped. */
+    private static boolean awaitsOnlyItsLog(Lease lease) {
+        return lease.progress().note().startsWith("waiting for the log of");
     }
 
     private static Holder logHolderBesideASecondary() {
