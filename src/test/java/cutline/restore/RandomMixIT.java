@@ -78,10 +78,15 @@ class RandomMixIT {
                 .cacheMb(1024)
                 .version(version)
                 .mongodArguments(
+                        "--setParameter=ttlMonitorEnabled=false",
                         "--setParameter=ttlMonitorSleepSecs=2",
                         "--setParameter=orphanCleanupDelaySecs=2",
                         "--setParameter=reshardingMinimumOperationDurationMillis=0",
                         "--setParameter=reshardingDelayBeforeRemainingOperationTimeQueryMillis=0"));
+        // Expiry is on only during the workload. A restore by files restarts members, which must come back with it off.
+        source.cluster()
+                .members()
+                .forEach(member -> member.admin(Document.parse("{setParameter: 1, ttlMonitorEnabled: true}")));
         source.init();
         ConstantComparison comparison =
                 LAB.closing(new ConstantComparison(source, source.cluster().members()));
