@@ -24,6 +24,10 @@ public record Archive(ObjectStore store) {
         return new Withdrawals(store, WITHDRAWALS);
     }
 
+    public Erasures erasures() {
+        return new Erasures(store);
+    }
+
     public WrongTimes wrongTimes() {
         return new WrongTimes(store, "clocks");
     }

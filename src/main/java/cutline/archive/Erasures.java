@@ -1,0 +1,58 @@
+package cutline.archive;
+
+import com.google.common.hash.Hashing;
+import cutline.base.ClusterTime;
+import cutline.chain.StoredForm;
+import cutline.store.ObjectStore;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A store's list of {@link Erasure}s. Each is an object of its own, named for its last time and its content. So adding one twice
+ * does nothing, two lists are joined by copying, and one that has expired can be deleted with the ids in it.
+ */
+public final class Erasures {
+    public static final String FOLDER = "erased/";
+
+    private static final StoredForm<Erasure> FORM = StoredForm.of(Erasure.class);
+    private static final int TIME_DIGITS = 16;
+
+    private final ObjectStore store;
+
+    Erasures(ObjectStore store) {
+        this.store = store;
+    }
+
+    public void add(Erasure erasure) {
+        byte[] bytes = FORM.encode(erasure);
+        String name = HexFormat.of().toHexDigits(erasure.through().value()) + "-"
+                + Hashing.sha256().hashBytes(bytes).toString().substring(0, TIME_DIGITS);
+        store.putIfAbsent(FOLDER + name, bytes);
+    }
+
+    /** Those that cover {@code time} or a later one. If any is damaged this fails, since its documents would come back. */
+    public List<Erasure> from(ClusterTime time) {
+        List<String> keys =
+                keys().stream().filter(key -> !lastTimeOf(key).isBefore(time)).toList();
+        return store.each(keys, key -> FORM.get(store, key)).stream()
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    /** Gives {@code other} all that it lacks. */
+    public void copyTo(Erasures other) {
+        from(ClusterTime.MIN).forEach(other::add);
+    }
+
+    private List<String> keys() {
+        List<String> keys = new ArrayList<>();
+        store.forEachUnder(FOLDER, object -> keys.add(object.key()));
+        return keys;
+    }
+
+    private static ClusterTime lastTimeOf(String key) {
+        return new ClusterTime(HexFormat.fromHexDigitsToLong(key, FOLDER.length(), FOLDER.length() + TIME_DIGITS));
+    }
+}

@@ -1,0 +1,69 @@
+package cutline.past;
+
+import cutline.archive.Archive;
+import cutline.archive.Erasure;
+import cutline.base.ClusterTime;
+import cutline.base.Units;
+import cutline.bson.RawDocument;
+import cutline.bson.SortKey;
+import cutline.run.Key;
+import cutline.store.ObjectStore;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.bson.BsonDocument;
+import org.bson.BsonValue;
+
+/**
+ * The documents of one collection that {@code cutline forget} has recorded as erased. {@link ClusterAt} still gives them,
+ * as it is exact. Whatever shows documents to a person, or writes them back, asks here and leaves them out. Threads may share it.
+ */
+public final class ErasedDocuments {
+    private final NavigableMap<byte[], BsonDocument> bySortKey = new TreeMap<>(Arrays::compareUnsigned);
+
+    private ErasedDocuments() {}
+
+    /** For a reader of one collection at the times from {@code from} through {@code to}. It lists the store once. */
+    public static ErasedDocuments of(ObjectStore store, CollectionAt collection, ClusterTime from, ClusterTime to) {
+        return among(new Archive(store).erasures().from(from), collection.namespace(), collection.uuid(), from, to);
+    }
+
+    /** For a reader of several collections, which has read the list itself. */
+    public static ErasedDocuments among(
+            List<Erasure> erasures, String namespace, UUID collection, ClusterTime from, ClusterTime to) {
+        ErasedDocuments erased = new ErasedDocuments();
+        erasures.stream()
+                .filter(erasure -> erasure.overlaps(from, to) && erasure.concerns(namespace, collection))
+                .flatMap(erasure -> erasure.ids().stream())
+                .forEach(id -> erased.bySortKey.put(SortKey.ofId(RawDocument.of(id)), id));
+        return erased;
+    }
+
+    /** What to tell the person, when {@code count} is not 0. */
+    public static String leftOut(long count) {
+        return "Left out: " + Units.count(count, "document") + " that 'cutline forget' recorded as erased.";
+    }
+
+    public boolean isEmpty() {
+        return bySortKey.isEmpty();
+    }
+
+    /** Each as {@code {_id: value}}, in key order. */
+    public List<BsonDocument> ids() {
+        return List.copyOf(bySortKey.values());
+    }
+
+    public boolean contains(Key key) {
+        return !isEmpty() && bySortKey.containsKey(key.id());
+    }
+
+    public boolean contains(RawDocument document) {
+        return !isEmpty() && bySortKey.containsKey(SortKey.ofId(document));
+    }
+
+    public boolean containsId(BsonValue id) {
+        return bySortKey.containsKey(SortKey.of(id));
+    }
+}
