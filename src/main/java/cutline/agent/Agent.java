@@ -60,7 +60,7 @@ public final class Agent implements AutoCloseable {
 
     private final Setup setup;
     private final Clock clock = new SystemClock();
-    private final Map<StoreAddress, Archive> archives = new ConcurrentHashMap<>();
+    private final Map<Object, Archive> archives = new ConcurrentHashMap<>();
     private final CountDownLatch stopped = new CountDownLatch(1);
     private volatile @Nullable Thread thread;
     private volatile @Nullable Posting posting;
@@ -172,6 +172,6 @@ public final class Agent implements AutoCloseable {
     }
 
     private Archive archive(StoreAddress address) {
-        return archives.computeIfAbsent(address, _ -> new Archive(Stores.open(address)));
+        return archives.computeIfAbsent(Stores.settingsOf(address), _ -> new Archive(Stores.open(address)));
     }
 }

@@ -1,12 +1,14 @@
 package cutline.cli;
 
 import cutline.archive.Archive;
+import cutline.base.ClusterTime;
 import cutline.cli.input.WrongUsage;
 import cutline.mongo.Cluster;
 import cutline.owner.StoreOwnership;
 import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
 import cutline.store.Stores;
+import java.time.Instant;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -27,6 +29,21 @@ public final class StoreOption {
     @Nullable
     String endpoint;
 
+    @Option(
+            names = "--from-profile",
+            paramLabel = "NAME",
+            description =
+                    "The AWS profile with that store's credentials and key, on this host and on any agent that reads it.")
+    @Nullable
+    String profile;
+
+    @Option(
+            names = "--as-of",
+            paramLabel = "TIME",
+            description = "Read that store as it was then, such as before a wipe. Its bucket must have versioning.")
+    @Nullable
+    ClusterTime asOf;
+
     static StoreAddress parse(String url, @Nullable String endpoint) {
         try {
             return StoreAddress.parse(url, endpoint);
@@ -45,7 +62,16 @@ public final class StoreOption {
         if (url == null && endpoint != null) {
             throw new WrongUsage("--endpoint goes with --from; the cluster already knows its own store's endpoint");
         }
-        return Optional.ofNullable(url).map(given -> parse(given, endpoint));
+        if (url == null && (profile != null || asOf != null)) {
+            throw new WrongUsage(
+                    (profile != null ? "--from-profile" : "--as-of") + " goes with --from s3://BUCKET/PREFIX");
+        }
+        Instant second = asOf == null ? null : asOf.instant();
+        if (second != null && second.plusSeconds(1).isAfter(Instant.now())) {
+            throw new WrongUsage("--as-of must be a second that has passed, and " + second + " has not");
+        }
+        return Optional.ofNullable(url)
+                .map(given -> parse(given, endpoint).withProfile(profile).withAsOf(second));
     }
 
     /** With {@code --from} this needs no cluster. */

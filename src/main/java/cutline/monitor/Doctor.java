@@ -5,12 +5,14 @@ import static cutline.monitor.Finding.good;
 import static cutline.monitor.Finding.problem;
 import static cutline.monitor.Finding.warning;
 
+import com.google.common.collect.Comparators;
 import cutline.archive.Archive;
 import cutline.base.Clock;
 import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.base.Units;
 import cutline.control.AgentInfo;
+import cutline.control.Settings;
 import cutline.mongo.Cluster;
 import cutline.mongo.Release;
 import cutline.monitor.MemberExam.Denied;
@@ -19,6 +21,7 @@ import cutline.monitor.MemberExam.Unreachable;
 import cutline.store.StoreAddress;
 import cutline.store.StoreCheck;
 import cutline.store.StoreUnavailable;
+import cutline.store.Stores;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -42,6 +45,7 @@ public record Doctor(Cluster cluster, Function<StoreAddress, Archive> archives, 
         List<Finding> findings = new ArrayList<>(new Attention(status).findings());
         if (status.settings() != null && status.stored().error() == null) {
             findings.add(store(status.settings().store(), status.stored().encrypted()));
+            findings.addAll(bucket(status.settings(), status));
         }
         findings.addAll(agents(status));
         restoreByFiles(status.groups()).ifPresent(findings::add);
@@ -95,6 +99,19 @@ public record Doctor(Cluster cluster, Function<StoreAddress, Archive> archives, 
         } catch (Failure | StoreUnavailable e) {
             return problem(
                     "The store failed its check: " + e.getMessage(), "Mend it, or choose another with 'cutline init'.");
+        }
+    }
+
+    private static List<Finding> bucket(Settings settings, Status status) {
+        StoreAddress address = settings.store();
+        Duration history = status.stored().restorable().stream()
+                .map(span -> Duration.between(span.from().instant(), status.at()))
+                .reduce(settings.retain(), Comparators::max);
+        try {
+            return new BucketFindings(Stores.protection(address), () -> Stores.mayDeleteVersions(address), history)
+                    .findings();
+        } catch (StoreUnavailable e) {
+            return List.of(warning("The bucket's protection is unknown: " + e.getMessage(), "Check it by hand."));
         }
     }
 

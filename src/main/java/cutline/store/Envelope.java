@@ -111,7 +111,7 @@ final class Envelope {
         return (plainOffset + STREAM_HEADER_BYTES) / PLAIN_SEGMENT_BYTES;
     }
 
-    private static long storedLength(long plainLength) {
+    static long storedLength(long plainLength) {
         return HEAD_BYTES + plainLength + (segmentOf(plainLength - 1) + 1) * TAG_BYTES;
     }
 

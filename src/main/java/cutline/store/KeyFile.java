@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 /** The file that holds a store's keys. A running process follows changes to it, so rotation needs no restart. */
 public final class KeyFile {
     public static final String VARIABLE = "CUTLINE_KEY_FILE";
+    static final String OTHER_STORE = " For a second store, set cutline_key_file in an AWS profile, to a path or to"
+            + " 'none', and give --from-profile or --to-profile.";
     private static final int MAX_BYTES = 1 << 20;
 
     private final Path path;

@@ -148,11 +148,12 @@ final class MarkedStore implements ObjectStore {
     private void accept(byte[] mark) {
         if (keys == null && Envelope.isOne(mark)) {
             throw new Refused("this store is encrypted, and no key was given. Set " + KeyFile.VARIABLE
-                    + " to the path of its key file, for every agent and command.");
+                    + " to the path of its key file, for every agent and command." + KeyFile.OTHER_STORE);
         }
         if (keys != null && Arrays.equals(mark, MARK_TEXT)) {
             throw new Refused("this store is not encrypted, but " + KeyFile.VARIABLE + " names " + keys
-                    + ". Unset it, or start encrypted backups with 'cutline init' and a new prefix.");
+                    + ". Unset it, or start encrypted backups with 'cutline init' and a new prefix."
+                    + KeyFile.OTHER_STORE);
         }
         if (!Arrays.equals(keys != null && Envelope.isOne(mark) ? keys.prove(MARK, mark) : mark, MARK_TEXT)) {
             throw new Damaged(

@@ -56,7 +56,7 @@ final class ProvenKeys {
         return keys.cipher(id)
                 .orElseThrow(() -> new Refused("wrong key: stored object " + object + " is encrypted with key "
                         + Integer.toUnsignedString(id) + ", which is not in " + file + ". Point " + KeyFile.VARIABLE
-                        + " at the latest copy of this store's key file."));
+                        + " at the latest copy of this store's key file." + KeyFile.OTHER_STORE));
     }
 
     private boolean opens(Keys keys, String name, byte[] mark) {

@@ -3,6 +3,7 @@ package cutline.store;
 import com.google.common.base.Throwables;
 import cutline.base.Parallel;
 import java.util.Objects;
+import javax.net.ssl.SSLException;
 import software.amazon.awssdk.core.exception.AbortedException;
 import software.amazon.awssdk.core.exception.ApiCallAttemptTimeoutException;
 import software.amazon.awssdk.core.exception.SdkException;
@@ -29,26 +30,46 @@ final class S3Errors {
                         + "'. For 'cutline store serve', that is a folder in its --dir.";
             case "InvalidAccessKeyId", "SignatureDoesNotMatch", "ExpiredToken" ->
                 "Check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or ~/.aws/credentials.";
-            case "PermanentRedirect", "AuthorizationHeaderMalformed" -> "Set AWS_REGION to the bucket's region.";
+            case "PermanentRedirect", "AuthorizationHeaderMalformed" ->
+                "Set AWS_REGION to "
+                        + e.awsErrorDetails()
+                                .sdkHttpResponse()
+                                .firstMatchingHeader("x-amz-bucket-region")
+                                .orElse("the bucket's region")
+                        + ".";
             case "RequestTimeTooSkewed" -> "Set this machine's clock.";
-            default -> adviceFor(e.statusCode());
+            default -> address.asOf() == null ? adviceFor(e.statusCode()) : adviceForVersions(e.statusCode());
         };
         return "the store answered " + (e.statusCode() + " " + code).strip() + " (" + said + "). " + advice;
     }
 
     private static String adviceFor(int status) {
         return switch (status) {
-            case 401, 403 -> "The credentials must allow get, put, list and delete under this prefix.";
+            case 401, 403 ->
+                "The credentials must allow get, put, list and delete under this prefix. If the bucket's policy demands"
+                        + " server-side encryption, set " + ServerEncryption.VARIABLE + ".";
+            case 407 -> "Put the proxy's USER:PASSWORD@ in HTTPS_PROXY or HTTP_PROXY.";
             case 507 -> "The store is full. Free some space, or shorten the retention.";
             case 429, 500, 502, 503, 504 -> "It is overloaded or failing; look at its own log.";
             default -> "Check that the endpoint is an S3 server with conditional writes.";
         };
     }
 
+    private static String adviceForVersions(int status) {
+        return switch (status) {
+            case 401, 403 -> "For --as-of, the credentials must allow s3:ListBucketVersions and s3:GetObjectVersion.";
+            case 501 -> "--as-of needs a bucket with versioning.";
+            default -> adviceFor(status);
+        };
+    }
+
     private static String unanswered(SdkException e) {
-        if (String.valueOf(e.getMessage()).startsWith("Unable to load credentials")) {
-            return "there are no credentials. Set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or write them in"
-                    + " ~/.aws/credentials.";
+        if (e instanceof StoreCredentials.Unavailable) {
+            return e.rawMessage();
+        }
+        if (Throwables.getCausalChain(e).stream().anyMatch(SSLException.class::isInstance)) {
+            return "TLS failed (" + Throwables.getRootCause(e).getMessage() + "). If the store has a private"
+                    + " authority, set AWS_CA_BUNDLE to its PEM file. If it speaks no TLS, write http:// in the endpoint.";
         }
         String reason = e instanceof ApiCallAttemptTimeoutException
                 ? "timed out"

@@ -10,7 +10,9 @@ import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
@@ -20,6 +22,7 @@ import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -32,12 +35,23 @@ public final class S3Store implements ObjectStore {
 
     private final StoreAddress address;
     private final String root;
+    private final ServerEncryption encryption;
     private final S3Client client;
 
+    /** With these credentials, and nothing of this host's variables or profiles but its region, proxy and authorities. */
     public S3Store(StoreAddress address, AwsCredentialsProvider credentials) {
+        this(address, credentials, new StoreProfile(null, Map.of()), ServerEncryption.NONE);
+    }
+
+    S3Store(
+            StoreAddress address,
+            AwsCredentialsProvider credentials,
+            StoreProfile profile,
+            ServerEncryption encryption) {
         this.address = address;
-        this.root = address.prefix().isEmpty() ? "" : address.prefix() + "/";
-        this.client = S3Clients.create(address, credentials);
+        this.root = address.root();
+        this.encryption = encryption;
+        this.client = S3Clients.create(address, credentials, profile);
     }
 
     @Override
@@ -47,6 +61,7 @@ public final class S3Store implements ObjectStore {
                 .key(root + key)
                 .ifNoneMatch("*")
                 .checksumCRC32(crc32(bytes))
+                .applyMutation(encryption::applyTo)
                 .overrideConfiguration(call -> call.apiCallAttemptTimeout(timeoutFor(bytes.length)))
                 .build();
         try {
@@ -66,14 +81,24 @@ public final class S3Store implements ObjectStore {
 
     @Override
     public Optional<byte[]> get(String key) {
-        return read(key, GetObjectRequest.builder());
+        return get(key, null);
+    }
+
+    /** @param version null for the current one */
+    Optional<byte[]> get(String key, @Nullable String version) {
+        return read(key, GetObjectRequest.builder().versionId(version));
     }
 
     @Override
     public byte[] getRange(String key, long offset, int length) {
+        return getRange(key, null, offset, length);
+    }
+
+    byte[] getRange(String key, @Nullable String version, long offset, int length) {
         // HTTP has no empty range, and the key must be looked up even so.
         long last = offset + Math.max(length, 1) - 1;
         GetObjectRequest.Builder request = GetObjectRequest.builder()
+                .versionId(version)
                 .range("bytes=" + offset + "-" + last)
                 .overrideConfiguration(call -> call.apiCallAttemptTimeout(timeoutFor(length)));
         byte[] bytes = read(key, request).orElseThrow(() -> new MissingObject(key));
@@ -102,12 +127,36 @@ public final class S3Store implements ObjectStore {
                     .flatMap(page -> page.contents().stream())
                     .filter(object -> !object.key().endsWith("/")) // Some servers and consoles make folder markers.
                     .limit(limit)
-                    .map(object ->
-                            new Listed(object.key().substring(root.length()), object.size(), object.lastModified()))
+                    .map(object -> new Listed(keyOf(object.key()), object.size(), object.lastModified()))
                     .toList();
         } catch (SdkException e) {
             throw S3Errors.explain(address, "list " + prefix + "*", e);
         }
+    }
+
+    /** Gives {@code wantsMore} each page of the versions under {@code prefix}, until it returns false. */
+    void forVersions(String prefix, @Nullable String after, Predicate<ListObjectVersionsResponse> wantsMore) {
+        try {
+            for (ListObjectVersionsResponse page :
+                    client.listObjectVersionsPaginator(request -> request.bucket(address.bucket())
+                            .prefix(root + prefix)
+                            .keyMarker(after == null ? null : root + after)
+                            .overrideConfiguration(call -> call.apiCallAttemptTimeout(SMALL_CALL_TIMEOUT)))) {
+                if (!wantsMore.test(page)) {
+                    return;
+                }
+            }
+        } catch (SdkException e) {
+            throw S3Errors.explain(address, "list the versions of " + prefix + "*", e);
+        }
+    }
+
+    String keyOf(String keyInBucket) {
+        return keyInBucket.substring(root.length());
+    }
+
+    BucketSurvey survey() {
+        return new BucketSurvey(client, address);
     }
 
     @Override
@@ -133,6 +182,10 @@ public final class S3Store implements ObjectStore {
         } catch (NoSuchKeyException e) {
             return Optional.empty();
         } catch (SdkException e) {
+            if (e instanceof S3Exception answer
+                    && "NoSuchVersion".equals(answer.awsErrorDetails().errorCode())) {
+                return Optional.empty();
+            }
             if (hasStatus(e, RANGE_NOT_SATISFIABLE)) {
                 return Optional.of(new byte[0]);
             }

@@ -5,6 +5,7 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -12,15 +13,29 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Where a store is. It holds no secret. {@code prefix} has no slash at either end, and may be empty. */
+/**
+ * Where a store is. It holds no secret.
+ *
+ * @param prefix has no slash at either end, and may be empty
+ * @param profile the AWS profile with which each host opens it; null for the host's usual settings
+ * @param asOf the second at whose end a versioned bucket is read; null for the present
+ */
 public record StoreAddress(
-        String bucket, String prefix, @Nullable String endpoint) {
+        String bucket,
+        String prefix,
+        @Nullable String endpoint,
+        @Nullable String profile,
+        @Nullable Instant asOf) {
     /** Typed as an endpoint, it means none. */
     public static final String AMAZON = "aws";
 
     private static final Pattern URL = Pattern.compile("(?i:s3)://+([^/]+)(.*)");
     private static final Pattern BUCKET = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]*");
     private static final Pattern LOOPBACK = Pattern.compile("(localhost|127(\\.\\d+){3}|\\[::1])(:\\d+)?/*");
+
+    public StoreAddress(String bucket, String prefix, @Nullable String endpoint) {
+        this(bucket, prefix, endpoint, null, null);
+    }
 
     /** Throws {@link IllegalArgumentException}, with a message for the person who typed it. */
     public static StoreAddress parse(String url, @Nullable String endpoint) {
@@ -65,9 +80,22 @@ public record StoreAddress(
         }
     }
 
+    public StoreAddress withProfile(@Nullable String name) {
+        return new StoreAddress(bucket, prefix, endpoint, name, asOf);
+    }
+
+    public StoreAddress withAsOf(@Nullable Instant second) {
+        return new StoreAddress(bucket, prefix, endpoint, profile, second);
+    }
+
+    /** What every key of the store starts with. */
+    String root() {
+        return prefix.isEmpty() ? "" : prefix + "/";
+    }
+
     /** The address with its endpoint, for messages. */
     public String describe() {
-        return endpoint == null ? toString() : this + " at " + endpoint;
+        return this + (endpoint == null ? "" : " at " + endpoint) + (asOf == null ? "" : " as of " + asOf);
     }
 
     @Override

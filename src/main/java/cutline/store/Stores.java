@@ -1,5 +1,6 @@
 package cutline.store;
 
+import java.util.List;
 import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
 
 /** Opens the store at an address, with the credentials and the key file of this process. */
@@ -11,9 +12,35 @@ public final class Stores {
      * {@link cutline.base.Refused} if the key file, or the lack of one, does not suit the store.
      */
     public static synchronized ObjectStore open(StoreAddress address) {
+        StoreProfile profile = StoreProfile.read(address.profile());
+        S3Store bucket = connect(address, profile);
         return new MarkedStore(
-                new S3Store(address, S3Clients.standardCredentials(address)),
-                KeyFile.fromEnvironment().orElse(null));
+                address.asOf() == null ? bucket : new EarlierStore(bucket, address.asOf()),
+                profile.keyFile().orElse(null));
+    }
+
+    /** Differs once {@link #open} would open the store in another way. Credentials and keys are followed without that. */
+    public static Object settingsOf(StoreAddress address) {
+        return address.profile() == null ? address : List.of(address, StoreProfile.read(address.profile()));
+    }
+
+    /** Asks the store's bucket. */
+    public static BucketProtection protection(StoreAddress address) {
+        try (S3Store bucket = connect(address, StoreProfile.read(address.profile()))) {
+            return bucket.survey().protection();
+        }
+    }
+
+    /** Whether this process's credentials could remove old versions from the store's bucket, which has versioning. */
+    public static boolean mayDeleteVersions(StoreAddress address) {
+        try (S3Store bucket = connect(address, StoreProfile.read(address.profile()))) {
+            return bucket.survey().mayDeleteVersions();
+        }
+    }
+
+    /** Whether an object that a listing shows with {@code listedBytes} holds {@code bytes}, encrypted or not. */
+    public static boolean holds(long listedBytes, long bytes) {
+        return listedBytes == bytes || listedBytes == Envelope.storedLength(bytes);
     }
 
     /** Whether a store that this process can read is encrypted. Any other is refused. */
@@ -23,7 +50,11 @@ public final class Stores {
 
     /** Initialises the SDK's classes, and sends nothing. {@link #open} waits for it rather than race it. */
     public static synchronized void prepare() {
-        S3Clients.create(new StoreAddress("none", "", "http://127.0.0.1"), AnonymousCredentialsProvider.create())
-                .close();
+        new S3Store(new StoreAddress("none", "", "http://127.0.0.1"), AnonymousCredentialsProvider.create()).close();
+    }
+
+    private static S3Store connect(StoreAddress address, StoreProfile profile) {
+        AwsConnections.useForCredentials();
+        return new S3Store(address, new StoreCredentials(address), profile, ServerEncryption.of(profile));
     }
 }

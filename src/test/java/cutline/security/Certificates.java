@@ -11,11 +11,11 @@ import java.nio.file.Path;
 import java.util.Map;
 
 /** A throwaway authority with a server's and a client's certificate, made by the OpenSSL that comes with MongoDB. */
-record Certificates(Path folder) {
+public record Certificates(Path folder) {
     static final String CLIENT_SUBJECT = "CN=cutline,OU=backup,O=Tollmere";
     static final String CLIENT_KEY_PASSWORD = "key-s3cret-Zq81";
 
-    static Certificates make(Path folder) {
+    public static Certificates make(Path folder) {
         Certificates made = new Certificates(Folders.create(folder));
         made.issue("ca", "/CN=Test authority", "-noenc -addext basicConstraints=critical,CA:TRUE");
         String signed = "-CA %s -CAkey %s -addext basicConstraints=CA:FALSE "
@@ -31,12 +31,12 @@ record Certificates(Path folder) {
         return made;
     }
 
-    Path authority() {
+    public Path authority() {
         return folder.resolve("ca.crt");
     }
 
     /** A certificate and its key. */
-    Path pem(String name) {
+    public Path pem(String name) {
         return folder.resolve(name + ".pem");
     }
 

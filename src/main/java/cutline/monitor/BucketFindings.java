@@ -1,0 +1,76 @@
+package cutline.monitor;
+
+import static cutline.monitor.Finding.good;
+import static cutline.monitor.Finding.problem;
+import static cutline.monitor.Finding.warning;
+
+import cutline.base.Units;
+import cutline.store.BucketProtection;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Whether a bucket would keep a store's history from a thief or a careless rule.
+ *
+ * @param history how far back the store is meant to reach
+ */
+record BucketFindings(BucketProtection bucket, BooleanSupplier mayDeleteVersions, Duration history) {
+    /** The oldest time is read from an image that is up to a week older. */
+    private static final Duration IMAGE_AGE = Duration.ofDays(7);
+
+    private static final String SEE = " See 'Surviving stolen credentials' in docs/store.md.";
+
+    List<Finding> findings() {
+        List<Finding> findings = new ArrayList<>();
+        if (bucket.expiresCurrent()) {
+            findings.add(problem(
+                    "A lifecycle rule of the bucket removes objects that backups need.",
+                    "Make it expire only noncurrent versions."));
+        }
+        if (!bucket.denied().isEmpty()) {
+            findings.add(warning(
+                    "These credentials may not read how the bucket is protected.",
+                    "Allow " + String.join(", ", bucket.denied()) + "."));
+            return findings;
+        }
+        switch (bucket.versioning()) {
+            case UNSUPPORTED, UNKNOWN -> {}
+            case OFF, SUSPENDED ->
+                findings.add(warning(
+                        "The bucket keeps no versions, so an agent's credentials are enough to destroy every backup.",
+                        "Turn on versioning and Object Lock." + SEE));
+            case ON -> {
+                findings.add(versions());
+                if (bucket.oldVersionsKept() == null) {
+                    findings.add(warning(
+                            "No lifecycle rule removes the bucket's old versions, so it grows for ever.",
+                            "Add one for noncurrent versions." + SEE));
+                }
+            }
+        }
+        return findings;
+    }
+
+    /** A lock counts from an object's writing, so it must last as long as the object is in use. */
+    private Finding versions() {
+        Duration lock = bucket.lock();
+        Duration needed = history.plus(IMAGE_AGE);
+        String locked = lock == null
+                ? "with no Object Lock"
+                : "locked for " + Units.span(lock) + " in " + (bucket.lockBinds() ? "compliance" : "governance")
+                        + " mode";
+        if (!mayDeleteVersions.getAsBoolean()) {
+            return good("Bucket: it keeps versions, " + locked + ", and these credentials cannot remove them.");
+        }
+        return lock != null && bucket.lockBinds() && lock.compareTo(needed) >= 0
+                ? good("Bucket: it keeps versions, " + locked + ".")
+                : warning(
+                        "The bucket keeps versions, " + locked
+                                + ", but these credentials could remove some that backups need.",
+                        "Deny the agents s3:DeleteObjectVersion, or lock in compliance mode for "
+                                + Math.ceilDiv(
+                                        needed.toHours(), Duration.ofDays(1).toHours()) + " days." + SEE);
+    }
+}

@@ -1,0 +1,124 @@
+package cutline.store;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import cutline.base.Refused;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
+
+/**
+ * A store in a versioned bucket, as it was at the end of one second of the bucket's clock. Whatever was deleted or
+ * overwritten since makes no difference. It is only for reading.
+ */
+final class EarlierStore implements ObjectStore {
+    private static final int REMEMBERED_VERSIONS = 20_000;
+    /** Amazon's dates are whole seconds. Within one, an object counts before a delete: one too many harms no reader. */
+    private static final Comparator<Version> BY_AGE = Comparator.comparing(Version::at)
+            .thenComparing(Version::latest)
+            .thenComparing(version -> version.id() != null);
+
+    private final S3Store bucket;
+    private final Instant end;
+    private final Cache<String, String> versionIds =
+            CacheBuilder.newBuilder().maximumSize(REMEMBERED_VERSIONS).build();
+
+    /** @param id null for a delete marker */
+    private record Version(String key, @Nullable String id, long size, Instant at, boolean latest) {}
+
+    EarlierStore(S3Store bucket, Instant second) {
+        this.bucket = bucket;
+        this.end = second.truncatedTo(ChronoUnit.SECONDS).plusSeconds(1);
+    }
+
+    @Override
+    public Optional<byte[]> get(String key) {
+        return versionId(key).flatMap(id -> bucket.get(key, id));
+    }
+
+    @Override
+    public byte[] getRange(String key, long offset, int length) {
+        return bucket.getRange(key, versionId(key).orElseThrow(() -> new MissingObject(key)), offset, length);
+    }
+
+    @Override
+    public List<Listed> list(String prefix, int limit) {
+        return listFrom(prefix, null, limit);
+    }
+
+    @Override
+    public List<Listed> listAfter(String prefix, String key, int limit) {
+        return listFrom(prefix, key, limit);
+    }
+
+    @Override
+    public boolean putIfAbsent(String key, byte[] bytes) {
+        throw readOnly();
+    }
+
+    @Override
+    public void delete(String key) {
+        throw readOnly();
+    }
+
+    @Override
+    public void close() {
+        bucket.close();
+    }
+
+    private Optional<String> versionId(String key) {
+        if (versionIds.getIfPresent(key) == null) {
+            list(key, 1);
+        }
+        return Optional.ofNullable(versionIds.getIfPresent(key));
+    }
+
+    private List<Listed> listFrom(String prefix, @Nullable String after, int limit) {
+        List<Listed> found = new ArrayList<>();
+        NavigableMap<String, Version> newest = new TreeMap<>();
+        bucket.forVersions(prefix, after, page -> {
+            versionsOn(page)
+                    .filter(version ->
+                            version.at().isBefore(end) && !version.key().endsWith("/"))
+                    .forEach(version -> newest.merge(version.key(), version, BinaryOperator.maxBy(BY_AGE)));
+            // The last key's versions may go on in the next page.
+            int undecided = Boolean.TRUE.equals(page.isTruncated()) ? 1 : 0;
+            while (newest.size() > undecided && found.size() < limit) {
+                Version version = newest.pollFirstEntry().getValue();
+                if (version.id() != null) {
+                    versionIds.put(version.key(), version.id());
+                    found.add(new Listed(version.key(), version.size(), version.at()));
+                }
+            }
+            return found.size() < limit;
+        });
+        return found;
+    }
+
+    private Stream<Version> versionsOn(ListObjectVersionsResponse page) {
+        return Stream.concat(
+                page.versions().stream()
+                        .map(object -> new Version(
+                                bucket.keyOf(object.key()),
+                                object.versionId(),
+                                object.size(),
+                                object.lastModified(),
+                                object.isLatest())),
+                page.deleteMarkers().stream()
+                        .map(marker -> new Version(
+                                bucket.keyOf(marker.key()), null, 0, marker.lastModified(), marker.isLatest())));
+    }
+
+    private static Refused readOnly() {
+        return new Refused("a store as it was earlier can only be read; 'cutline copy' makes a new store of it");
+    }
+}
