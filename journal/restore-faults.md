@@ -16,7 +16,7 @@ holder, a request that arrives late, a lost reply, an election that rolls writes
 
 The routes talk to MongoDB directly, so the simulation runs a model of each (`FakeRoute`) under the real leader, with the real
 orders, tasks and proof. A fake server under the real routes would have had to answer some thirty commands, and would have
-tested our beliefs about them. So the simulation says nothing about `Rounds`, `Survey`, `Fence` or the filler; only the tests on
+tested our beliefs about them. So the simulation says nothing about `Rounds`, `ShardDiff`, `TransactionFence` or the filler; only the tests on
 real processes do. It also leaves out partial restores, and drops a view edit that arrives after the end.
 
 ## The races
@@ -25,7 +25,7 @@ real processes do. It also leaves out partial restores, and drops a view edit th
 |---|---|---|---|
 | 1 | A leader removes a view and is replaced before a majority has that. Its successor sees no view and moves on. An election brings the view back, and the restore **succeeds over it**. Any step that skips what it finds done is exposed. | Reading | `Leader.durably`: a step counts only after a majority barrier on every group, in the terms that it began in. Otherwise it runs again. |
 | 2 | A command's request for the lock arrives again after a later restore has taken over the state row. The first restore **runs a second time**, unasked, and its result still shows the first run. | Reading | A leader looks for a result before it begins. |
-| 3 | Orders are deleted at the end. A stale leader writes one anew, with a later horizon. That outranks every seal, so a stale worker passes the fence and **rewinds acknowledged writes**. | Reading | `Orders.require` reads the state after the order, and refuses once it is decided. |
+| 3 | Orders are deleted at the end. A stale leader writes one anew, with a later horizon. That outranks every seal, so a stale worker passes the fence and **rewinds acknowledged writes**. | Reading | `TaskArguments.require` reads the state after the order, and refuses once it is decided. |
 | 4 | A restore fails in its switch with a drop on its way. A rewind to another time keeps that collection and succeeds. **The drop arrives**, and the UUID still matches. | Reading | The dirty mark remembers such times. A load, which replaces every UUID, or a rewind to the same time must come first. |
 | 5 | A restore fails and cannot drop its staging. The rewind that repairs it stages nothing, so it cleared no leftovers. **A late rename** then replaces a live collection. | Simulation | Every restore that inherits a dirty mark first drops foreign staging. |
 | 6 | A rewind looked for client writes before it took the time for which it claims success. A write past the block could fall between. | Simulation | `Route.prove` runs after that time is taken. |

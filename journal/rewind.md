@@ -63,8 +63,8 @@ stopped, so for it the window was the whole rewrite. `RewindMovedLateIT` holds u
 The late load blocks writes, but so did the repair that it replaces. To keep it rare, migrations now stop for undamaged collections that could not
 follow a move, and those that the balancer may move are still loaded beforehand.
 
-My first version reported success over the damaged collection. The new step was a default method of `Route`, and `FreshViews` did not pass it on,
-so the old plan was switched. The judge caught it, and `FreshViewsTest` now checks that every step is passed on.
+My first version reported success over the damaged collection. The new step was a default method of `Route`, and `ReopeningRoute` did not pass it on,
+so the old plan was switched. The judge caught it, and `ReopeningRouteTest` now checks that every step is passed on.
 
 ## Lookups
 

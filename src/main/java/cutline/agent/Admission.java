@@ -1,14 +1,14 @@
 package cutline.agent;
 
 import com.mongodb.MongoException;
-import cutline.agent.Duties.Duty;
+import cutline.agent.RequiredJobs.Duty;
 import cutline.archive.Archive;
 import cutline.archive.LogPosition;
 import cutline.base.Clock;
 import cutline.base.Records;
 import cutline.base.Refused;
-import cutline.control.Board;
 import cutline.control.Control;
+import cutline.control.ControlSnapshot;
 import cutline.control.Operation;
 import cutline.control.Row;
 import cutline.job.Job;
@@ -91,23 +91,25 @@ final class Admission {
     }
 
     /** Why the agent stands back from the cluster's store, if it does. */
-    private Optional<String> problem(Board board) {
-        return board.store()
+    private Optional<String> problem(ControlSnapshot controlSnapshot) {
+        return controlSnapshot
+                .store()
                 .flatMap(address -> door(address).check().last())
                 .filter(verdict -> !verdict.isOwn())
                 .map(Verdict::reason);
     }
 
     /** A cluster that stands back still takes up a restore, to refuse it or because it names another store. */
-    Map<Duty, Supplier<Job>> admit(Map<Duty, Supplier<Job>> duties, Board board) {
-        OwnerCheck check = board.store().map(address -> door(address).check()).orElse(null);
+    Map<Duty, Supplier<Job>> admit(Map<Duty, Supplier<Job>> requiredJobs, ControlSnapshot controlSnapshot) {
+        OwnerCheck check =
+                controlSnapshot.store().map(address -> door(address).check()).orElse(null);
         if (check == null) {
-            return duties;
+            return requiredJobs;
         }
-        boolean open = problem(board).isEmpty();
+        boolean open = problem(controlSnapshot).isEmpty();
         Map<Duty, Supplier<Job>> admitted = new HashMap<>();
-        duties.forEach((duty, job) -> {
-            Operation operation = Optional.ofNullable(board.operation())
+        requiredJobs.forEach((duty, job) -> {
+            Operation operation = Optional.ofNullable(controlSnapshot.operation())
                     .filter(running -> running.id().equals(duty.job()))
                     .orElse(null);
             if (open || (refusing && operation != null && operation.kind() == Operation.Kind.RESTORE)) {
@@ -125,13 +127,13 @@ final class Admission {
     }
 
     /** Call it often, from one thread. True if the agent's duties may have changed. */
-    boolean review(Board board) {
+    boolean review(ControlSnapshot controlSnapshot) {
         if (!announced) {
             new DeploymentNames(control).announce(member.host(), deployment);
             announced = true;
         }
-        Row<?> settings = board.settings();
-        Door door = board.store().map(this::door).orElse(null);
+        Row<?> settings = controlSnapshot.settings();
+        Door door = controlSnapshot.store().map(this::door).orElse(null);
         if (settings == null || door == null || !isDue(door, settings.version())) {
             return false;
         }

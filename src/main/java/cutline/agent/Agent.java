@@ -63,7 +63,7 @@ public final class Agent implements AutoCloseable {
     private final Map<Object, Archive> archives = new ConcurrentHashMap<>();
     private final CountDownLatch stopped = new CountDownLatch(1);
     private volatile @Nullable Thread thread;
-    private volatile @Nullable Posting posting;
+    private volatile @Nullable GroupService service;
     private volatile String waitingFor = "its member";
 
     public Agent(
@@ -83,7 +83,7 @@ public final class Agent implements AutoCloseable {
                 MemberDutyThread files = new MemberDutyThread(setup, connector, clock)) {
             files.start();
             while (true) {
-                Optional<Posting> found = findGroup(connector, files);
+                Optional<GroupService> found = findGroup(connector, files);
                 if (found.isPresent()) {
                     serve(found.get());
                 }
@@ -98,7 +98,7 @@ public final class Agent implements AutoCloseable {
 
     /** Empty until the agent knows its group. */
     public Optional<AgentState> state() {
-        return Optional.ofNullable(posting).map(Posting::state);
+        return Optional.ofNullable(service).map(GroupService::state);
     }
 
     /** Why {@link #state} is empty. */
@@ -118,16 +118,16 @@ public final class Agent implements AutoCloseable {
         }
     }
 
-    private void serve(Posting found) {
-        posting = found;
+    private void serve(GroupService found) {
+        service = found;
         try (found) {
             found.serve();
         } finally {
-            posting = null;
+            service = null;
         }
     }
 
-    private Optional<Posting> findGroup(Connector connector, MemberDutyThread files) {
+    private Optional<GroupService> findGroup(Connector connector, MemberDutyThread files) {
         try {
             BsonDocument hello = connector.direct(setup.address()).run(Server.ADMIN, Server.command("hello"));
             if (hello.containsKey("arbiterOnly")) {
@@ -141,7 +141,7 @@ public final class Agent implements AutoCloseable {
             return place.map(found -> {
                 LOG.info(
                         "standing beside {} in {}", member.host(), found.group().name());
-                return new Posting(member, found, this::archive, setup, files, clock);
+                return new GroupService(member, found, this::archive, setup, files, clock);
             });
         } catch (MongoException e) {
             if (e.getCode() == ErrorCodes.COMMAND_NOT_FOUND
@@ -153,7 +153,7 @@ public final class Agent implements AutoCloseable {
             waitFor("its member: " + Faults.describe(e));
             return files.troubledMember().map(known -> {
                 Member member = new Member(connector, setup.address(), known.host());
-                return new Posting(member, known.place(member), this::archive, setup, files, clock);
+                return new GroupService(member, known.place(member), this::archive, setup, files, clock);
             });
         }
     }

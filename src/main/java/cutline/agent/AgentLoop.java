@@ -1,13 +1,13 @@
 package cutline.agent;
 
-import cutline.agent.Duties.Duty;
+import cutline.agent.RequiredJobs.Duty;
 import cutline.archive.Group;
 import cutline.base.Clock;
-import cutline.control.Board;
 import cutline.control.Control;
+import cutline.control.ControlSnapshot;
 import cutline.job.Job;
-import cutline.job.StartedTurn;
-import cutline.job.Turn;
+import cutline.job.JobAttempt;
+import cutline.job.StartedAttempt;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -27,7 +27,7 @@ public final class AgentLoop {
         boolean probeMember();
 
         /** Empty while they are not known, which leaves the running turns alone. */
-        Optional<Map<Duty, Supplier<Job>>> duties(Board board);
+        Optional<Map<Duty, Supplier<Job>>> requiredJobs(ControlSnapshot controlSnapshot);
 
         /** Why this agent should leave {@code duty} to its peers. */
         default Optional<String> obstacleTo(Duty duty) {
@@ -35,7 +35,7 @@ public final class AgentLoop {
         }
 
         /** Plays the turn, and renews its lease, while the loop goes on. */
-        StartedTurn start(Turn turn);
+        StartedAttempt start(JobAttempt turn);
 
         /** Runs one step, and takes care of whatever it throws. */
         void attempt(Runnable step);
@@ -48,15 +48,15 @@ public final class AgentLoop {
     public record Claimant(Control control, Group group, String host, Clock clock) {}
 
     private final Surroundings surroundings;
-    private final BoardReader reader;
-    private final Seats seats;
+    private final ControlReader reader;
+    private final JobScheduler jobScheduler;
     private boolean moved;
     private boolean claiming;
 
     public AgentLoop(Claimant claimant, MemberFitness fitness, Surroundings surroundings) {
         this.surroundings = surroundings;
-        this.reader = new BoardReader(claimant.control(), claimant.group(), claimant.clock());
-        this.seats = new Seats(claimant, fitness, reader, surroundings::obstacleTo, surroundings::start);
+        this.reader = new ControlReader(claimant.control(), claimant.group(), claimant.clock());
+        this.jobScheduler = new JobScheduler(claimant, fitness, reader, surroundings::obstacleTo, surroundings::start);
     }
 
     /** Returns if the member turns out to belong to another group. */
@@ -74,23 +74,26 @@ public final class AgentLoop {
     }
 
     /** The latest reading. Any thread may ask. */
-    public Board board() {
-        return reader.board();
+    public ControlSnapshot controlSnapshot() {
+        return reader.controlSnapshot();
     }
 
-    BoardReader reader() {
+    ControlReader reader() {
         return reader;
     }
 
-    Seats seats() {
-        return seats;
+    JobScheduler jobScheduler() {
+        return jobScheduler;
     }
 
     private void step() {
         moved = !surroundings.probeMember();
         if (!moved) {
             reader.readIfDue();
-            claiming = surroundings.duties(reader.board()).map(seats::fill).orElse(false);
+            claiming = surroundings
+                    .requiredJobs(reader.controlSnapshot())
+                    .map(jobScheduler::fill)
+                    .orElse(false);
         }
     }
 }

@@ -1,9 +1,9 @@
 package cutline.agent;
 
 import cutline.control.AgentInfo;
-import cutline.control.Board;
+import cutline.control.ControlSnapshot;
 import cutline.control.Lease;
-import cutline.job.Site;
+import cutline.job.AgentContext;
 import cutline.mongo.MemberStatus;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param held the leases that it holds, as it last wrote them
  */
 public record AgentState(
-        Site site,
+        AgentContext context,
         @Nullable MemberStatus member,
         AgentInfo.Abilities abilities,
         boolean inContact,
-        Board board,
+        ControlSnapshot controlSnapshot,
         List<Lease> held) {}

@@ -2,7 +2,7 @@ package cutline.agent;
 
 import cutline.control.AgentInfo;
 import cutline.control.Row;
-import cutline.job.Site;
+import cutline.job.AgentContext;
 import cutline.mongo.MemberStatus;
 import cutline.store.KeyFile;
 import java.time.Duration;
@@ -16,21 +16,27 @@ import org.jspecify.annotations.Nullable;
 final class Heartbeat {
     private static final Duration AT_SOONEST = Duration.ofSeconds(2);
 
-    private final Site site;
+    private final AgentContext context;
     private final Fitness fitness;
     private final Readiness readiness;
-    private final Lapses lapses;
+    private final RecurringFailures lapses;
     private final MemberDutyThread files;
     private final String version;
     private final List<String> supported = Stream.concat(
-                    Duties.SUPPORTED.stream(), KeyFile.fromEnvironment().map(_ -> AgentInfo.ENCRYPTION).stream())
+                    RequiredJobs.SUPPORTED.stream(), KeyFile.fromEnvironment().map(_ -> AgentInfo.ENCRYPTION).stream())
             .toList();
     private @Nullable Row<AgentInfo> last;
     private Duration sentAt = Duration.ZERO;
 
-    Heartbeat(Site site, Fitness fitness, Readiness readiness, Lapses lapses, MemberDutyThread files, String version) {
+    Heartbeat(
+            AgentContext context,
+            Fitness fitness,
+            Readiness readiness,
+            RecurringFailures lapses,
+            MemberDutyThread files,
+            String version) {
         this.files = files;
-        this.site = site;
+        this.context = context;
         this.fitness = fitness;
         this.readiness = readiness;
         this.lapses = lapses;
@@ -53,20 +59,20 @@ final class Heartbeat {
         AgentInfo.Abilities abilities = abilities();
         AgentInfo.Abilities sent = last == null ? null : last.value().abilities();
         if (sent != null
-                && site.clock().since(sentAt).compareTo(isNews(sent, abilities) ? AT_SOONEST : AgentInfo.HEARTBEAT)
+                && context.clock().since(sentAt).compareTo(isNews(sent, abilities) ? AT_SOONEST : AgentInfo.HEARTBEAT)
                         < 0) {
             return;
         }
         Optional<MemberStatus> status = fitness.status();
         AgentInfo info = new AgentInfo(
-                site.member().host(),
-                site.group(),
+                context.member().host(),
+                context.group(),
                 status.map(MemberStatus::state).orElse("UNREACHABLE"),
                 status.map(MemberStatus::lag).orElse(Duration.ZERO),
                 version,
                 abilities);
-        last = site.control().agents().put(info.host(), info, last);
-        sentAt = site.clock().uptime();
+        last = context.control().agents().put(info.host(), info, last);
+        sentAt = context.clock().uptime();
     }
 
     private static Optional<String> whyNoFiles(AgentInfo.Abilities abilities) {

@@ -4,7 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import cutline.base.Clock;
 import cutline.base.Refused;
 import cutline.control.AgentInfo.FileAccess;
-import cutline.job.Site;
+import cutline.job.AgentContext;
 import cutline.mongo.Connector;
 import cutline.mongo.Member;
 import cutline.restore.files.member.DownloadSharing;
@@ -35,8 +35,8 @@ final class MemberDutyThread implements AutoCloseable {
     private final Connector connector;
     private final Clock clock;
     private final StateFolder state;
-    private final Lapses lapses;
-    private final Rings news = new Rings();
+    private final RecurringFailures lapses;
+    private final WakeSignal news = new WakeSignal();
     private final Thread thread = Thread.ofPlatform().daemon().name("member").unstarted(this::run);
     private volatile @Nullable MemberSetup setup;
     private volatile @Nullable String obstacle;
@@ -50,7 +50,7 @@ final class MemberDutyThread implements AutoCloseable {
         this.connector = connector;
         this.clock = clock;
         this.state = new StateFolder(agent.stateDir());
-        this.lapses = new Lapses(clock);
+        this.lapses = new RecurringFailures(clock);
         this.obstacle = agent.supervision() instanceof Supervision.None ? NOT_ALLOWED : null;
     }
 
@@ -62,12 +62,12 @@ final class MemberDutyThread implements AutoCloseable {
     }
 
     /** Looks at the running member afresh. */
-    synchronized void inspect(Site site) {
+    synchronized void inspect(AgentContext context) {
         if (agent.supervision() instanceof Supervision.None) {
             return;
         }
         try {
-            MemberSetup found = MemberInspection.of(site.member(), site.place());
+            MemberSetup found = MemberInspection.of(context.member(), context.place());
             if (!found.equals(setup)) {
                 // No member is stopped unless the next agent could find it.
                 state.remember(agent.address(), found);

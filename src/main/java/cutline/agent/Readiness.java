@@ -3,13 +3,13 @@ package cutline.agent;
 import com.github.luben.zstd.Zstd;
 import com.mongodb.MongoException;
 import com.mongodb.MongoSecurityException;
-import cutline.agent.Duties.Duty;
+import cutline.agent.RequiredJobs.Duty;
 import cutline.archive.Archive;
 import cutline.base.TemporaryFolder;
-import cutline.control.Board;
+import cutline.control.ControlSnapshot;
 import cutline.control.Operation;
+import cutline.job.AgentContext;
 import cutline.job.Faults;
-import cutline.job.Site;
 import cutline.restore.plan.Request;
 import cutline.run.LocalFile;
 import cutline.store.StoreAddress;
@@ -36,7 +36,7 @@ final class Readiness {
         }
     }
 
-    private final Site site;
+    private final AgentContext context;
     private final Admission admission;
     private final Runnable logIn;
     private final Runnable wake;
@@ -45,8 +45,8 @@ final class Readiness {
     private Duration provedAt = Duration.ZERO;
 
     /** {@code logIn} opens a new connection to the member, since those that are open outlive a changed password. */
-    Readiness(Site site, Admission admission, Runnable logIn, Runnable wake) {
-        this.site = site;
+    Readiness(AgentContext context, Admission admission, Runnable logIn, Runnable wake) {
+        this.context = context;
         this.admission = admission;
         this.logIn = logIn;
         this.wake = wake;
@@ -60,12 +60,12 @@ final class Readiness {
     /** Why the agent should leave {@code duty} to its peers. A restore must not need more of the store than it reads. */
     Optional<String> obstacleTo(Duty duty) {
         Proof last = proof;
-        Board board = site.board().get();
-        Operation operation = board.operation();
+        ControlSnapshot controlSnapshot = context.controlSnapshot().get();
+        Operation operation = controlSnapshot.operation();
         boolean restores = operation != null
                 && operation.kind() == Operation.Kind.RESTORE
                 && operation.id().equals(duty.job());
-        if (last == null || (!restores && !last.store().equals(board.store()))) {
+        if (last == null || (!restores && !last.store().equals(controlSnapshot.store()))) {
             return Optional.of("it has yet to try the store");
         }
         if (operation == null || !restores) {
@@ -83,12 +83,12 @@ final class Readiness {
     }
 
     void proveIfDue() {
-        Optional<StoreAddress> store = site.board().get().store();
+        Optional<StoreAddress> store = context.controlSnapshot().get().store();
         Proof last = proof;
         Duration interval = inDoubt || fault().isPresent() ? WHILE_FAULTY : WHILE_WELL;
         if (last != null
                 && last.store().equals(store)
-                && site.clock().since(provedAt).compareTo(interval) < 0) {
+                && context.clock().since(provedAt).compareTo(interval) < 0) {
             return;
         }
         inDoubt = false;
@@ -101,12 +101,12 @@ final class Readiness {
                 ? new Proof(Optional.empty(), local, Optional.empty(), Optional.empty())
                 : new Proof(last.store(), local, last.reading(), last.writing());
         Optional<String> reading = store.flatMap(
-                address -> faultOf("", () -> site.archive(address).ledger().read()));
+                address -> faultOf("", () -> context.archive(address).ledger().read()));
         Optional<String> writing = store.filter(_ -> reading.isEmpty() && local.isEmpty())
-                .flatMap(address ->
-                        faultOf("", () -> write(site.archive(address))).filter(_ -> !admission.isUndecided(address)));
+                .flatMap(address -> faultOf("", () -> write(context.archive(address)))
+                        .filter(_ -> !admission.isUndecided(address)));
         proof = new Proof(store, local, reading, writing);
-        provedAt = site.clock().uptime();
+        provedAt = context.clock().uptime();
         if (!fault().equals(before)) {
             fault().ifPresentOrElse(fault -> LOG.warn("takes no work: {}", fault), () -> LOG.info("can work again"));
         }

@@ -19,9 +19,9 @@ import cutline.control.DirtySpans;
 import cutline.control.FailedAttempts;
 import cutline.control.Operation;
 import cutline.image.ImageRequest;
-import cutline.job.Hold;
+import cutline.job.HeldLease;
 import cutline.job.Job;
-import cutline.job.Patience;
+import cutline.job.PollBackoff;
 import cutline.selfcheck.DamageSearch;
 import cutline.selfcheck.FillSourceCheck;
 import java.time.Duration;
@@ -33,22 +33,22 @@ import java.util.function.Supplier;
 public record BackupJob(Operation operation, Source source, Control control, Archive archive, Clock clock)
         implements Job {
     @Override
-    public void run(Hold hold) {
+    public void run(HeldLease heldLease) {
         Optional<Outcome> earlier = archive.outcome(operation.id());
         if (earlier.isPresent()) {
-            new Ending(control, archive).end(earlier.get());
+            new BackupFinisher(control, archive).end(earlier.get());
         } else if (source.group().leads()) {
-            lead(hold);
+            lead(heldLease);
         } else {
-            doPart(hold);
+            doPart(heldLease);
         }
     }
 
     @Override
-    public void fail(Hold hold, Failure failure) {
-        hold.renew();
+    public void fail(HeldLease heldLease, Failure failure) {
+        heldLease.renew();
         String reason = source.group().name() + ": " + failure.getMessage();
-        new Ending(control, archive).end(Outcome.failed(operation.id(), reason, clock.now()));
+        new BackupFinisher(control, archive).end(Outcome.failed(operation.id(), reason, clock.now()));
     }
 
     /** A backup blocks no client, and may have hours of copying to lose. */
@@ -57,33 +57,33 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
         return attempts.metStoreOutage() ? Duration.ofMinutes(30) : Job.super.patienceWith(attempts);
     }
 
-    private void lead(Hold hold) {
+    private void lead(HeldLease heldLease) {
         Backups.requireClean(control);
         archive.begin(operation.id());
-        new Orphans(this, hold).endOperations();
+        new Orphans(this, heldLease).endOperations();
         // The log's holder may not have got that far, if the store was away during a restore.
         new DirtySpans(control).copyTo(archive.ledger());
         Multiset<Group> recopied = HashMultiset.create();
         Optional<Outcome> outcome;
         do {
-            doPart(hold);
-            outcome = new Cut(this, hold, recopied).attempt();
+            doPart(heldLease);
+            outcome = new Cut(this, heldLease, recopied).attempt();
         } while (outcome.isEmpty());
-        new Ending(control, archive).end(outcome.get());
+        new BackupFinisher(control, archive).end(outcome.get());
     }
 
-    private void doPart(Hold hold) {
+    private void doPart(HeldLease heldLease) {
         BackupRequest request = Records.fromDocument(operation.request(), BackupRequest.class);
-        Epoch epoch = awaitLog(hold);
+        Epoch epoch = awaitLog(heldLease);
         LedgerState ledger = archive.contents();
         GroupView stored = new GroupView(archive, source.group(), ledger.backups());
-        source.requireRestorable(hold);
+        source.requireRestorable(heldLease);
         ClusterTime fresh = source.freshTime();
         List<Base> bases = stored.coverage().basesIn(epoch);
         Optional<ClusterTime> badUntil = archive.withdrawals().imageWantedAfter(stored, ledger.floor());
         // A full backup needs nothing earlier, but the times before it must not stay on offer if they are lost.
         if (!bases.isEmpty() && badUntil.isEmpty()) {
-            check(hold, () -> {
+            check(heldLease, () -> {
                 List<String> missing = missingSince(bases.getLast());
                 return missing.isEmpty() && !request.full() ? source.compareCatalog() : missing;
             });
@@ -99,24 +99,24 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
                     .orElse(ClusterTime.MIN)
                     .max(epoch.start())
                     .max(badUntil.map(ClusterTime::next).orElse(ClusterTime.MIN));
-            hold.note("copying");
+            heldLease.note("copying");
             Base base = source.copy(
-                    new ImageRequest(operation.id(), epoch.number(), notBefore, request.bytesPerSecond()), hold);
-            source.requireRestorable(hold); // A copy can take hours.
-            check(hold, () -> missingSince(base));
-            hold.note("copied");
-            hold.save(new Part(base, fresh.max(base.time()), source.omissions()));
+                    new ImageRequest(operation.id(), epoch.number(), notBefore, request.bytesPerSecond()), heldLease);
+            source.requireRestorable(heldLease); // A copy can take hours.
+            check(heldLease, () -> missingSince(base));
+            heldLease.note("copied");
+            heldLease.save(new Part(base, fresh.max(base.time()), source.omissions()));
         } else {
-            hold.activate();
-            hold.note("nothing to copy");
-            hold.save(new Part(null, fresh, source.omissions()));
+            heldLease.activate();
+            heldLease.note("nothing to copy");
+            heldLease.save(new Part(null, fresh, source.omissions()));
         }
     }
 
     /** What a check finds is noted in the store, where this part and the cut see that the group needs a new image. */
-    private static void check(Hold hold, Supplier<List<String>> check) {
-        hold.note("checking");
-        hold.waiting(check).forEach(hold::post);
+    private static void check(HeldLease heldLease, Supplier<List<String>> check) {
+        heldLease.note("checking");
+        heldLease.waiting(check).forEach(heldLease::post);
     }
 
     private List<String> missingSince(Base base) {
@@ -125,8 +125,8 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
     }
 
     /** The log must be running before any document is read. */
-    private Epoch awaitLog(Hold hold) {
-        Patience patience = new Patience(hold, clock);
+    private Epoch awaitLog(HeldLease heldLease) {
+        PollBackoff patience = new PollBackoff(heldLease, clock);
         while (true) {
             Optional<Epoch> epoch =
                     archive.log(source.group().id()).tail().state().openEpoch();

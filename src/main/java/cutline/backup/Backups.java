@@ -33,7 +33,7 @@ public final class Backups {
     /** The result is done if the backup finished first. */
     public static Result cancel(Control control, Archive archive, String id, String cancelledBy, Instant now) {
         archive.begin(id);
-        return new Ending(control, archive).end(Outcome.cancelledBy(id, cancelledBy, now));
+        return new BackupFinisher(control, archive).end(Outcome.cancelledBy(id, cancelledBy, now));
     }
 
     static void requireClean(Control control) {

@@ -19,8 +19,8 @@ import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.control.Lease;
 import cutline.control.Row;
-import cutline.job.Hold;
-import cutline.job.Patience;
+import cutline.job.HeldLease;
+import cutline.job.PollBackoff;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -36,30 +36,30 @@ final class Cut {
     private final BackupJob job;
     private final String id;
     private final Archive archive;
-    private final Hold hold;
+    private final HeldLease heldLease;
     private final Multiset<Group> recopied;
     private final Map<String, LogState> logs = new HashMap<>();
 
     /** {@code recopied} counts, over all of a leader's tries, how often each group had to be copied again. */
-    Cut(BackupJob job, Hold hold, Multiset<Group> recopied) {
+    Cut(BackupJob job, HeldLease heldLease, Multiset<Group> recopied) {
         this.recopied = recopied;
         this.job = job;
         this.id = job.operation().id();
         this.archive = job.archive();
-        this.hold = hold;
+        this.heldLease = heldLease;
     }
 
     /** The outcome to propose. Empty if a log broke or a shard came or went, so that a later cut is needed. */
     Optional<Outcome> attempt() {
         List<Row<Lease>> shardParts = awaitParts();
         List<Lease> parts = Stream.concat(
-                        Stream.of(hold.lease()), shardParts.stream().map(Row::value))
+                        Stream.of(heldLease.lease()), shardParts.stream().map(Row::value))
                 .toList();
         ClusterTime time = parts.stream()
                 .map(part -> partOf(part).readyAt())
                 .reduce(job.source().freshTime(), ClusterTime::max);
         job.control().operations().publishCut(id, time);
-        hold.post("cutting at " + time.describe());
+        heldLease.post("cutting at " + time.describe());
 
         List<Base> bases = parts.stream()
                 .map(part -> partOf(part).base())
@@ -70,7 +70,7 @@ final class Cut {
         awaitLogs(parts.stream().map(Lease::group).toList(), time);
         Window window = window(view, bases);
         if (window.contains(time)) {
-            hold.renew();
+            heldLease.renew();
             return Optional.of(done(time, parts, bases, view.ledger()));
         }
         List<DirtySpan> dirty = view.ledger().dirty().stream()
@@ -78,7 +78,7 @@ final class Cut {
                 .toList();
         List<LogState> partLogs =
                 parts.stream().map(part -> logOf(part.group())).toList();
-        if (!dirty.isEmpty() && !new Orphans(job, hold).endDirty(dirty, partLogs, time)) {
+        if (!dirty.isEmpty() && !new Orphans(job, heldLease).endDirty(dirty, partLogs, time)) {
             throw new Failure(
                     "a restore left the cluster in a mixed state; run it again, or run 'cutline accept-dirty'");
         }
@@ -87,7 +87,7 @@ final class Cut {
     }
 
     private List<Row<Lease>> awaitParts() {
-        Patience patience = new Patience(hold, job.clock());
+        PollBackoff patience = new PollBackoff(heldLease, job.clock());
         while (true) {
             List<String> missing = new ArrayList<>(job.source().shards());
             missing.remove(Group.CONFIG_SHARD);
@@ -106,7 +106,7 @@ final class Cut {
 
     /** Only the groups that are still behind are asked again. */
     private void awaitLogs(List<Group> groups, ClusterTime time) {
-        Patience patience = new Patience(hold, job.clock());
+        PollBackoff patience = new PollBackoff(heldLease, job.clock());
         while (true) {
             List<Group> behind =
                     groups.stream().filter(group -> logOf(group).isBehind(time)).toList();
@@ -171,7 +171,7 @@ final class Cut {
                     group.name() + " was copied again " + MOST_RECOPIES + " times, and each time its log broke or"
                             + " its objects went missing; check what removes objects from the store, and the oplog's size");
         }
-        hold.post("the log of " + group.name() + " broke or its history is bad, so it is copied again");
+        heldLease.post("the log of " + group.name() + " broke or its history is bad, so it is copied again");
     }
 
     private static boolean covers(Window window, Group group, ClusterTime time) {

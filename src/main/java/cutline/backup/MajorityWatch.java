@@ -81,6 +81,6 @@ public final class MajorityWatch {
 
     private void fail(String reason) {
         archive.begin(backup);
-        new Ending(control, archive).end(Outcome.failed(backup, reason, clock.now()));
+        new BackupFinisher(control, archive).end(Outcome.failed(backup, reason, clock.now()));
     }
 }

@@ -8,9 +8,9 @@ import cutline.archive.LogState;
 import cutline.base.ClusterTime;
 import cutline.image.ImageCopy;
 import cutline.image.ImageRequest;
-import cutline.job.Hold;
-import cutline.job.Patience;
-import cutline.job.Site;
+import cutline.job.AgentContext;
+import cutline.job.HeldLease;
+import cutline.job.PollBackoff;
 import cutline.mongo.NoOp;
 import cutline.mongo.RawCursor;
 import cutline.mongo.Release;
@@ -25,32 +25,32 @@ import org.bson.BsonDocument;
 import org.bson.RawBsonDocument;
 
 /** The real database. */
-public record MongoSource(Site site, Archive archive) implements Source {
+public record MongoSource(AgentContext context, Archive archive) implements Source {
     private static final BsonDocument SHARDED_SERIES =
             BsonDocument.parse("{unsplittable: {$ne: true}, timeseriesFields: {$exists: true}}");
 
     @Override
     public Group group() {
-        return site.group();
+        return context.group();
     }
 
     @Override
     public ClusterTime freshTime() {
-        return NoOp.write(site.place().primary());
+        return NoOp.write(context.place().primary());
     }
 
     @Override
-    public void requireRestorable(Hold hold) {
+    public void requireRestorable(HeldLease heldLease) {
         BsonDocument list = BsonDocument.parse("{aggregate: 1, pipeline: [{$listCatalog: {}}], cursor: {}}");
-        try (RawCursor catalog = site.place().primary().open(Server.ADMIN, list)) {
+        try (RawCursor catalog = context.place().primary().open(Server.ADMIN, list)) {
             catalog.forEach(listed -> {
                 Unsupported.refuse(new RawBsonDocument(listed));
-                hold.progressed();
+                heldLease.progressed();
             });
         }
         if (group().role() == Group.Role.CONFIG
-                && !Release.of(site.place().primary()).shardsDollarSeries()) {
-            site.place()
+                && !Release.of(context.place().primary()).shardsDollarSeries()) {
+            context.place()
                     .primary()
                     .find(Server.CONFIG, "collections", SHARDED_SERIES)
                     .forEach(Unsupported::refuseDollarSeries);
@@ -59,32 +59,32 @@ public record MongoSource(Site site, Archive archive) implements Source {
 
     @Override
     public List<String> compareCatalog() {
-        return new CatalogCheck(site, archive).run();
+        return new CatalogCheck(context, archive).run();
     }
 
     @Override
     public List<String> omissions() {
-        return Omissions.on(site.place().primary(), group().leads());
+        return Omissions.on(context.place().primary(), group().leads());
     }
 
     @Override
-    public Base copy(ImageRequest request, Hold hold) {
-        Base base = ImageCopy.run(site, archive, hold, request);
-        awaitLogged(base, hold);
+    public Base copy(ImageRequest request, HeldLease heldLease) {
+        Base base = ImageCopy.run(context, archive, heldLease, request);
+        awaitLogged(base, heldLease);
         return base;
     }
 
     @Override
     public List<String> shards() {
-        return site.cluster().shards().stream().map(Shard::name).toList();
+        return context.cluster().shards().stream().map(Shard::name).toList();
     }
 
     /**
      * Waits until the stored log has passed the image, on the timeline that was read. A fork after that ends the epoch,
      * where an earlier one would go unnoticed. An epoch that has ended is left to the cut.
      */
-    private void awaitLogged(Base base, Hold hold) {
-        Patience patience = new Patience(hold, site.clock());
+    private void awaitLogged(Base base, HeldLease heldLease) {
+        PollBackoff patience = new PollBackoff(heldLease, context.clock());
         while (true) {
             LogState log = archive.log(base.group()).tail().state();
             LogPosition end = log.position();
@@ -92,7 +92,7 @@ public record MongoSource(Site site, Archive archive) implements Source {
                 return;
             }
             if (!end.time().isBefore(base.time())) {
-                if (Lineage.await(site.member().server(), end, site.clock()) == Lineage.LACKS) {
+                if (Lineage.await(context.member().server(), end, context.clock()) == Lineage.LACKS) {
                     throw new StoreUnavailable("the stored log does not end in this member's oplog yet", null);
                 }
                 return;

@@ -8,7 +8,7 @@ import cutline.archive.Outcome;
 import cutline.archive.Pin;
 import cutline.base.ClusterTime;
 import cutline.control.Rows;
-import cutline.job.Hold;
+import cutline.job.HeldLease;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * Ends what the ledger still has of operations that the control tables have lost, as they do when disks are put back. The
  * leader of a backup does it, as nothing else can be running while that backup has the lock.
  */
-record Orphans(BackupJob job, Hold hold) {
+record Orphans(BackupJob job, HeldLease heldLease) {
     /** A pin under any other name does not go by the lock. */
     private static final Pattern OPERATION_ID = Pattern.compile("\\d{8}-\\d{6}-\\w+");
 
@@ -36,9 +36,10 @@ record Orphans(BackupJob job, Hold hold) {
             return;
         }
         Stream.concat(backups.stream(), restores.stream())
-                .forEach(id -> hold.post("the store still names " + id + ", which is not running; it counts as ended"));
+                .forEach(id ->
+                        heldLease.post("the store still names " + id + ", which is not running; it counts as ended"));
         restores.forEach(archive.ledger()::unpin);
-        backups.forEach(id -> new Ending(job.control(), archive)
+        backups.forEach(id -> new BackupFinisher(job.control(), archive)
                 .end(Outcome.failed(
                         id, "the control tables lost it", job.clock().now())));
     }
@@ -56,7 +57,7 @@ record Orphans(BackupJob job, Hold hold) {
                         .flatMap(log -> log.openEpoch().stream())
                         .allMatch(epoch -> epoch.start().isAfter(span.after())));
         if (undone && stillHasLock()) {
-            hold.post("the cluster shows nothing of a restore that the store had as unfinished");
+            heldLease.post("the cluster shows nothing of a restore that the store had as unfinished");
             job.archive().ledger().endDirty(time);
         }
         return undone;

@@ -4,7 +4,7 @@ import cutline.archive.Base;
 import cutline.archive.Group;
 import cutline.base.ClusterTime;
 import cutline.image.ImageRequest;
-import cutline.job.Hold;
+import cutline.job.HeldLease;
 import java.util.List;
 
 /** What a backup needs of the database, as seen from one group. */
@@ -15,7 +15,7 @@ public interface Source {
     ClusterTime freshTime();
 
     /** Throws {@link cutline.base.Failure} if the group holds something that no restore could bring back. */
-    void requireRestorable(Hold hold);
+    void requireRestorable(HeldLease heldLease);
 
     /** Asks for a new image if the folded catalog is not the database's. Returns what there is to tell. */
     List<String> compareCatalog();
@@ -26,7 +26,7 @@ public interface Source {
     }
 
     /** Takes over the group's image chain and finishes the copy. */
-    Base copy(ImageRequest request, Hold hold);
+    Base copy(ImageRequest request, HeldLease heldLease);
 
     /** The names in {@code config.shards} now. */
     List<String> shards();

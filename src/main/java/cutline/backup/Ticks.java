@@ -4,8 +4,8 @@ import com.google.common.collect.Comparators;
 import cutline.archive.Archive;
 import cutline.archive.Outcome;
 import cutline.base.Refused;
-import cutline.control.Board;
 import cutline.control.Control;
+import cutline.control.ControlSnapshot;
 import cutline.control.Operation;
 import cutline.control.Row;
 import cutline.control.Rows;
@@ -34,8 +34,8 @@ public final class Ticks {
         this.host = host;
     }
 
-    public void startIfDue(Board board, Archive archive) {
-        Row<Settings> settings = board.settings();
+    public void startIfDue(ControlSnapshot controlSnapshot, Archive archive) {
+        Row<Settings> settings = controlSnapshot.settings();
         if (settings != null && countsFrom(settings).isAfter(settings.readAt().plus(CLOCKS_MAY_DIFFER))) {
             // A primary's clock was fast, and no tick would be due until that time came round.
             control.settings().replace(settings, settings.value().after(settings.readAt()));
@@ -47,7 +47,7 @@ public final class Ticks {
         }
         Instant tick = due.get();
         String id = Operation.id(tick, "scheduled");
-        if (id.equals(lastPostponed) && board.operation() != null) {
+        if (id.equals(lastPostponed) && controlSnapshot.operation() != null) {
             return;
         }
         try {
@@ -57,7 +57,7 @@ public final class Ticks {
             }
         } catch (Refused refused) {
             if (!id.equals(lastPostponed)) {
-                control.bulletin().post(id, host, "postponed: " + refused.getMessage());
+                control.cappedTables().post(id, host, "postponed: " + refused.getMessage());
                 lastPostponed = id;
             }
             return;

@@ -15,7 +15,7 @@ public final class HashedKey {
     private static final BigDecimal LOWEST = BigDecimal.valueOf(Long.MIN_VALUE);
     private static final BigDecimal HIGHEST = BigDecimal.valueOf(Long.MAX_VALUE);
 
-    private final Output input = new Output(USUAL_INPUT_BYTES);
+    private final BsonOutput input = new BsonOutput(USUAL_INPUT_BYTES);
     private final MessageDigest md5;
     private final byte[] digest;
 
@@ -46,7 +46,7 @@ public final class HashedKey {
         return RawDocument.int64(digest, 0);
     }
 
-    private static void writeValue(Field field, Output input) {
+    private static void writeValue(Field field, BsonOutput input) {
         switch (field.type()) {
             case INT32, INT64 -> input.putLittleEndian(field.longValue(), Long.BYTES);
             case DOUBLE -> input.putLittleEndian(asLong(field.doubleValue()), Long.BYTES);
@@ -60,7 +60,7 @@ public final class HashedKey {
         }
     }
 
-    private static void writeFields(RawDocument document, Output input) {
+    private static void writeFields(RawDocument document, BsonOutput input) {
         for (Field field : document) {
             input.putLittleEndian(field.rank(), Integer.BYTES);
             input.put(field.bytes(), field.start() + 1, field.valueStart());

@@ -20,7 +20,7 @@ public final class Ids {
     }
 
     public static byte[] only(RawDocument document) {
-        Output out = new Output(USUAL_BYTES);
+        BsonOutput out = new BsonOutput(USUAL_BYTES);
         int start = out.startDocument();
         copyId(document, ID, out);
         out.endDocument(start);
@@ -53,7 +53,7 @@ public final class Ids {
         if (id == null) {
             return document;
         }
-        Output out = new Output(document.length + (own == null ? id.end() - id.start() : 0));
+        BsonOutput out = new BsonOutput(document.length + (own == null ? id.end() - id.start() : 0));
         int start = out.startDocument();
         out.put(id.bytes(), id.start(), id.end());
         for (Field field : RawDocument.of(document)) {
@@ -67,7 +67,7 @@ public final class Ids {
 
     /** {@code {$in: [values]}} */
     public static RawBsonDocument among(List<byte[]> documents) {
-        Output out = new Output(USUAL_BYTES * documents.size());
+        BsonOutput out = new BsonOutput(USUAL_BYTES * documents.size());
         int start = out.startDocument();
         startField(BsonType.ARRAY, "$in", out);
         int array = out.startDocument();
@@ -79,13 +79,13 @@ public final class Ids {
         return new RawBsonDocument(out.toBytes());
     }
 
-    private static void copyId(RawDocument document, String name, Output out) {
+    private static void copyId(RawDocument document, String name, BsonOutput out) {
         Field id = document.require(ID);
         startField(id.type(), name, out);
         out.put(id.bytes(), id.valueStart(), id.end());
     }
 
-    private static void startField(BsonType type, String name, Output out) {
+    private static void startField(BsonType type, String name, BsonOutput out) {
         byte[] text = name.getBytes(StandardCharsets.UTF_8);
         out.put(type.getValue());
         out.put(text, 0, text.length);

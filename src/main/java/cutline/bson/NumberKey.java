@@ -21,7 +21,7 @@ final class NumberKey {
 
     private NumberKey() {}
 
-    static void write(long value, Output out) {
+    static void write(long value, BsonOutput out) {
         int start = out.size();
         writeWhole(value < 0 ? -value : value, out); // Read as unsigned, this is right for the lowest long too.
         out.put(NO_FRACTION);
@@ -30,7 +30,7 @@ final class NumberKey {
         }
     }
 
-    static void write(double value, Output out) {
+    static void write(double value, BsonOutput out) {
         if (Double.isNaN(value)) {
             out.put(NOT_A_NUMBER);
         } else if (Double.isInfinite(value)) {
@@ -42,7 +42,7 @@ final class NumberKey {
         }
     }
 
-    static void write(Decimal128 value, Output out) {
+    static void write(Decimal128 value, BsonOutput out) {
         if (value.isFinite()) {
             write(exact(value), out);
         } else {
@@ -57,7 +57,7 @@ final class NumberKey {
         return finite.isNegative() ? magnitude.negate() : magnitude;
     }
 
-    private static void write(BigDecimal value, Output out) {
+    private static void write(BigDecimal value, BsonOutput out) {
         int start = out.size();
         writeMagnitude(value.abs(), out);
         if (value.signum() < 0) {
@@ -65,7 +65,7 @@ final class NumberKey {
         }
     }
 
-    private static void writeMagnitude(BigDecimal magnitude, Output out) {
+    private static void writeMagnitude(BigDecimal magnitude, BsonOutput out) {
         BigInteger whole = magnitude.toBigInteger();
         if (whole.bitLength() > Long.SIZE) {
             out.put(WIDER_THAN_A_LONG);
@@ -82,14 +82,14 @@ final class NumberKey {
         }
     }
 
-    private static void writeWhole(long unsigned, Output out) {
+    private static void writeWhole(long unsigned, BsonOutput out) {
         int width = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(unsigned), Byte.SIZE);
         out.put(NO_WHOLE_PART + width);
         out.putBigEndian(unsigned, width);
     }
 
     /** The exponent, the digits two to a byte (each plus one), and a zero. */
-    private static void writeScientific(BigDecimal positive, Output out) {
+    private static void writeScientific(BigDecimal positive, BsonOutput out) {
         BigDecimal shortest = positive.stripTrailingZeros();
         out.putBigEndian(EXPONENT_BIAS + shortest.precision() - shortest.scale(), Short.BYTES);
         String digits = shortest.unscaledValue() + "0";

@@ -34,7 +34,7 @@ public final class ShardKey {
     }
 
     public byte[] ofDocument(RawDocument document) {
-        Output out = new Output(USUAL_KEY_BYTES);
+        BsonOutput out = new BsonOutput(USUAL_KEY_BYTES);
         for (Part part : parts) {
             Field value = valueAt(document, part.path(), 0);
             if (part.hashed()) {
@@ -53,7 +53,7 @@ public final class ShardKey {
     }
 
     public static byte[] ofBound(RawDocument bound) {
-        Output out = new Output(USUAL_KEY_BYTES);
+        BsonOutput out = new BsonOutput(USUAL_KEY_BYTES);
         for (Field field : bound) {
             SortKey.write(field, out);
         }

@@ -41,7 +41,7 @@ public final class SortKey {
     }
 
     public static byte[] of(Field field) {
-        Output out = new Output(1 + field.end() - field.valueStart());
+        BsonOutput out = new BsonOutput(1 + field.end() - field.valueStart());
         write(field, out);
         return out.toBytes();
     }
@@ -63,7 +63,7 @@ public final class SortKey {
     }
 
     /** Writes the key of the {@code _id} of the document at {@code offset}. False if it has none. */
-    public static boolean writeId(byte[] bytes, int offset, Output out) {
+    public static boolean writeId(byte[] bytes, int offset, BsonOutput out) {
         if (Ids.isFirst(bytes, offset)) {
             write(Field.at(bytes, offset + Integer.BYTES), out);
             return true;
@@ -75,12 +75,12 @@ public final class SortKey {
         return id != null;
     }
 
-    static void write(Field field, Output out) {
+    static void write(Field field, BsonOutput out) {
         out.put(field.rank() + RANK_OFFSET);
         writeValue(field, out);
     }
 
-    private static void writeValue(Field field, Output out) {
+    private static void writeValue(Field field, BsonOutput out) {
         byte[] bytes = field.bytes();
         int start = field.valueStart();
         switch (field.type()) {
@@ -106,7 +106,7 @@ public final class SortKey {
     }
 
     /** Fields compare by type, then name, then value. */
-    private static void writeDocument(RawDocument document, Output out) {
+    private static void writeDocument(RawDocument document, BsonOutput out) {
         for (Field field : document) {
             out.put(field.rank() + RANK_OFFSET);
             out.put(field.bytes(), field.start() + 1, field.valueStart());
@@ -115,7 +115,7 @@ public final class SortKey {
         out.put(END);
     }
 
-    private static void writeArray(RawDocument array, Output out) {
+    private static void writeArray(RawDocument array, BsonOutput out) {
         for (Field element : array) {
             write(element, out);
         }
@@ -123,7 +123,7 @@ public final class SortKey {
     }
 
     /** Text may hold zeros, so a zero is written as 0 1 and the end as 0 0. */
-    private static void writeText(byte[] bytes, int from, int to, Output out) {
+    private static void writeText(byte[] bytes, int from, int to, BsonOutput out) {
         for (int i = from; i < to; i++) {
             out.put(bytes[i]);
             if (bytes[i] == 0) {

@@ -12,7 +12,7 @@ final class Splice {
     private static final int USUAL_STRETCHES = 16;
     private static final int MOST_KEPT_BYTES = 64 << 10;
 
-    private Output added = new Output(USUAL_BYTES);
+    private BsonOutput added = new BsonOutput(USUAL_BYTES);
     /** For each stretch: where it starts in the old document and in the new, and its length. */
     private int[] sources = new int[USUAL_STRETCHES];
 
@@ -23,7 +23,7 @@ final class Splice {
 
     void clear() {
         if (added.size() > MOST_KEPT_BYTES) {
-            added = new Output(USUAL_BYTES);
+            added = new BsonOutput(USUAL_BYTES);
         }
         added.clear();
         stretches = 0;

@@ -2,6 +2,7 @@ package cutline.cli;
 
 import com.mongodb.ConnectionString;
 import cutline.agent.Agent;
+import cutline.agent.HeapTrimmer;
 import cutline.cli.input.MongoUris;
 import cutline.cli.input.WrongUsage;
 import cutline.restore.files.member.Supervision;

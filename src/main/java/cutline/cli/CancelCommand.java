@@ -1,6 +1,6 @@
 package cutline.cli;
 
-import cutline.agent.Duties;
+import cutline.agent.RequiredJobs;
 import cutline.archive.Archive;
 import cutline.archive.Outcome;
 import cutline.backup.Backups;
@@ -62,7 +62,7 @@ final class CancelCommand implements Runnable {
     private static Result cancel(Operation operation, Cluster connected, OpenStores stores) {
         Control control = connected.control();
         try {
-            Duties.requireUnderstood(operation);
+            RequiredJobs.requireUnderstood(operation);
         } catch (NewerRelease unknown) {
             return cancelUnbegun(operation, connected, unknown);
         }

@@ -44,7 +44,7 @@ final class EventsCommand implements Runnable {
             throw new WrongUsage("--last must be at least 1");
         }
         try (Cluster connected = cluster.connect()) {
-            List<Event> events = chosen(connected.control().bulletin().events());
+            List<Event> events = chosen(connected.control().cappedTables().events());
             output.result(
                     Json.object(
                             "events", events.stream().map(EventsCommand::json).toList()),

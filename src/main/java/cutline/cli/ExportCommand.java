@@ -9,12 +9,12 @@ import cutline.base.Units;
 import cutline.cli.input.WrongUsage;
 import cutline.cli.output.Json;
 import cutline.cli.output.Output;
-import cutline.cli.output.Progress;
+import cutline.cli.output.ProgressLine;
 import cutline.inspect.Export;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
+import cutline.past.Name;
 import cutline.past.ViewAt;
-import cutline.restore.plan.Name;
 import cutline.restore.plan.Scope;
 import cutline.store.ObjectStore;
 import java.nio.file.Path;
@@ -97,7 +97,7 @@ final class ExportCommand implements Runnable {
         AtomicLong bytes = new AtomicLong();
         Supplier<ClusterAt> afresh = () -> ClusterAt.of(archive.view().about(only), cluster.time());
         long documents;
-        try (Progress progress = output.progress()) {
+        try (ProgressLine progress = output.progress()) {
             Export export = new Export(
                     cluster, afresh, out, more -> progress.update("exporting", bytes.addAndGet(more), total));
             documents = export.write(collections, views, parts);

@@ -155,8 +155,8 @@ final class InitCommand implements Runnable {
                         + " as it is; --from can still read it, with its own key file if it has one."));
         String before = old.map(settings -> " (before: " + StatusScreen.describe(settings) + ")")
                 .orElse("");
-        control.bulletin().post("settings", User.name(), "saved " + StatusScreen.describe(saved) + before);
-        control.bulletin().ring("settings");
+        control.cappedTables().post("settings", User.name(), "saved " + StatusScreen.describe(saved) + before);
+        control.cappedTables().ring("settings");
     }
 
     /** The first write decides for good whether a store is encrypted, so this comes before it. */

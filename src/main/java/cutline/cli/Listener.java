@@ -7,7 +7,7 @@ import cutline.agent.Agent;
 import cutline.agent.AgentState;
 import cutline.base.Failure;
 import cutline.cli.input.WrongUsage;
-import cutline.job.Site;
+import cutline.job.AgentContext;
 import cutline.monitor.Metrics;
 import cutline.monitor.MonitorServer;
 import cutline.monitor.StatusReader;
@@ -83,7 +83,8 @@ final class Listener implements AutoCloseable {
     }
 
     private static String statusJson(Agent agent) {
-        Site site = agent.state().map(AgentState::site).orElseThrow(() -> new Failure(agent.whyNoGroup()));
-        return PageJson.of(new StatusReader(site.cluster(), site.archives(), site.clock()).read());
+        AgentContext context =
+                agent.state().map(AgentState::context).orElseThrow(() -> new Failure(agent.whyNoGroup()));
+        return PageJson.of(new StatusReader(context.cluster(), context.archives(), context.clock()).read());
     }
 }

@@ -6,7 +6,6 @@ import cutline.cli.output.Output;
 import cutline.cli.output.StandardOut;
 import cutline.lab.LabCommand;
 import cutline.lab.SandboxCommand;
-import cutline.lab.server.StoreCommand;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;

@@ -7,7 +7,7 @@ import cutline.base.Units;
 import cutline.bson.Fields;
 import cutline.cli.output.Json;
 import cutline.cli.output.Output;
-import cutline.cli.output.Progress;
+import cutline.cli.output.ProgressLine;
 import cutline.control.Operation;
 import cutline.control.Result;
 import cutline.mongo.AnnouncedResult;
@@ -34,7 +34,7 @@ public final class Outcomes {
                 ? Optional.of(AnnouncedResult.listen(cluster.config(), id))
                 : Optional.empty();
         Result result;
-        try (Progress progress = output.progress()) {
+        try (ProgressLine progress = output.progress()) {
             result = new Waiter(cluster.control(), Stores::open, new SystemClock(), progress, id).await(store);
         } catch (MongoException refusedLogin) {
             result = announced

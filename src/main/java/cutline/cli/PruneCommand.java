@@ -12,7 +12,7 @@ import cutline.cli.output.Output;
 import cutline.control.Settings;
 import cutline.mongo.Cluster;
 import cutline.owner.StoreOwnership;
-import cutline.retention.Expiry;
+import cutline.retention.ExpiryRule;
 import cutline.retention.Removal;
 import cutline.store.ObjectStore;
 import cutline.store.Stores;
@@ -44,7 +44,7 @@ final class PruneCommand implements Runnable {
         Settings settings = settings();
         try (ObjectStore opened = Stores.open(settings.store())) {
             Archive archive = new Archive(opened);
-            Expiry expiry = new Expiry(archive, settings.retain());
+            ExpiryRule expiry = new ExpiryRule(archive, settings.retain());
             LedgerState before = archive.contents();
             LedgerState after = dryRun ? expiry.expired(before) : expiry.apply();
             Removal removal = dryRun ? Removal.predict(archive, after) : Removal.ofGarbage(archive);

@@ -12,7 +12,8 @@ import cutline.mongo.Cluster;
 import cutline.past.ClusterAt;
 import cutline.restore.RestoreMethod;
 import cutline.restore.Restores;
-import cutline.restore.plan.Blueprint;
+import cutline.restore.fence.Hosts;
+import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
 import cutline.restore.preflight.Preflight;
@@ -20,9 +21,8 @@ import cutline.restore.preview.Counts;
 import cutline.restore.preview.Forecast;
 import cutline.restore.preview.Preview;
 import cutline.restore.preview.SideEffects;
-import cutline.restore.steps.UndoPoint;
-import cutline.restore.target.Catalog;
-import cutline.restore.target.Hosts;
+import cutline.restore.protocol.UndoPoint;
+import cutline.restore.schema.LiveCatalog;
 import cutline.store.StoreAddress;
 import java.time.Instant;
 import java.util.List;
@@ -67,7 +67,7 @@ final class RestoreCommand implements Callable<Integer> {
         }
     }
 
-    private record Checked(Request request, Blueprint blueprint) {}
+    private record Checked(Request request, DesiredState desired) {}
 
     static final class When {
         @Option(names = "--time", paramLabel = "TIME", description = "Like 2027-01-05T14:03:07Z, or 1799157787,4.")
@@ -135,23 +135,23 @@ final class RestoreCommand implements Callable<Integer> {
                     restores.requireIdle();
                 }
                 Request asked = request(restores, from);
-                Blueprint blueprint = restores.check(asked);
-                RestoreScope.requireExisted(blueprint, undoPoint(restores, from, asked.time()));
+                DesiredState desired = restores.check(asked);
+                RestoreScope.requireExisted(desired, undoPoint(restores, from, asked.time()));
                 if (asked.method() != Request.Method.DOCUMENTS) {
-                    Preflight.checkAsClient(hosts(restores), asked, blueprint, restores.clock());
+                    Preflight.checkAsClient(hosts(restores), asked, desired, restores.clock());
                 }
-                return new Checked(asked, blueprint);
+                return new Checked(asked, desired);
             });
             boolean unseen = yes && !dryRun;
             if (unseen) {
                 LedgerState source = restores.source(from).contents();
-                SideEffects.notRestored(checked.request(), checked.blueprint(), source)
+                SideEffects.notRestored(checked.request(), checked.desired(), source)
                         .forEach(omitted -> output.note("Not restored: " + omitted + "."));
             }
             if (unseen && method != Method.AUTO) {
                 RestoreMethod.of(checked.request().method())
-                        .requireRoom(() ->
-                                Failovers.outlast(() -> restores.preview(checked.request(), checked.blueprint())));
+                        .requireRoom(
+                                () -> Failovers.outlast(() -> restores.preview(checked.request(), checked.desired())));
                 return run(restores, checked.request());
             }
             Forecast forecast = Failovers.outlast(() -> forecast(restores, checked));
@@ -160,7 +160,7 @@ final class RestoreCommand implements Callable<Integer> {
                 output.note(RestorePlan.route(forecast));
                 return run(restores, request);
             }
-            RestorePlan plan = Failovers.outlast(() -> plan(restores, request, checked.blueprint(), forecast));
+            RestorePlan plan = Failovers.outlast(() -> plan(restores, request, checked.desired(), forecast));
             if (dryRun) {
                 output.result(plan.json(), plan.text());
                 return ExitStatus.DONE;
@@ -172,35 +172,35 @@ final class RestoreCommand implements Callable<Integer> {
 
     private Forecast forecast(Restores restores, Checked checked) {
         Request asked = checked.request();
-        Preview preview = restores.preview(asked, checked.blueprint());
+        Preview preview = restores.preview(asked, checked.desired());
         if (asked.method() == Request.Method.DOCUMENTS) {
             return preview.documents();
         }
         return method == Method.AUTO
-                ? preview.best(other -> requirePossible(restores, asked.by(other), checked.blueprint()))
+                ? preview.best(other -> requirePossible(restores, asked.by(other), checked.desired()))
                 : RestoreMethod.of(asked.method()).forecast(preview).because("you asked for it");
     }
 
     /** The preview itself finds out whether the store allows a rewind. */
-    private static void requirePossible(Restores restores, Request other, Blueprint blueprint) {
+    private static void requirePossible(Restores restores, Request other, DesiredState desired) {
         if (other.method() == Request.Method.REWIND) {
             Preflight.requireNoneRunning(hosts(restores), other, restores.clock());
         } else {
-            restores.checkMethod(other, blueprint, hosts(restores));
-            Preflight.checkAsClient(hosts(restores), other, blueprint, restores.clock());
+            restores.checkMethod(other, desired, hosts(restores));
+            Preflight.checkAsClient(hosts(restores), other, desired, restores.clock());
         }
     }
 
-    private static RestorePlan plan(Restores restores, Request request, Blueprint blueprint, Forecast forecast) {
+    private static RestorePlan plan(Restores restores, Request request, DesiredState desired, Forecast forecast) {
         Optional<ClusterAt> newest = newest(restores);
         return new RestorePlan(
                 request,
                 RestorePlan.describe(restores.cluster()),
-                Counts.addTo(forecast, blueprint, newest),
+                Counts.addTo(forecast, desired, newest),
                 SideEffects.of(
                         hosts(restores),
                         request,
-                        blueprint,
+                        desired,
                         newest,
                         restores.source(request.from()).contents()));
     }
@@ -238,7 +238,7 @@ final class RestoreCommand implements Callable<Integer> {
 
     private static Set<String> knownNames(Restores restores, Archive source, ClusterTime time) {
         Set<String> names = TypedName.namesAt(source.view(), List.of(time));
-        Catalog live = Catalog.read(hosts(restores), _ -> true);
+        LiveCatalog live = LiveCatalog.read(hosts(restores), _ -> true);
         TypedName.add(names, live.collections().keySet());
         TypedName.add(names, live.views().keySet());
         return names;

@@ -12,13 +12,13 @@ import cutline.inspect.Lookup;
 import cutline.inspect.Lookup.Found;
 import cutline.oplog.Namespaces;
 import cutline.past.ClusterAt;
+import cutline.past.Name;
 import cutline.restore.documents.DocumentKey;
 import cutline.restore.documents.DocumentsRoute;
-import cutline.restore.plan.Blueprint;
-import cutline.restore.plan.Name;
+import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Planned;
 import cutline.restore.plan.Scope;
-import cutline.restore.steps.UndoPoint;
+import cutline.restore.protocol.UndoPoint;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -89,12 +89,12 @@ final class RestoreScope {
     }
 
     /** A mistyped name or time must not be taken for an order to drop something. An undo may mean just that. */
-    static void requireExisted(Blueprint blueprint, Optional<UndoPoint> undo) {
-        Scope scope = blueprint.scope();
+    static void requireExisted(DesiredState desired, Optional<UndoPoint> undo) {
+        Scope scope = desired.scope();
         Set<String> names = new HashSet<>();
-        TypedName.add(names, Lists.transform(blueprint.collections(), Planned::name));
-        TypedName.add(names, blueprint.views().keySet());
-        TypedName.add(names, blueprint.scripts().keySet());
+        TypedName.add(names, Lists.transform(desired.collections(), Planned::name));
+        TypedName.add(names, desired.views().keySet());
+        TypedName.add(names, desired.scripts().keySet());
         for (int i = 0; i < scope.only().size(); i++) {
             String name = scope.only().get(i);
             boolean undone = scope.as() == null
@@ -103,7 +103,7 @@ final class RestoreScope {
                             .isPresent();
             if (!undone && !names.contains(scope.replaced().get(i))) {
                 throw new Refused(
-                        name + " did not exist at " + blueprint.past().time().describe()
+                        name + " did not exist at " + desired.past().time().describe()
                                 + (name.contains(",") ? "; for several names, repeat --only" : ""));
             }
         }

@@ -2,7 +2,7 @@ package cutline.cli;
 
 import cutline.archive.Outcome;
 import cutline.archive.Span;
-import cutline.backup.Ending;
+import cutline.backup.BackupFinisher;
 import cutline.cli.output.Json;
 import cutline.control.AgentInfo;
 import cutline.control.FailedAttempts;
@@ -51,7 +51,7 @@ final class StatusJson {
     }
 
     static BsonDocument backup(Outcome outcome) {
-        return Outcomes.json(Ending.resultOf(outcome))
+        return Outcomes.json(BackupFinisher.resultOf(outcome))
                 .append("full", BsonBoolean.valueOf(outcome.full()))
                 .append("ended", new BsonString(outcome.endedAt().toString()));
     }

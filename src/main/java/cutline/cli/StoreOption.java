@@ -105,7 +105,7 @@ public final class StoreOption {
     void post(String job, String event) {
         if (from().isEmpty()) {
             try (Cluster connected = cluster.connect()) {
-                connected.control().bulletin().post(job, User.name(), event);
+                connected.control().cappedTables().post(job, User.name(), event);
             }
         }
     }

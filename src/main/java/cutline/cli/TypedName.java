@@ -6,7 +6,7 @@ import cutline.base.ClusterTime;
 import cutline.cli.input.WrongUsage;
 import cutline.oplog.Namespaces;
 import cutline.past.ClusterAt;
-import cutline.restore.plan.Name;
+import cutline.past.Name;
 import cutline.restore.plan.Scope;
 import java.util.Collection;
 import java.util.HashSet;

@@ -8,7 +8,7 @@ import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Units;
-import cutline.cli.output.Progress;
+import cutline.cli.output.ProgressLine;
 import cutline.control.Control;
 import cutline.control.Lease;
 import cutline.control.Row;
@@ -30,7 +30,7 @@ record VerifyByAgents(Control control, StoreAddress address, Archive archive, Cl
     /** @param bad the times that are withdrawn because some group's history is damaged or wrong */
     record Checked(ClusterTime through, int groups, List<Withdrawal> bad) {}
 
-    Checked run(Progress progress) {
+    Checked run(ProgressLine progress) {
         ArchiveView view = archive.view().ignoringWithdrawals();
         PassRequest request = new PassRequest(Past.newest(view));
         List<Group> groups = view.window().groupsAt(request.time());

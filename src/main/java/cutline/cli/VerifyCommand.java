@@ -13,7 +13,7 @@ import cutline.base.Units;
 import cutline.cli.input.WrongUsage;
 import cutline.cli.output.Json;
 import cutline.cli.output.Output;
-import cutline.cli.output.Progress;
+import cutline.cli.output.ProgressLine;
 import cutline.inspect.LiveComparison;
 import cutline.inspect.ObjectCheck;
 import cutline.inspect.ObjectCheck.Damage;
@@ -75,7 +75,7 @@ final class VerifyCommand implements Callable<Integer> {
         }
         boolean sound;
         try (ObjectStore opened = store.open();
-                Progress progress = output.progress()) {
+                ProgressLine progress = output.progress()) {
             Archive archive = new Archive(opened);
             boolean live = !storeOnly && !byAgents && store.from().isEmpty();
             sound = byAgents ? askAgents(archive, progress) : checkObjects(archive, progress);
@@ -90,7 +90,7 @@ final class VerifyCommand implements Callable<Integer> {
         return sound ? ExitStatus.DONE : ExitStatus.FAILED;
     }
 
-    private boolean askAgents(Archive archive, Progress progress) {
+    private boolean askAgents(Archive archive, ProgressLine progress) {
         try (Cluster cluster = store.cluster().connect()) {
             StoreAddress address = cluster.control().requireSettings().store();
             VerifyByAgents.Checked checked =
@@ -107,7 +107,7 @@ final class VerifyCommand implements Callable<Integer> {
         }
     }
 
-    private boolean checkObjects(Archive archive, Progress progress) {
+    private boolean checkObjects(Archive archive, ProgressLine progress) {
         ObjectCheck check = new ObjectCheck((done, total) -> progress.update("reading the store", done, total));
         ArchiveView view = archive.view().ignoringWithdrawals();
         List<Withdrawal> known = view.withdrawnOnRecord();
@@ -203,7 +203,7 @@ final class VerifyCommand implements Callable<Integer> {
         }
     }
 
-    private void fold(ObjectStore opened, Progress progress) {
+    private void fold(ObjectStore opened, ProgressLine progress) {
         TrialFold.Result folded = Past.read(
                 opened,
                 view -> TrialFold.run(
@@ -214,7 +214,7 @@ final class VerifyCommand implements Callable<Integer> {
                 .formatted(folded.documents(), folded.time().describe()));
     }
 
-    private boolean compare(Archive archive, Progress progress) {
+    private boolean compare(Archive archive, ProgressLine progress) {
         try (Cluster cluster = store.cluster().connect()) {
             Server router = cluster.router(cluster.connector().hosts());
             LiveComparison comparison =

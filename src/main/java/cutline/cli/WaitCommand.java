@@ -2,7 +2,7 @@ package cutline.cli;
 
 import cutline.archive.Archive;
 import cutline.archive.Outcome;
-import cutline.backup.Ending;
+import cutline.backup.BackupFinisher;
 import cutline.base.Clock;
 import cutline.base.Failure;
 import cutline.base.SystemClock;
@@ -41,7 +41,7 @@ final class WaitCommand implements Callable<Integer> {
         String wanted = id.strip();
         if (store.from().isPresent()) {
             try (ObjectStore opened = store.open()) {
-                return Outcomes.ended(output, Ending.resultOf(awaitOutcome(new Archive(opened), wanted)));
+                return Outcomes.ended(output, BackupFinisher.resultOf(awaitOutcome(new Archive(opened), wanted)));
             }
         }
         try (Cluster cluster = store.cluster().connect()) {

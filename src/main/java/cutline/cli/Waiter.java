@@ -2,18 +2,18 @@ package cutline.cli;
 
 import com.mongodb.MongoException;
 import cutline.archive.Archive;
-import cutline.backup.Ending;
+import cutline.backup.BackupFinisher;
 import cutline.base.Clock;
 import cutline.base.Failure;
 import cutline.base.Units;
-import cutline.cli.output.Progress;
+import cutline.cli.output.ProgressLine;
 import cutline.control.Control;
 import cutline.control.Operation;
 import cutline.control.Result;
 import cutline.control.Rows;
 import cutline.control.Settings;
 import cutline.monitor.Running;
-import cutline.restore.steps.Verdicts;
+import cutline.restore.protocol.Verdicts;
 import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
 import cutline.store.StoreUnavailable;
@@ -37,7 +37,7 @@ final class Waiter {
     private final Control control;
     private final Function<StoreAddress, ObjectStore> stores;
     private final Clock clock;
-    private final Progress progress;
+    private final ProgressLine progress;
     private final String id;
     private Optional<StoreAddress> store = Optional.empty();
     private boolean begun;
@@ -46,7 +46,7 @@ final class Waiter {
     private Duration lastHeard;
     private Duration expiryCheckedAt;
 
-    Waiter(Control control, Function<StoreAddress, ObjectStore> stores, Clock clock, Progress progress, String id) {
+    Waiter(Control control, Function<StoreAddress, ObjectStore> stores, Clock clock, ProgressLine progress, String id) {
         this.control = control;
         this.lastHeard = clock.uptime();
         this.expiryCheckedAt = lastHeard;
@@ -151,7 +151,7 @@ final class Waiter {
     private Optional<Result> askStore() {
         return store.flatMap(address -> {
             try (ObjectStore opened = stores.apply(address)) {
-                return new Archive(opened).outcome(id).map(Ending::resultOf);
+                return new Archive(opened).outcome(id).map(BackupFinisher::resultOf);
             }
         });
     }

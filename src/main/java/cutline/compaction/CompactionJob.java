@@ -6,10 +6,10 @@ import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.control.Row;
 import cutline.control.Settings;
-import cutline.job.Hold;
+import cutline.job.AgentContext;
+import cutline.job.HeldLease;
 import cutline.job.Job;
 import cutline.job.ReportingStore;
-import cutline.job.Site;
 import cutline.retention.Retention;
 import cutline.selfcheck.SelfCheck;
 import cutline.store.StoreUnavailable;
@@ -37,38 +37,42 @@ public final class CompactionJob implements Job {
             1,
             Math.min(4, Budget.ofProcess().threads(HEAP_FOR_A_PIECE)));
 
-    private final Site site;
+    private final AgentContext context;
     private final Settings initial;
     private final Archive archive;
 
-    public CompactionJob(Site site, Settings settings) {
-        this.site = site;
+    public CompactionJob(AgentContext context, Settings settings) {
+        this.context = context;
         this.initial = settings;
-        this.archive = site.archive(settings.store());
+        this.archive = context.archive(settings.store());
     }
 
     @Override
-    public void run(Hold hold) {
+    public void run(HeldLease heldLease) {
         // A newer release raises the least writer before it claims, so a later claim sees that here.
         archive.ledger().read().requireWritable();
-        String group = site.group().id();
-        LayersWriter writer = new LayersWriter(hold.takeOver(archive.layers(group)), hold::progressed);
-        Archive reporting = new Archive(new ReportingStore(archive.store(), hold));
+        String group = context.group().id();
+        LayersWriter writer = new LayersWriter(heldLease.takeOver(archive.layers(group)), heldLease::progressed);
+        Archive reporting = new Archive(new ReportingStore(archive.store(), heldLease));
         LayerMerger merger = new LayerMerger(reporting, group, writer, PIECE_BYTES);
         BaseWriter bases = new BaseWriter(
                 reporting,
-                site.group(),
+                context.group(),
                 writer,
                 PIECE_BYTES,
                 PIECES_AT_ONCE,
-                other -> new Archive(new ReportingStore(site.archive(other).store(), hold)));
-        Retention retention = new Retention(reporting, site.group(), hold::pause);
-        SelfCheck check = new SelfCheck(site, initial.store(), hold, this::retain);
+                other -> new Archive(new ReportingStore(context.archive(other).store(), heldLease)));
+        Retention retention = new Retention(reporting, context.group(), heldLease::pause);
+        SelfCheck check = new SelfCheck(context, initial.store(), heldLease, this::retain);
         List<Runnable> loops = new ArrayList<>(List.of(
-                () -> repeat(hold, check, "merge the log", () -> merger.step(tiers()), () -> tiers().small()),
-                () -> repeat(hold, check, "write a new image", bases::step, () -> tiers().small()),
+                () -> repeat(heldLease, check, "merge the log", () -> merger.step(tiers()), () -> tiers().small()),
+                () -> repeat(heldLease, check, "write a new image", bases::step, () -> tiers().small()),
                 () -> repeat(
-                        hold, check, "remove old objects", () -> retain(retention, check), () -> tiers().grace())));
+                        heldLease,
+                        check,
+                        "remove old objects",
+                        () -> retain(retention, check),
+                        () -> tiers().grace())));
         loops.addAll(check.loops());
         Parallel.forEach(loops.size(), loops, Runnable::run);
     }
@@ -76,8 +80,8 @@ public final class CompactionJob implements Job {
     /** A store that refuses deletes must not end the turn: a successor would wait out a new grace period. */
     private boolean retain(Retention retention, SelfCheck check) {
         try {
-            if (site.group().leads()) {
-                archive.ledger().unpinEnded(site.control().operations()::hasEnded);
+            if (context.group().leads()) {
+                archive.ledger().unpinEnded(context.control().operations()::hasEnded);
             }
             Retention.Round round = retention.round(retain());
             if (round == Retention.Round.FINISHED) {
@@ -90,25 +94,26 @@ public final class CompactionJob implements Job {
     }
 
     /** Takes steps while they find work, and rests in between. Damage that stops one loop must not stop the others. */
-    private void repeat(Hold hold, SelfCheck check, String task, BooleanSupplier step, Supplier<Duration> rest) {
+    private void repeat(
+            HeldLease heldLease, SelfCheck check, String task, BooleanSupplier step, Supplier<Duration> rest) {
         while (true) {
             try {
-                if (!hold.waiting(() -> hold.watched(step::getAsBoolean))) {
-                    rest(hold, rest);
+                if (!heldLease.waiting(() -> heldLease.watched(step::getAsBoolean))) {
+                    rest(heldLease, rest);
                 }
             } catch (Failure failure) {
-                hold.post("cannot " + task + ": " + failure.getMessage());
+                heldLease.post("cannot " + task + ": " + failure.getMessage());
                 check.followUp(failure);
-                rest(hold, () -> tiers().medium());
+                rest(heldLease, () -> tiers().medium());
             }
         }
     }
 
     /** In short pauses, so that a new {@code --retain} or the loss of the lease takes effect soon. */
-    private void rest(Hold hold, Supplier<Duration> length) {
-        Duration start = site.clock().uptime();
-        while (site.clock().since(start).compareTo(length.get()) < 0) {
-            hold.pause(Duration.ofSeconds(1));
+    private void rest(HeldLease heldLease, Supplier<Duration> length) {
+        Duration start = context.clock().uptime();
+        while (context.clock().since(start).compareTo(length.get()) < 0) {
+            heldLease.pause(Duration.ofSeconds(1));
         }
     }
 
@@ -118,7 +123,7 @@ public final class CompactionJob implements Job {
 
     /** Settings for another store say nothing about how long this one's history is kept. */
     private Duration retain() {
-        return Optional.ofNullable(site.board().get().settings())
+        return Optional.ofNullable(context.controlSnapshot().get().settings())
                 .map(Row::value)
                 .filter(settings -> settings.store().equals(initial.store()))
                 .orElse(initial)

@@ -9,7 +9,7 @@ import java.util.UUID;
 import org.bson.BsonDocument;
 
 /** All of a cluster's control tables. */
-public record Control(Table table, Bulletin bulletin) {
+public record Control(Table table, CappedTables cappedTables) {
     public Rows<Settings> settings() {
         return new Rows<>(table, "settings", Settings.class);
     }
@@ -32,7 +32,7 @@ public record Control(Table table, Bulletin bulletin) {
     }
 
     public Operations operations() {
-        return new Operations(table, bulletin);
+        return new Operations(table, cappedTables);
     }
 
     public Leases leases() {
@@ -44,11 +44,11 @@ public record Control(Table table, Bulletin bulletin) {
         table.delete(new Row<>("none", new UUID(0, 0), Instant.EPOCH, Instant.EPOCH, new BsonDocument()));
     }
 
-    public Board board(Group group) {
+    public ControlSnapshot controlSnapshot(Group group) {
         Rows<Operation> lock = operations().lock();
         List<Row<BsonDocument>> rows =
                 table.list(List.of(settings().prefix(), lock.prefix(), leases().prefixOf(group)));
-        return new Board(
+        return new ControlSnapshot(
                 Iterables.getFirst(settings().among(rows), null),
                 lock.among(rows).stream().map(Row::value).findAny().orElse(null),
                 leases().rows().among(rows));

@@ -16,12 +16,12 @@ public final class Operations {
 
     private final Rows<Operation> lock;
     private final Rows<Result> results;
-    private final Bulletin bulletin;
+    private final CappedTables cappedTables;
 
-    Operations(Table table, Bulletin bulletin) {
+    Operations(Table table, CappedTables cappedTables) {
         this.lock = new Rows<>(table, "lock", Operation.class);
         this.results = new Rows<>(table, "result/", Result.class);
-        this.bulletin = bulletin;
+        this.cappedTables = cappedTables;
     }
 
     /**
@@ -40,8 +40,8 @@ public final class Operations {
             requireEnded(other.get());
             release(other.get().id());
         }
-        bulletin.ring("start " + operation.id());
-        bulletin.post(
+        cappedTables.ring("start " + operation.id());
+        cappedTables.post(
                 operation.id(),
                 operation.startedBy(),
                 "started " + operation.kind().label());
@@ -83,7 +83,7 @@ public final class Operations {
     /** Publishes or withdraws the time that log holders should hurry to reach. */
     public void publishCut(String id, @Nullable ClusterTime time) {
         lock.update(Rows.ONLY, running -> running.id().equals(id) ? running.withCut(time) : running);
-        bulletin.ring("cut " + id);
+        cappedTables.ring("cut " + id);
     }
 
     /** Records the result, unless there is one, and then releases the lock. Returns the result that stands. */
@@ -100,7 +100,7 @@ public final class Operations {
     public void announce(Result result) {
         JsonWriterSettings exact =
                 JsonWriterSettings.builder().outputMode(JsonMode.EXTENDED).build();
-        bulletin.ring(announcement(result.id()) + Records.toDocument(result).toJson(exact));
+        cappedTables.ring(announcement(result.id()) + Records.toDocument(result).toJson(exact));
     }
 
     /** What that operation's announcement starts with. */
@@ -116,7 +116,7 @@ public final class Operations {
     /** Frees the lock if that operation holds it. */
     public void release(String id) {
         lock.deleteIf(Rows.ONLY, running -> running.id().equals(id));
-        bulletin.ring("end " + id);
+        cappedTables.ring("end " + id);
     }
 
     public void forgetOldResults() {

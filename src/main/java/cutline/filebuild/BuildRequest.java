@@ -1,7 +1,7 @@
 package cutline.filebuild;
 
 import cutline.base.ClusterTime;
-import cutline.past.Outline;
+import cutline.past.CatalogSummary;
 import cutline.store.StoreAddress;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,4 +13,4 @@ import org.jspecify.annotations.Nullable;
  * @param outline spares the build reading every group's catalog
  */
 public record BuildRequest(
-        StoreAddress store, ClusterTime time, @Nullable Outline outline, List<CollectionRequest> collections) {}
+        StoreAddress store, ClusterTime time, @Nullable CatalogSummary outline, List<CollectionRequest> collections) {}

@@ -30,7 +30,7 @@ final class CollectionBuild implements AutoCloseable {
     private final List<TableBuild> tables = new ArrayList<>();
 
     private final AtomicLong nextRecordId = new AtomicLong(1);
-    private final Witnesses witnesses;
+    private final MultikeyWitnesses witnesses;
 
     /** @param digest of what it holds */
     record Described(BuiltCollection collection, String digest) {}
@@ -39,7 +39,7 @@ final class CollectionBuild implements AutoCloseable {
         this.context = context;
         this.source = source;
         this.specs = source.request().indexes().stream().map(IndexSpec::of).toList();
-        this.witnesses = new Witnesses(source.request().indexes());
+        this.witnesses = new MultikeyWitnesses(source.request().indexes());
     }
 
     /** @param inIdOrder false if its pieces may overlap, as those of two shards do */
@@ -85,7 +85,7 @@ final class CollectionBuild implements AutoCloseable {
         return tables.get(number + 1);
     }
 
-    Witnesses witnesses() {
+    MultikeyWitnesses witnesses() {
         return witnesses;
     }
 
@@ -160,11 +160,11 @@ final class CollectionBuild implements AutoCloseable {
         TableSum held = records.contents();
         Hasher digest = Hashing.sha256().newHasher().putUnencodedChars(request().name());
         digest.putLong(held.entries()).putLong(held.valueBytes()).putLong(held.valueHash());
-        Witnesses.Proof proof = witnesses.prove(kept);
+        MultikeyWitnesses.Proof proof = witnesses.prove(kept);
         List<BuiltIndex> indexes = new ArrayList<>();
         for (int number : kept) {
             BsonDocument spec = request().indexes().get(number);
-            Witnesses.Multikey multikey = proof.indexes().get(indexes.size());
+            MultikeyWitnesses.Multikey multikey = proof.indexes().get(indexes.size());
             TableSum entries = index(number).contents();
             indexes.add(new BuiltIndex(
                     specs.get(number).name(), spec, index(number).built(), multikey.isSet(), multikey.paths()));

@@ -1,6 +1,6 @@
 package cutline.filebuild;
 
-import cutline.bson.Output;
+import cutline.bson.BsonOutput;
 import cutline.filebuild.sort.ExternalSort;
 import cutline.index.IndexEntries;
 import cutline.index.IndexEntry;
@@ -22,7 +22,7 @@ final class DocumentFeed implements DocumentSink {
     private final IndexEntries entries;
     private final NumberedRecords numbered;
     private final RecordKey recordKey;
-    private final Output clusteredRecord = new Output(0);
+    private final BsonOutput clusteredRecord = new BsonOutput(0);
     /** Null unless the collection is clustered. */
     private final @Nullable TableFeed keyed;
     /** Null for an index that had been given up already. */

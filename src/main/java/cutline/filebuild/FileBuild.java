@@ -6,9 +6,9 @@ import cutline.archive.ArchiveView;
 import cutline.base.Budget;
 import cutline.base.Records;
 import cutline.filebuild.sort.DamagedSpill;
+import cutline.past.CatalogSummary;
 import cutline.past.ClusterAt;
 import cutline.past.DocumentPieces;
-import cutline.past.Outline;
 import cutline.run.RunReader;
 import cutline.store.MissingObject;
 import cutline.store.ObjectStore;
@@ -132,7 +132,7 @@ public final class FileBuild {
     /** The restore checked its time at the start, and must not be refused it now. */
     private ClusterAt openCluster() {
         ArchiveView view = new Archive(store).viewOnDemand().ignoringWithdrawals();
-        Outline outline = request.outline();
+        CatalogSummary outline = request.outline();
         return outline == null
                 ? ClusterAt.of(view, request.time())
                 : ClusterAt.of(view, outline, new RunReader(view.store()));

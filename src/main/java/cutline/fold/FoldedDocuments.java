@@ -3,8 +3,8 @@ package cutline.fold;
 import static java.util.Objects.requireNonNull;
 
 import cutline.base.ClusterTime;
+import cutline.bson.BsonOutput;
 import cutline.bson.Ids;
-import cutline.bson.Output;
 import cutline.bson.SortKey;
 import cutline.run.Cursor;
 import cutline.run.Key;
@@ -27,7 +27,7 @@ public final class FoldedDocuments implements AutoCloseable {
     private final long from;
     private final long time;
     private final PostImage document = new PostImage();
-    private Output id = new Output(USUAL_ID_BYTES);
+    private BsonOutput id = new BsonOutput(USUAL_ID_BYTES);
 
     private boolean inCatalog;
     private boolean collectionCounts;
@@ -102,7 +102,7 @@ public final class FoldedDocuments implements AutoCloseable {
             throw fold.unfoldable(versions.key(), "its _id is not the one that it is stored under");
         }
         if (id.size() > Key.MOST_KEPT_BYTES) {
-            id = new Output(USUAL_ID_BYTES);
+            id = new BsonOutput(USUAL_ID_BYTES);
         }
     }
 

@@ -11,7 +11,7 @@ import java.util.List;
  * @param ranges what is left of the ranges that it plans, advances or ends. Runs in storage order have none: they say
  *     only that their documents are copied.
  */
-public record Chunk(List<RunRef> runs, ClusterTime time, List<IdRange> ranges) {
+public record Chunk(List<RunRef> runs, ClusterTime time, List<RemainingIdRange> ranges) {
     List<String> objects() {
         return runs.stream().map(RunRef::object).toList();
     }

@@ -27,15 +27,15 @@ import org.jspecify.annotations.Nullable;
  * chunk is being stored. Its chunks are committed in order, and none after one that failed.
  */
 final class Chunker implements AutoCloseable {
-    private static final int BULKY_REPLY_BYTES = 3 * Pace.MOST_BATCH_BYTES;
+    private static final int BULKY_REPLY_BYTES = 3 * CopyRateLimit.MOST_BATCH_BYTES;
     /** Storing a larger stripe waits until the scan has ended, as it would keep a snapshot open for too long. */
     private static final long MOST_BYTES_STORED_IN_A_SCAN = 256 << 20;
 
-    private final Copying copying;
+    private final CopyContext copying;
     private final Executor uploads;
     private final ReplyBuffer replies = new ReplyBuffer();
-    private final Pile pile = new Pile();
-    private final List<IdRange> ended = new ArrayList<>();
+    private final RunBuffer runBuffer = new RunBuffer();
+    private final List<RemainingIdRange> ended = new ArrayList<>();
     private Future<?> storing = CompletableFuture.completedFuture(true);
 
     private final Stripe stripe = new Stripe();
@@ -47,25 +47,25 @@ final class Chunker implements AutoCloseable {
 
     private record Striped(UUID collection, long bytes) {}
 
-    Chunker(Copying copying, Executor uploads) {
+    Chunker(CopyContext copying, Executor uploads) {
         this.copying = copying;
         this.uploads = uploads;
     }
 
     /** {@code left} gives the progress to save with a run that is cut in the middle of the scan. */
-    Scanner.Sink sink(Source source, LongSupplier ordinals, Supplier<List<IdRange>> left) {
+    Scanner.Sink sink(CollectionToCopy source, LongSupplier ordinals, Supplier<List<RemainingIdRange>> left) {
         stripeFor(null);
         return newSink(source, ordinals, left);
     }
 
     /** For documents whose ids are in no order. Any of them may be committed before any other. */
-    Scanner.Sink sinkInStorageOrder(Source source, Size size) {
+    Scanner.Sink sinkInStorageOrder(CollectionToCopy source, Size size) {
         stripeFor(new Striped(source.uuid(), size.bytes()));
         return newSink(source, () -> 0, List::of);
     }
 
     /** Notes that the range will be copied once the documents held now are committed. */
-    void end(IdRange range) {
+    void end(RemainingIdRange range) {
         ended.add(range.asCopied());
     }
 
@@ -95,24 +95,25 @@ final class Chunker implements AutoCloseable {
         stripe.close();
     }
 
-    private Scanner.Sink newSink(Source source, LongSupplier ordinals, Supplier<List<IdRange>> left) {
+    private Scanner.Sink newSink(
+            CollectionToCopy source, LongSupplier ordinals, Supplier<List<RemainingIdRange>> left) {
         return new Scanner.Sink() {
             @Override
             public void accept(List<RawDocument> documents, ClusterTime time) {
                 long bytes = add(source, documents, time, ordinals);
-                if (pile.heapBytes() >= copying.pace.runBytes() || bytes > BULKY_REPLY_BYTES) {
+                if (runBuffer.heapBytes() >= copying.pace.runBytes() || bytes > BULKY_REPLY_BYTES) {
                     flush(left.get());
                     sizeStripe();
                 }
                 if (stripe.bytes() > 0 && stripe.bytes() >= stripeBytes && stripeBytes <= MOST_BYTES_STORED_IN_A_SCAN) {
                     storeStripe();
                 }
-                copying.pace.spend(bytes, copying.hold);
+                copying.pace.spend(bytes, copying.heldLease);
             }
 
             @Override
             public void acceptPart(List<RawDocument> documents, ClusterTime time) {
-                copying.pace.spend(add(source, documents, time, ordinals), copying.hold);
+                copying.pace.spend(add(source, documents, time, ordinals), copying.heldLease);
             }
 
             @Override
@@ -132,7 +133,7 @@ final class Chunker implements AutoCloseable {
     }
 
     /** Huge documents are left out of stripes, as merging files of them would take too much memory. */
-    private long add(Source source, List<RawDocument> documents, ClusterTime time, LongSupplier ordinals) {
+    private long add(CollectionToCopy source, List<RawDocument> documents, ClusterTime time, LongSupplier ordinals) {
         StuckTransactions stuck = copying.scanner.snapshots().stuck();
         long bytes = 0;
         for (RawDocument document : documents) {
@@ -141,10 +142,10 @@ final class Chunker implements AutoCloseable {
             if (stuck.hasWorkedOut(key)) {
                 continue;
             }
-            if (stripeBytes > 0 && document.length() <= Pace.MOST_BATCH_BYTES) {
+            if (stripeBytes > 0 && document.length() <= CopyRateLimit.MOST_BATCH_BYTES) {
                 stripe.add(key, time, document);
             } else {
-                pile.add(key, time, ordinals.getAsLong(), document);
+                runBuffer.add(key, time, ordinals.getAsLong(), document);
             }
         }
         return bytes;
@@ -160,9 +161,9 @@ final class Chunker implements AutoCloseable {
     /** A stripe that would be about one run is not worth its memory. */
     private void sizeStripe() {
         long wanted = striped == null ? 0 : stripe.wantedBytes(striped.bytes(), copying.storedThisTurn());
-        stripeBytes = wanted > Pace.MOST_RUN_BYTES ? wanted : 0;
+        stripeBytes = wanted > CopyRateLimit.MOST_RUN_BYTES ? wanted : 0;
         if (stripeBytes > 0) {
-            pile.freePagesIfEmpty();
+            runBuffer.freePagesIfEmpty();
         } else {
             stripe.freePagesIfEmpty();
         }
@@ -171,8 +172,8 @@ final class Chunker implements AutoCloseable {
     private void storeStripe() {
         if (stripe.bytes() > 0) {
             try (Cursor<Version> sorted = stripe.takeSorted()) {
-                RunWriter.cut(sorted, Pace.MOST_RUN_BYTES).forEachRemaining(run -> {
-                    copying.hold.progressed();
+                RunWriter.cut(sorted, CopyRateLimit.MOST_RUN_BYTES).forEachRemaining(run -> {
+                    copying.heldLease.progressed();
                     store(() -> copying.commit(List.of(run), List.of()));
                 });
             }
@@ -182,11 +183,11 @@ final class Chunker implements AutoCloseable {
         sizeStripe();
     }
 
-    private void flush(List<IdRange> left) {
-        List<IdRange> ranges = new ArrayList<>(ended);
+    private void flush(List<RemainingIdRange> left) {
+        List<RemainingIdRange> ranges = new ArrayList<>(ended);
         ranges.addAll(left);
         ended.clear();
-        List<RunBytes> runs = pile.takeRun();
+        List<RunBytes> runs = runBuffer.takeRun();
         if (!runs.isEmpty() || !ranges.isEmpty()) {
             store(() -> copying.commit(runs, ranges));
         }

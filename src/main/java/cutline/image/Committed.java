@@ -17,7 +17,7 @@ final class Committed {
     private static final int LINKS_AT_ONCE = 1024;
 
     private final List<RunRef> runs = new ArrayList<>();
-    private final Map<UUID, Map<Integer, IdRange>> ranges = new HashMap<>();
+    private final Map<UUID, Map<Integer, RemainingIdRange>> ranges = new HashMap<>();
     private ClusterTime time = ClusterTime.MIN;
     private long rawBytes;
     private long versions;
@@ -40,7 +40,7 @@ final class Committed {
             rawBytes += run.rawBytes();
             versions += run.versions();
         }
-        for (IdRange range : chunk.ranges()) {
+        for (RemainingIdRange range : chunk.ranges()) {
             ranges.computeIfAbsent(range.collection(), _ -> new TreeMap<>()).put(range.number(), range);
         }
     }
@@ -58,7 +58,7 @@ final class Committed {
     }
 
     /** Empty for a collection that is untouched, or partly copied in storage order. */
-    synchronized List<IdRange> rangesOf(UUID collection) {
+    synchronized List<RemainingIdRange> rangesOf(UUID collection) {
         return List.copyOf(ranges.getOrDefault(collection, Map.of()).values());
     }
 

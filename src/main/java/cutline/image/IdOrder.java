@@ -38,12 +38,12 @@ final class IdOrder {
             List.of(ErrorCodes.NAMESPACE_NOT_FOUND, ErrorCodes.QUERY_PLAN_KILLED, ErrorCodes.UUID_MISMATCH);
 
     private final Scanner scanner;
-    private final Source source;
+    private final CollectionToCopy source;
     private final Size size;
     private final int wantedRanges;
     private final List<byte[]> sample;
 
-    IdOrder(Scanner scanner, Source source, Size size, long rangeBytes) {
+    IdOrder(Scanner scanner, CollectionToCopy source, Size size, long rangeBytes) {
         this.scanner = scanner;
         this.source = source;
         this.size = size;
@@ -72,14 +72,14 @@ final class IdOrder {
     }
 
     /** Ranges that cover every {@code _id}, whatever the sample was. */
-    List<IdRange> ranges() {
-        List<IdRange> ranges = new ArrayList<>();
+    List<RemainingIdRange> ranges() {
+        List<RemainingIdRange> ranges = new ArrayList<>();
         byte[] from = null;
         for (byte[] to : evenly(wantedRanges)) {
-            ranges.add(new IdRange(source.uuid(), ranges.size(), from, to, false));
+            ranges.add(new RemainingIdRange(source.uuid(), ranges.size(), from, to, false));
             from = to;
         }
-        ranges.add(new IdRange(source.uuid(), ranges.size(), from, null, false));
+        ranges.add(new RemainingIdRange(source.uuid(), ranges.size(), from, null, false));
         return ranges;
     }
 
@@ -111,7 +111,7 @@ final class IdOrder {
                         .mapToObj(i -> new RecordRange(all.first() + (all.width() - 1) * i / count, all.last())))
                 .flatMap(rest -> scanner.peek(source, RecordRange.idsOnly(new RecordWalk(rest).query()), 1).stream())
                 .map(Ids::only)
-                .filter(IdRange::canSave)
+                .filter(RemainingIdRange::canSave)
                 .sorted(Comparator.comparing((byte[] id) -> SortKey.ofId(id), Arrays::compareUnsigned))
                 .toList();
     }
@@ -124,11 +124,11 @@ final class IdOrder {
                 .append("collectionUUID", new BsonBinary(source.uuid()))
                 .append("pipeline", pipeline)
                 .append("cursor", new BsonDocument("batchSize", new BsonInt32(count + 1)));
-        return scanner.retries().hold().waiting(() -> {
+        return scanner.retries().heldLease().waiting(() -> {
             List<byte[]> ids = new ArrayList<>();
             try (RawCursor cursor = scanner.snapshots().server().open(source.db(), aggregate)) {
                 cursor.forEach(id -> {
-                    if (IdRange.canSave(id)) {
+                    if (RemainingIdRange.canSave(id)) {
                         ids.add(id);
                     }
                 });

@@ -17,13 +17,13 @@ final class IdWalk implements Walk {
     /** Two larger bounds would not fit in one command. */
     private static final int MOST_BOUNDS_BYTES = 12 << 20;
 
-    private IdRange left;
-    private IdRange toSave;
+    private RemainingIdRange left;
+    private RemainingIdRange toSave;
     private boolean opened;
     private boolean seekingLast;
     private boolean startsAtCopied;
 
-    IdWalk(IdRange range) {
+    IdWalk(RemainingIdRange range) {
         this.left = range;
         this.toSave = range;
     }
@@ -34,7 +34,7 @@ final class IdWalk implements Walk {
     }
 
     /** At least what is left: a bound that is too long to save stays where it was. */
-    IdRange left() {
+    RemainingIdRange left() {
         return toSave;
     }
 
@@ -80,12 +80,12 @@ final class IdWalk implements Walk {
         return left.copied();
     }
 
-    private void narrow(IdRange rest) {
+    private void narrow(RemainingIdRange rest) {
         left = rest;
         toSave = rest.copied()
                 ? rest
                 : rest.within(
-                        IdRange.canSave(rest.from()) ? rest.from() : toSave.from(),
-                        IdRange.canSave(rest.to()) ? rest.to() : toSave.to());
+                        RemainingIdRange.canSave(rest.from()) ? rest.from() : toSave.from(),
+                        RemainingIdRange.canSave(rest.to()) ? rest.to() : toSave.to());
     }
 }

@@ -10,8 +10,8 @@ import cutline.base.ClusterTime;
 import cutline.chain.Chain;
 import cutline.chain.ChainWriter;
 import cutline.fold.CatalogEntry;
-import cutline.job.Hold;
-import cutline.job.Site;
+import cutline.job.AgentContext;
+import cutline.job.HeldLease;
 import cutline.mongo.Member;
 import cutline.mongo.Release;
 import cutline.oplog.Unsupported;
@@ -36,9 +36,9 @@ import org.jspecify.annotations.Nullable;
 public final class ImageCopy {
     private static final int CATALOG_RUN_BYTES = 8 << 20;
 
-    private final Site site;
+    private final AgentContext context;
     private final Member member;
-    private final Hold hold;
+    private final HeldLease heldLease;
     private final Clock clock;
     private final ImageRequest request;
     private final Retries retries;
@@ -46,13 +46,17 @@ public final class ImageCopy {
     private final ChainWriter<ImageState, Chunk> writer;
 
     private ImageCopy(
-            Site site, Hold hold, ImageRequest request, RunReader reader, ChainWriter<ImageState, Chunk> writer) {
-        this.site = site;
-        this.member = site.member();
-        this.hold = hold;
-        this.clock = site.clock();
+            AgentContext context,
+            HeldLease heldLease,
+            ImageRequest request,
+            RunReader reader,
+            ChainWriter<ImageState, Chunk> writer) {
+        this.context = context;
+        this.member = context.member();
+        this.heldLease = heldLease;
+        this.clock = context.clock();
         this.request = request;
-        this.retries = new Retries(new Lag(site), hold);
+        this.retries = new Retries(new Lag(context), heldLease);
         this.reader = reader;
         this.writer = writer;
     }
@@ -62,33 +66,33 @@ public final class ImageCopy {
     }
 
     /** Takes the image chain over and returns once the image is whole, which it may be already. */
-    public static Base run(Site site, Archive archive, Hold hold, ImageRequest request) {
-        String group = site.group().id();
+    public static Base run(AgentContext context, Archive archive, HeldLease heldLease, ImageRequest request) {
+        String group = context.group().id();
         Chain<ImageState, Chunk> chain = chain(archive, request.backup(), group);
-        ChainWriter<ImageState, Chunk> writer = hold.takeOver(chain);
+        ChainWriter<ImageState, Chunk> writer = heldLease.takeOver(chain);
         Base finished = writer.state().base();
         boolean resumes = writer.state().epoch() == request.epoch()
                 && !writer.state().from().isBefore(request.notBefore())
-                && isOnThisTimeline(site, writer.state().witness());
+                && isOnThisTimeline(context, writer.state().witness());
         if (finished != null && resumes) {
-            readCommitted(chain, writer, hold);
+            readCommitted(chain, writer, heldLease);
             return finished;
         }
-        ImageCopy copy = new ImageCopy(site, hold, request, new RunReader(archive.store()), writer);
-        Release release = Release.of(site.member().server());
+        ImageCopy copy = new ImageCopy(context, heldLease, request, new RunReader(archive.store()), writer);
+        Release release = Release.of(context.member().server());
         release.requireResumableScans();
         if (!resumes) {
             copy.storeCatalog();
         }
-        Committed committed = readCommitted(chain, writer, hold);
-        try (StuckTransactions stuck = new StuckTransactions(site, hold)) {
+        Committed committed = readCommitted(chain, writer, heldLease);
+        try (StuckTransactions stuck = new StuckTransactions(context, heldLease)) {
             return copy.finish(group, committed, copy.copyCollections(committed, release, stuck));
         }
     }
 
     /** After a forced reconfig, committed chunks may hold writes that the group has lost and the log never had. */
-    private static boolean isOnThisTimeline(Site site, @Nullable LogPosition witness) {
-        return witness == null || Lineage.await(site.member().server(), witness, site.clock()) != Lineage.LACKS;
+    private static boolean isOnThisTimeline(AgentContext context, @Nullable LogPosition witness) {
+        return witness == null || Lineage.await(context.member().server(), witness, context.clock()) != Lineage.LACKS;
     }
 
     private ImageState witnessed(ImageState state) {
@@ -97,16 +101,16 @@ public final class ImageCopy {
 
     /** Also counts as read what a holder committed and then crashed before it had saved the count in its lease. */
     private static Committed readCommitted(
-            Chain<ImageState, Chunk> chain, ChainWriter<ImageState, Chunk> writer, Hold hold) {
-        Committed committed = Committed.read(chain, writer.tail(), hold::progressed);
-        hold.addBytesRead(Math.max(0, committed.documentBytes() - hold.bytesRead()));
+            Chain<ImageState, Chunk> chain, ChainWriter<ImageState, Chunk> writer, HeldLease heldLease) {
+        Committed committed = Committed.read(chain, writer.tail(), heldLease::progressed);
+        heldLease.addBytesRead(Math.max(0, committed.documentBytes() - heldLease.bytesRead()));
         return committed;
     }
 
     private void storeCatalog() {
-        hold.note("reading the catalog");
+        heldLease.note("reading the catalog");
         Chunk catalog;
-        try (StuckTransactions stuck = new StuckTransactions(site, hold)) {
+        try (StuckTransactions stuck = new StuckTransactions(context, heldLease)) {
             Snapshots snapshots = new Snapshots(member.server(), request.notBefore(), stuck, clock);
             catalog = retries.get(() -> uploadCatalog(snapshots));
         }
@@ -122,7 +126,7 @@ public final class ImageCopy {
             ClusterTime from = snapshots.listCatalog((entry, time) -> {
                 Unsupported.refuse(entry);
                 sorter.add(new Version(entry.key(), time, 0, Version.Kind.IMAGE, entry.toBytes()));
-                hold.progressed();
+                heldLease.progressed();
             });
             try (Cursor<Version> sorted = sorter.sorted()) {
                 List<RunRef> runs = Streams.stream(RunWriter.cut(sorted, CATALOG_RUN_BYTES))
@@ -136,8 +140,8 @@ public final class ImageCopy {
     /** Returns the time of the last read. */
     private ClusterTime copyCollections(Committed committed, Release release, StuckTransactions stuck) {
         Snapshots snapshots = new Snapshots(member.server(), committed.time(), stuck, clock);
-        Pace pace = new Pace(request.bytesPerSecond(), clock, retries.lag()::measure);
-        Copying copying = new Copying(
+        CopyRateLimit pace = new CopyRateLimit(request.bytesPerSecond(), clock, retries.lag()::measure);
+        CopyContext copying = new CopyContext(
                 new Scanner(snapshots, retries, release, clock),
                 pace,
                 new Committer(writer, committed, () -> witnessed(writer.state())),
@@ -147,16 +151,16 @@ public final class ImageCopy {
             snapshots.readAt(time);
             copying.commit(runs, List.of());
         });
-        List<List<Part>> tasks = new Planner(copying).plan(sources(committed));
-        hold.note("copying");
+        List<List<CopyPart>> tasks = new Planner(copying).plan(sources(committed));
+        heldLease.note("copying");
         new Workers(copying).copy(tasks);
         return snapshots.newest();
     }
 
-    private List<Source> sources(Committed committed) {
+    private List<CollectionToCopy> sources(Committed committed) {
         try (Cursor<Version> entries = reader.scan(committed.runsOf(Key.CATALOG), KeyRange.of(Key.CATALOG))) {
             return Streams.stream(entries)
-                    .map(entry -> Source.of(CatalogEntry.fromBytes(entry.body())))
+                    .map(entry -> CollectionToCopy.of(CatalogEntry.fromBytes(entry.body())))
                     .toList();
         }
     }
@@ -171,7 +175,7 @@ public final class ImageCopy {
                 witnessed(new ImageState(state.epoch(), state.from(), state.firstLink(), base)),
                 List.of(),
                 List.of(manifest));
-        hold.report(base.rawBytes(), base.rawBytes());
+        heldLease.report(base.rawBytes(), base.rawBytes());
         return base;
     }
 }

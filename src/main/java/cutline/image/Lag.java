@@ -2,13 +2,13 @@ package cutline.image;
 
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
-import cutline.job.Site;
+import cutline.job.AgentContext;
 import cutline.mongo.MajorityPoint;
 import cutline.mongo.Server;
 import java.time.Duration;
 
 /** How far the holder's member is behind, and whether a peer would therefore do better. */
-record Lag(Site site) {
+record Lag(AgentContext context) {
     /** Slowing the copy down has not helped by now. */
     private static final Duration HOPELESS = Duration.ofSeconds(30);
 
@@ -17,7 +17,7 @@ record Lag(Site site) {
 
     /** Behind the group's newest write. Ends the turn if that is far, and the rest of the group is keeping up. */
     Duration measure() {
-        Duration lag = site.member().status().lag();
+        Duration lag = context.member().status().lag();
         if (lag.compareTo(HOPELESS) > 0) {
             requireKeepingUp();
         }
@@ -28,12 +28,12 @@ record Lag(Site site) {
     void requireKeepingUp() {
         ClusterTime group;
         try {
-            group = majorityPoint(site.place().primary());
+            group = majorityPoint(context.place().primary());
         } catch (MongoException noPrimary) {
             return;
         }
         // The member is asked last, so that a slow answer from the primary does not count against it.
-        long behind = group.seconds() - majorityPoint(site.member().server()).seconds();
+        long behind = group.seconds() - majorityPoint(context.member().server()).seconds();
         if (behind > BEHIND_MAJORITY_SECONDS) {
             throw new IllegalStateException("this member is " + behind + " s behind a majority of its group");
         }

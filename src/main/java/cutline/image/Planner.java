@@ -19,25 +19,26 @@ final class Planner {
     /** What a successor copies for the sake of one missing document. */
     private static final int PIECE_BYTES = 128 << 10;
 
-    private final Copying copying;
+    private final CopyContext copying;
 
-    Planner(Copying copying) {
+    Planner(CopyContext copying) {
         this.copying = copying;
     }
 
     /** Each task is for one worker. Small collections that are neighbours in {@code sources} share one, and its runs. */
-    List<List<Part>> plan(List<Source> sources) {
-        List<Sized> sized = Parallel.map(Pace.MOST_WORKERS, sources, source -> {
-            copying.hold.progressed();
+    List<List<CopyPart>> plan(List<CollectionToCopy> sources) {
+        List<Sized> sized = Parallel.map(CopyRateLimit.MOST_WORKERS, sources, source -> {
+            copying.heldLease.progressed();
             return new Sized(source, copying.scanner.retries().get(() -> Size.of(copying.server(), source)));
         });
         copying.expect(sized.stream().mapToLong(each -> each.size().bytes()).sum());
-        List<List<Part>> large = new ArrayList<>();
-        List<List<Part>> small = new ArrayList<>();
+        List<List<CopyPart>> large = new ArrayList<>();
+        List<List<CopyPart>> small = new ArrayList<>();
         long room = 0;
-        for (List<Part> parts : Parallel.map(Pace.MOST_WORKERS, sized, each -> partsOf(each.source(), each.size()))) {
-            for (Part part : parts) {
-                if (part instanceof Part.ByRecord || part.size().bytes() > SMALL_BYTES) {
+        for (List<CopyPart> parts :
+                Parallel.map(CopyRateLimit.MOST_WORKERS, sized, each -> partsOf(each.source(), each.size()))) {
+            for (CopyPart part : parts) {
+                if (part instanceof CopyPart.ByRecord || part.size().bytes() > SMALL_BYTES) {
                     large.add(List.of(part));
                     room = 0;
                     continue;
@@ -54,22 +55,22 @@ final class Planner {
         return small;
     }
 
-    private List<Part> partsOf(Source source, Size size) {
-        List<IdRange> planned = copying.committed.rangesOf(source.uuid());
+    private List<CopyPart> partsOf(CollectionToCopy source, Size size) {
+        List<RemainingIdRange> planned = copying.committed.rangesOf(source.uuid());
         if (!planned.isEmpty()) {
             return byId(source, size, planned);
         }
         if (source.capped() && !source.clustered()) {
-            return List.of(new Part.Capped(source, size));
+            return List.of(new CopyPart.Capped(source, size));
         }
         if (size.bytes() <= SMALL_BYTES) {
-            return byId(source, size, List.of(IdRange.whole(source.uuid())));
+            return byId(source, size, List.of(RemainingIdRange.whole(source.uuid())));
         }
         List<RunRef> copied = copying.committed.runsOf(source.uuid());
         if (copied.isEmpty() || source.clustered()) {
             IdOrder order = new IdOrder(copying.scanner, source, size, partBytes(size));
             if (source.clustered() || order.followsStorage()) {
-                List<IdRange> ranges = order.ranges();
+                List<RemainingIdRange> ranges = order.ranges();
                 copying.commit(List.of(), ranges);
                 return byId(source, size, ranges);
             }
@@ -77,28 +78,28 @@ final class Planner {
         return byRecord(source, size, copied);
     }
 
-    private static List<Part> byId(Source source, Size size, List<IdRange> ranges) {
+    private static List<CopyPart> byId(CollectionToCopy source, Size size, List<RemainingIdRange> ranges) {
         return ranges.stream()
                 .filter(range -> !range.copied())
-                .<Part>map(range -> new Part.ById(source, size, range))
+                .<CopyPart>map(range -> new CopyPart.ById(source, size, range))
                 .toList();
     }
 
-    private List<Part> byRecord(Source source, Size size, List<RunRef> copied) {
+    private List<CopyPart> byRecord(CollectionToCopy source, Size size, List<RunRef> copied) {
         Optional<RecordRange> all = RecordRange.of(copying.scanner, source);
         List<RecordRange> ranges =
                 all.map(range -> uncopied(source, size, range, copied)).orElse(List.of());
         if (ranges.isEmpty()) {
             copying.requireSameRecordIds();
-            copying.commit(List.of(), List.of(IdRange.allCopied(source.uuid())));
+            copying.commit(List.of(), List.of(RemainingIdRange.allCopied(source.uuid())));
         }
         AtomicInteger unfinished = new AtomicInteger(ranges.size());
         return ranges.stream()
-                .<Part>map(range -> new Part.ByRecord(source, size, range, unfinished))
+                .<CopyPart>map(range -> new CopyPart.ByRecord(source, size, range, unfinished))
                 .toList();
     }
 
-    private List<RecordRange> uncopied(Source source, Size size, RecordRange all, List<RunRef> copied) {
+    private List<RecordRange> uncopied(CollectionToCopy source, Size size, RecordRange all, List<RunRef> copied) {
         RecordPieces pieces = new RecordPieces(all, size.bytes() / PIECE_BYTES);
         if (copied.isEmpty()) {
             pieces.wantAll();
@@ -109,14 +110,16 @@ final class Planner {
     }
 
     /** One at a time, for the sake of memory. */
-    private synchronized void markMissing(Source source, RecordRange all, List<RunRef> copied, RecordPieces pieces) {
-        copying.hold.note("finding what is left of " + source.db() + "." + source.name());
-        new Missing(copying, source).forEach(copied, all, pieces::want);
+    private synchronized void markMissing(
+            CollectionToCopy source, RecordRange all, List<RunRef> copied, RecordPieces pieces) {
+        copying.heldLease.note("finding what is left of " + source.db() + "." + source.name());
+        new UncopiedRecords(copying, source).forEach(copied, all, pieces::want);
     }
 
     private static int partBytes(Size size) {
-        return Math.clamp(size.bytes() / (Pace.MOST_WORKERS * PARTS_PER_WORKER), LEAST_PART_BYTES, MOST_PART_BYTES);
+        return Math.clamp(
+                size.bytes() / (CopyRateLimit.MOST_WORKERS * PARTS_PER_WORKER), LEAST_PART_BYTES, MOST_PART_BYTES);
     }
 
-    private record Sized(Source source, Size size) {}
+    private record Sized(CollectionToCopy source, Size size) {}
 }

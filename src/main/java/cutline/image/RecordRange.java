@@ -12,7 +12,7 @@ record RecordRange(long first, long last) {
     static final String RECORD_ID = "$recordId";
 
     /** All that the collection holds now. Whatever comes later is in the log. */
-    static Optional<RecordRange> of(Scanner scanner, Source source) {
+    static Optional<RecordRange> of(Scanner scanner, CollectionToCopy source) {
         return end(scanner, source, 1)
                 .flatMap(first -> end(scanner, source, -1).map(last -> new RecordRange(Math.min(first, last), last)));
     }
@@ -32,7 +32,7 @@ record RecordRange(long first, long last) {
         return last - first + 1;
     }
 
-    private static Optional<Long> end(Scanner scanner, Source source, int direction) {
+    private static Optional<Long> end(Scanner scanner, CollectionToCopy source, int direction) {
         List<byte[]> found = scanner.peek(source, idsOnly(RecordWalk.inStorageOrder(direction)), 1);
         return found.stream().findFirst().map(RecordRange::recordIdOf);
     }

@@ -1,7 +1,7 @@
 package cutline.image;
 
 import com.mongodb.MongoException;
-import cutline.job.Hold;
+import cutline.job.HeldLease;
 import cutline.mongo.ErrorCodes;
 import java.time.Duration;
 import java.util.Optional;
@@ -10,7 +10,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Repeats a read that the member turned down for a passing reason, as a takeover would cost far more. */
-record Retries(Lag lag, Hold hold) {
+record Retries(Lag lag, HeldLease heldLease) {
 
     private static final Set<Integer> PASSING = Set.of(
             ErrorCodes.NAMESPACE_NOT_FOUND,
@@ -34,7 +34,7 @@ record Retries(Lag lag, Hold hold) {
         while (true) {
             try {
                 T result = read.get();
-                hold.progressed();
+                heldLease.progressed();
                 return Optional.of(result);
             } catch (MongoException e) {
                 if (e.getCode() == ErrorCodes.NAMESPACE_NOT_FOUND && get(dropped::getAsBoolean)) {
@@ -43,9 +43,9 @@ record Retries(Lag lag, Hold hold) {
                 if (e.getCode() == ErrorCodes.TIME_LIMIT) {
                     // A peer would wait just as long for a prepared transaction or a slow majority.
                     lag.requireKeepingUp();
-                    hold.progressed();
+                    heldLease.progressed();
                 } else if (PASSING.contains(e.getCode()) && ++failures < TRIES) {
-                    hold.pause(BETWEEN_TRIES);
+                    heldLease.pause(BETWEEN_TRIES);
                 } else {
                     throw e;
                 }

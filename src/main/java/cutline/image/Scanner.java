@@ -45,7 +45,7 @@ record Scanner(Snapshots snapshots, Retries retries, Release release, Clock cloc
     }
 
     /** Returns when the walk is done or the collection has been dropped. */
-    void scan(Source source, Walk walk, BatchSize batchSize, Sink sink) {
+    void scan(CollectionToCopy source, Walk walk, BatchSize batchSize, Sink sink) {
         if (!readsAtSnapshot(source)) {
             new UntimedScan(this, source).scan(walk, batchSize, sink);
             return;
@@ -58,7 +58,7 @@ record Scanner(Snapshots snapshots, Retries retries, Release release, Clock cloc
     }
 
     /** The first few results of a query, for planning. A dropped collection gives none. */
-    List<byte[]> peek(Source source, BsonDocument query, int count) {
+    List<byte[]> peek(CollectionToCopy source, BsonDocument query, int count) {
         BsonDocument limited =
                 query.append("limit", new BsonInt32(count)).append("batchSize", new BsonInt32(count + 1));
         return attempt(
@@ -67,30 +67,30 @@ record Scanner(Snapshots snapshots, Retries retries, Release release, Clock cloc
                 .orElse(List.of());
     }
 
-    private boolean readsAtSnapshot(Source source) {
+    private boolean readsAtSnapshot(CollectionToCopy source) {
         return !source.capped() || release.readsCappedAtSnapshot();
     }
 
     /** Empty if the collection has been dropped. */
-    <T> Optional<T> attempt(Source source, Supplier<T> read) {
+    <T> Optional<T> attempt(CollectionToCopy source, Supplier<T> read) {
         return retries.getUnless(() -> snapshots.isDropped(source), read);
     }
 
-    private List<byte[]> peekTimed(Source source, BsonDocument query) {
+    private List<byte[]> peekTimed(CollectionToCopy source, BsonDocument query) {
         try (RawCursor cursor = snapshots.open(source, query, new ReplyBuffer())) {
             snapshots.timeOf(cursor);
             return cursor.batch();
         }
     }
 
-    private List<byte[]> peekUntimed(Source source, BsonDocument query) {
+    private List<byte[]> peekUntimed(CollectionToCopy source, BsonDocument query) {
         try (RawCursor cursor = snapshots.openUntimed(source, query)) {
             snapshots.now(); // What was not found has been deleted by now.
             return cursor.batch();
         }
     }
 
-    private Walk readPiece(Source source, Walk walk, BatchSize batchSize, Sink sink) {
+    private Walk readPiece(CollectionToCopy source, Walk walk, BatchSize batchSize, Sink sink) {
         BsonDocument query = walk.query();
         query.putAll(batchSize.option(walk));
         try (RawCursor cursor = snapshots.open(source, query, sink.replies())) {

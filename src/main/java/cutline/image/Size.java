@@ -10,7 +10,7 @@ import org.bson.BsonDocument;
 record Size(long bytes, long documents) {
 
     /** A collection that has lost its name since the catalog was read counts as empty. */
-    static Size of(Server server, Source source) {
+    static Size of(Server server, CollectionToCopy source) {
         // As an estimate this reads two counters. $collStats would gather the storage engine's statistics too.
         BsonDocument command = Fields.of("dataSize", source.db() + "." + source.name(), "estimate", true);
         try {

@@ -111,7 +111,7 @@ final class Snapshots {
     }
 
     /** Opens {@code query} on the collection, under whatever name it has now. Ask {@link #timeOf} before using it. */
-    RawCursor open(Source source, BsonDocument query, ReplyBuffer replies) {
+    RawCursor open(CollectionToCopy source, BsonDocument query, ReplyBuffer replies) {
         BsonDocument find = atSnapshot(find(source, query));
         if (!readsPastPrepared) {
             return server.open(source.db(), find, replies);
@@ -131,7 +131,7 @@ final class Snapshots {
     }
 
     /** The same, but each document may come from any majority point during the call. */
-    RawCursor openUntimed(Source source, BsonDocument query) {
+    RawCursor openUntimed(CollectionToCopy source, BsonDocument query) {
         return server.open(source.db(), bounded(find(source, query), "majority"));
     }
 
@@ -165,7 +165,7 @@ final class Snapshots {
      * Whether a majority has dropped the collection, at or before {@link #newest}. A read may also miss a collection
      * that is being renamed, or whose drop will be rolled back.
      */
-    synchronized boolean isDropped(Source source) {
+    synchronized boolean isDropped(CollectionToCopy source) {
         if (lastListed == null || lastListed.contains(source.uuid())) {
             Set<UUID> listed = new HashSet<>();
             listCatalog((entry, _) -> listed.add(entry.uuid()));
@@ -183,7 +183,7 @@ final class Snapshots {
         }
     }
 
-    private static BsonDocument find(Source source, BsonDocument query) {
+    private static BsonDocument find(CollectionToCopy source, BsonDocument query) {
         BsonDocument find = new BsonDocument("find", new BsonBinary(source.uuid()));
         find.putAll(query);
         return find;

@@ -19,10 +19,10 @@ final class Stripe implements AutoCloseable {
     /** With a few more while a turn's stripes grow, about as many as a reader merges straight from the store. */
     static final int IN_A_COLLECTION = 64;
     /** All workers' stripes together take a sixth of the memory, and a sixth of the free disk. */
-    private static final int SHARES = 6 * Pace.MOST_WORKERS;
+    private static final int SHARES = 6 * CopyRateLimit.MOST_WORKERS;
 
     private final long memoryBytes;
-    private final Pile pile = new Pile();
+    private final RunBuffer runBuffer = new RunBuffer();
     private final Spills spills = new Spills();
     private long bytes;
 
@@ -47,10 +47,10 @@ final class Stripe implements AutoCloseable {
 
     /** Copies the document. */
     void add(Key key, ClusterTime time, RawDocument document) {
-        if (pile.heapBytes() >= memoryBytes) {
-            spills.add(pile.takeSorted());
+        if (runBuffer.heapBytes() >= memoryBytes) {
+            spills.add(runBuffer.takeSorted());
         }
-        pile.add(key, time, 0, document);
+        runBuffer.add(key, time, 0, document);
         bytes += document.length();
     }
 
@@ -61,11 +61,11 @@ final class Stripe implements AutoCloseable {
     /** Empties the stripe. Nothing may be added until the result is closed. */
     Cursor<Version> takeSorted() {
         bytes = 0;
-        return Cursor.merge(List.of(spills.merged(), pile.takeSorted()));
+        return Cursor.merge(List.of(spills.merged(), runBuffer.takeSorted()));
     }
 
     void freePagesIfEmpty() {
-        pile.freePagesIfEmpty();
+        runBuffer.freePagesIfEmpty();
     }
 
     @Override

@@ -9,8 +9,8 @@ import cutline.bson.RawDocument;
 import cutline.bson.SortKey;
 import cutline.fold.Fold;
 import cutline.fold.Folded;
-import cutline.job.Hold;
-import cutline.job.Site;
+import cutline.job.AgentContext;
+import cutline.job.HeldLease;
 import cutline.mongo.Coordinators;
 import cutline.mongo.NoOp;
 import cutline.mongo.OpenTransactions;
@@ -53,8 +53,8 @@ final class StuckTransactions implements AutoCloseable {
 
     private static final int KEY_OVERHEAD_BYTES = 100;
 
-    private final Site site;
-    private final Hold hold;
+    private final AgentContext context;
+    private final HeldLease heldLease;
     private final Server member;
     private final Coordinators coordinators;
     private final Set<ClusterTime> passed = new HashSet<>();
@@ -63,11 +63,11 @@ final class StuckTransactions implements AutoCloseable {
     private long keyBytes;
     private @Nullable BiConsumer<List<RunBytes>, ClusterTime> commit;
 
-    StuckTransactions(Site site, Hold hold) {
-        this.site = site;
-        this.hold = hold;
-        this.member = site.member().server();
-        this.coordinators = new Coordinators(site.cluster(), site.clock());
+    StuckTransactions(AgentContext context, HeldLease heldLease) {
+        this.context = context;
+        this.heldLease = heldLease;
+        this.member = context.member().server();
+        this.coordinators = new Coordinators(context.cluster(), context.clock());
     }
 
     /** Until this is called, only the catalog may be read, which a prepared transaction never changes. */
@@ -114,7 +114,7 @@ final class StuckTransactions implements AutoCloseable {
             }
             // A commit is visible a moment before it is on record, but its entry's time is fixed first. So if there
             // is none up to this no-op, the documents just read were the earlier ones, and have not changed since.
-            ClusterTime time = NoOp.write(site.place().primary());
+            ClusterTime time = NoOp.write(context.place().primary());
             if (!isPreparedAt(decision.prepared(), time)) {
                 return;
             }
@@ -129,7 +129,8 @@ final class StuckTransactions implements AutoCloseable {
         workedOut.addAll(keys);
         keyBytes += keys.stream().mapToLong(StuckTransactions::heapBytes).sum();
         passed.add(decision.prepared());
-        hold.post("copying past a transaction that was decided, and is still prepared since " + decision.prepared());
+        heldLease.post(
+                "copying past a transaction that was decided, and is still prepared since " + decision.prepared());
     }
 
     /** Adds its changes, and the documents that it updates. False if it is too large, or no longer in the oplog. */
@@ -190,7 +191,7 @@ final class StuckTransactions implements AutoCloseable {
                             Version.Kind.IMAGE,
                             document)));
                 }
-                hold.progressed();
+                heldLease.progressed();
             }
         }
     }
@@ -198,7 +199,7 @@ final class StuckTransactions implements AutoCloseable {
     private Optional<byte[]> entryAt(ClusterTime time) {
         BsonDocument find = Fields.of("find", "oplog.rs", "filter", Fields.of("ts", time.bson()), "limit", 1);
         try (RawCursor found = member.open("local", find)) {
-            hold.progressed();
+            heldLease.progressed();
             return found.batch().stream().findFirst();
         }
     }

@@ -29,7 +29,7 @@ import org.bson.RawBsonDocument;
  * between comes later in the fold, and overrides it. A document that was updated is read again, alone, until it holds
  * still.
  */
-record UntimedScan(Scanner scanner, Source source) {
+record UntimedScan(Scanner scanner, CollectionToCopy source) {
     private record Dated(byte[] document, ClusterTime time) {}
 
     private record Reading(
@@ -86,7 +86,7 @@ record UntimedScan(Scanner scanner, Source source) {
                         .findAny()
                         .map(found -> new Dated(found, reading.time()));
             }
-            scanner.retries().hold().progressed();
+            scanner.retries().heldLease().progressed();
         }
     }
 

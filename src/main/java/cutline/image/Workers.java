@@ -9,11 +9,11 @@ import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 
 /** Copies the planned tasks side by side. */
-record Workers(Copying copying) {
+record Workers(CopyContext copying) {
     /** Returns once all of them are committed. */
-    void copy(List<List<Part>> tasks) {
+    void copy(List<List<CopyPart>> tasks) {
         int count = copying.pace.workers();
-        Queue<List<Part>> waiting = new ConcurrentLinkedQueue<>(tasks);
+        Queue<List<CopyPart>> waiting = new ConcurrentLinkedQueue<>(tasks);
         ExecutorService uploads =
                 Executors.newFixedThreadPool(count, Thread.ofPlatform().daemon().factory());
         try {
@@ -30,8 +30,8 @@ record Workers(Copying copying) {
         }
     }
 
-    private void work(Queue<List<Part>> waiting, Chunker chunker) {
-        for (List<Part> task = waiting.poll(); task != null; task = waiting.poll()) {
+    private void work(Queue<List<CopyPart>> waiting, Chunker chunker) {
+        for (List<CopyPart> task = waiting.poll(); task != null; task = waiting.poll()) {
             if (Thread.currentThread().isInterrupted()) {
                 throw Parallel.cancelled();
             }
@@ -41,8 +41,8 @@ record Workers(Copying copying) {
         chunker.finish();
     }
 
-    private void copy(Part part, Chunker chunker) {
-        if (part.size().documentBytes() > Pace.MOST_BATCH_BYTES) {
+    private void copy(CopyPart part, Chunker chunker) {
+        if (part.size().documentBytes() > CopyRateLimit.MOST_BATCH_BYTES) {
             copying.alone(() -> part.copy(copying, chunker));
         } else {
             part.copy(copying, chunker);

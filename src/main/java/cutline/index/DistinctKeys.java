@@ -1,6 +1,6 @@
 package cutline.index;
 
-import cutline.bson.Output;
+import cutline.bson.BsonOutput;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 
@@ -18,7 +18,7 @@ final class DistinctKeys {
     private static final int EMPTY = 0;
 
     private final CRC32C crc = new CRC32C();
-    private Output kept = new Output(USUAL_BYTES);
+    private BsonOutput kept = new BsonOutput(USUAL_BYTES);
 
     /** Entries are numbered from 1. Entry n lies in {@link #kept} between {@code ends[n - 1]} and {@code ends[n]}. */
     private int[] ends = new int[USUAL_KEYS];
@@ -34,7 +34,7 @@ final class DistinctKeys {
 
     void clear() {
         if (kept.size() > MOST_BYTES / 64) {
-            kept = new Output(USUAL_BYTES);
+            kept = new BsonOutput(USUAL_BYTES);
         }
         for (int entry = 1; entry <= distinct; entry++) {
             slots[slotHolding(entry, hashes[entry])] = EMPTY;

@@ -1,6 +1,6 @@
 package cutline.index;
 
-import cutline.bson.Output;
+import cutline.bson.BsonOutput;
 
 /** Finishes each key with the current record's id and its type bits, and hands it to the sink. */
 final class EntryWriter {
@@ -14,7 +14,7 @@ final class EntryWriter {
 
     private final KeyEncoder key = new KeyEncoder();
     private final IndexEntry entry = new IndexEntry(key.output());
-    private final Output recordId = new Output(2 * Long.BYTES);
+    private final BsonOutput recordId = new BsonOutput(2 * Long.BYTES);
     private final DistinctKeys distinct = new DistinctKeys();
     private final EntrySink sink;
 
@@ -66,7 +66,7 @@ final class EntryWriter {
     }
 
     private void finish(boolean isId) {
-        Output out = key.output();
+        BsonOutput out = key.output();
         out.put(END_OF_FIELDS);
         int fieldsEnd = out.size();
         out.put(recordId.array(), 0, recordId.size());

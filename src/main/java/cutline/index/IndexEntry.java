@@ -1,18 +1,18 @@
 package cutline.index;
 
-import cutline.bson.Output;
+import cutline.bson.BsonOutput;
 
 /**
  * One index entry, in a reused buffer: the encoded fields, the record's id, then any type bits. The index's table has
  * the bytes before {@link #keyEnd} as its key, and the rest as its value.
  */
 public final class IndexEntry {
-    private final Output out;
+    private final BsonOutput out;
     private int fieldsEnd;
     private int recordIdEnd;
     private int keyEnd;
 
-    IndexEntry(Output out) {
+    IndexEntry(BsonOutput out) {
         this.out = out;
     }
 

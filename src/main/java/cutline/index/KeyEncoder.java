@@ -1,7 +1,7 @@
 package cutline.index;
 
+import cutline.bson.BsonOutput;
 import cutline.bson.Field;
-import cutline.bson.Output;
 import cutline.bson.RawDocument;
 import org.bson.BsonType;
 
@@ -20,13 +20,13 @@ final class KeyEncoder {
     private static final int DOUBLE_BITS = 0b10;
     private static final int NEGATIVE_ZERO_BITS = 0b11000;
 
-    private final Output out = new Output(USUAL_KEY_BYTES);
+    private final BsonOutput out = new BsonOutput(USUAL_KEY_BYTES);
     private final TypeBits typeBits = new TypeBits();
     private final NumberEncoder numbers = new NumberEncoder(out);
     private final DecimalEncoder decimals = new DecimalEncoder(numbers, typeBits);
     private boolean isCollated;
 
-    Output output() {
+    BsonOutput output() {
         return out;
     }
 

@@ -1,6 +1,6 @@
 package cutline.index;
 
-import cutline.bson.Output;
+import cutline.bson.BsonOutput;
 
 /**
  * Numbers in an index key. The first byte is {@link #ZERO} plus the magnitude's size class, and a body follows. A
@@ -24,9 +24,9 @@ final class NumberEncoder {
     private static final long TINY_OFFSET = 1L << 62;
     private static final int NO_MARK = 0;
 
-    private final Output out;
+    private final BsonOutput out;
 
-    NumberEncoder(Output out) {
+    NumberEncoder(BsonOutput out) {
         this.out = out;
     }
 

@@ -3,9 +3,9 @@ package cutline.index;
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Ints;
+import cutline.bson.BsonOutput;
 import cutline.bson.Field;
 import cutline.bson.Fields;
-import cutline.bson.Output;
 import cutline.bson.RawDocument;
 import cutline.bson.SortKey;
 import cutline.index.IndexSpec.Order;
@@ -116,7 +116,7 @@ public final class SampleCheck {
         paths.forEach(path -> read.add(Splitter.on('.').splitToList(path).getFirst()));
         List<byte[]> trimmed = new ArrayList<>();
         for (byte[] document : documents) {
-            Output out = new Output(document.length);
+            BsonOutput out = new BsonOutput(document.length);
             int start = out.startDocument();
             for (Field field : RawDocument.of(document)) {
                 if (read.contains(field.name())) {

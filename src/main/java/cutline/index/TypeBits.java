@@ -1,6 +1,6 @@
 package cutline.index;
 
-import cutline.bson.Output;
+import cutline.bson.BsonOutput;
 import java.util.Arrays;
 
 /**
@@ -38,7 +38,7 @@ final class TypeBits {
     }
 
     /** Nothing if every bit is zero, as it is for ints and strings. */
-    void writeTo(Output out) {
+    void writeTo(BsonOutput out) {
         if (!anySet) {
             return;
         }

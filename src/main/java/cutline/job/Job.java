@@ -13,7 +13,7 @@ public interface Job {
      * successor starts here again. Once there are too many {@linkplain FailedAttempts failed attempts},
      * the next holder calls {@link #fail} with {@link NoProgress} instead.
      */
-    void run(Hold hold);
+    void run(HeldLease heldLease);
 
     /** For how long {@code attempts} may go on failing. */
     default Duration patienceWith(FailedAttempts attempts) {
@@ -21,7 +21,7 @@ public interface Job {
     }
 
     /** Ends the operation because of {@code failure}. A standing duty has nothing to end, and is tried again. */
-    default void fail(Hold hold, Failure failure) {
+    default void fail(HeldLease heldLease, Failure failure) {
         throw failure;
     }
 }

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** Counts each answer of the store as the holder's progress, for work that is a long series of requests. */
-public record ReportingStore(ObjectStore store, Hold hold) implements ObjectStore {
+public record ReportingStore(ObjectStore store, HeldLease heldLease) implements ObjectStore {
     @Override
     public boolean putIfAbsent(String key, byte[] bytes) {
         return answered(store.putIfAbsent(key, bytes));
@@ -34,7 +34,7 @@ public record ReportingStore(ObjectStore store, Hold hold) implements ObjectStor
     @Override
     public void delete(String key) {
         store.delete(key);
-        hold.progressed();
+        heldLease.progressed();
     }
 
     @Override
@@ -43,7 +43,7 @@ public record ReportingStore(ObjectStore store, Hold hold) implements ObjectStor
     }
 
     private <T> T answered(T answer) {
-        hold.progressed();
+        heldLease.progressed();
         return answer;
     }
 }

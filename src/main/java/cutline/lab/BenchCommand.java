@@ -5,11 +5,11 @@ import cutline.cli.input.Converters;
 import cutline.cli.input.WrongUsage;
 import cutline.cli.output.Json;
 import cutline.cli.output.Output;
+import cutline.lab.bench.BenchJob;
 import cutline.lab.bench.Contender;
 import cutline.lab.bench.CutlineContender;
 import cutline.lab.bench.DumpContender;
 import cutline.lab.bench.Figure;
-import cutline.lab.bench.Job;
 import cutline.lab.bench.PbmContender;
 import cutline.lab.bench.Scoreboard;
 import cutline.lab.bench.Shape;
@@ -103,12 +103,12 @@ final class BenchCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        Job job = job();
+        BenchJob job = job();
         List<Contender> contenders = contenders();
-        Scoreboard board = new Scoreboard(shards, output::note);
+        Scoreboard controlSnapshot = new Scoreboard(shards, output::note);
         Path folder = Folders.createTemporary(parent.toAbsolutePath(), "run");
         output.note("Logs are in " + folder + " until the run ends well.");
-        contenders.forEach(contender -> contender.run(job, folder.resolve(contender.name()), board));
+        contenders.forEach(contender -> contender.run(job, folder.resolve(contender.name()), controlSnapshot));
 
         String title = "%s: %,d shipments, %,d writes; %d shards of %d, MongoDB %s, %d MiB cache; %d cores"
                 .formatted(
@@ -121,18 +121,18 @@ final class BenchCommand implements Callable<Integer> {
                         cacheBytes / MIB,
                         Runtime.getRuntime().availableProcessors());
         List<BsonDocument> figures =
-                board.figures().stream().map(BenchCommand::toJson).toList();
+                controlSnapshot.figures().stream().map(BenchCommand::toJson).toList();
         output.result(
-                Json.object("job", title, "figures", figures, "remarks", board.remarks()),
-                title + "\n" + board.table());
-        if (!board.figures().stream().allMatch(Figure::isRight)) {
+                Json.object("job", title, "figures", figures, "remarks", controlSnapshot.remarks()),
+                title + "\n" + controlSnapshot.table());
+        if (!controlSnapshot.figures().stream().allMatch(Figure::isRight)) {
             return ExitStatus.FAILED;
         }
         Folders.delete(folder);
         return ExitStatus.DONE;
     }
 
-    private Job job() {
+    private BenchJob job() {
         ClusterSpec cluster = ClusterSpec.sharded(shards)
                 .members(members)
                 .version(version)
@@ -144,7 +144,7 @@ final class BenchCommand implements Callable<Integer> {
                 : EnumSet.copyOf(steps);
         chosen.add(Step.BACKUP);
         Tollmere data = dataOptions.data();
-        return new Job(cluster, data, writes == null ? Shape.usualWrites(data) : writes, chosen);
+        return new BenchJob(cluster, data, writes == null ? Shape.usualWrites(data) : writes, chosen);
     }
 
     private List<Contender> contenders() {

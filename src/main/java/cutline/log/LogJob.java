@@ -12,9 +12,9 @@ import cutline.base.ClusterTime;
 import cutline.chain.ChainWriter;
 import cutline.control.DirtySpans;
 import cutline.control.Lease;
-import cutline.job.Hold;
+import cutline.job.AgentContext;
+import cutline.job.HeldLease;
 import cutline.job.Job;
-import cutline.job.Site;
 import cutline.mongo.Coordinators;
 import cutline.mongo.NoOp;
 import cutline.oplog.NotUnderstood;
@@ -34,59 +34,65 @@ public final class LogJob implements Job {
 
     private static final byte[] DIRTY_SPANS = DirtySpans.ROW.getBytes(StandardCharsets.UTF_8);
 
-    private final Site site;
+    private final AgentContext context;
     private final Archive archive;
     private final BooleanSupplier inCluster;
 
     /** {@code inCluster} turns false once this group is no longer one of the cluster's shards. */
-    public LogJob(Site site, Archive archive, BooleanSupplier inCluster) {
-        this.site = site;
+    public LogJob(AgentContext context, Archive archive, BooleanSupplier inCluster) {
+        this.context = context;
         this.archive = archive;
         this.inCluster = inCluster;
     }
 
     @Override
-    public void run(Hold hold) {
-        archive.ledger().register(site.group(), () -> site.control().leases().groupsHolding(Lease.LOG));
+    public void run(HeldLease heldLease) {
+        archive.ledger()
+                .register(context.group(), () -> context.control().leases().groupsHolding(Lease.LOG));
         ChainWriter<LogState, RunRef> chain =
-                hold.takeOver(archive.log(site.group().id()));
+                heldLease.takeOver(archive.log(context.group().id()));
         while (true) {
             try {
                 LogPosition position = chain.state().position();
                 if (position != null) {
-                    follow(chain, hold, chain.state().epochs().getLast(), position.replayFrom(), position);
+                    follow(chain, heldLease, chain.state().epochs().getLast(), position.replayFrom(), position);
                 } else if (inCluster.getAsBoolean()) {
-                    beginEpoch(chain, hold);
+                    beginEpoch(chain, heldLease);
                 }
             } catch (Gap | NotUnderstood e) {
-                endEpoch(chain, hold, String.valueOf(e.getMessage()));
+                endEpoch(chain, heldLease, String.valueOf(e.getMessage()));
             }
-            hold.pause(BETWEEN_EPOCHS);
+            heldLease.pause(BETWEEN_EPOCHS);
         }
     }
 
-    private void beginEpoch(ChainWriter<LogState, RunRef> chain, Hold hold) {
-        ClusterTime readFrom = new Oplog(site, hold).startOfOpenTransactions();
+    private void beginEpoch(ChainWriter<LogState, RunRef> chain, HeldLease heldLease) {
+        ClusterTime readFrom = new Oplog(context, heldLease).startOfOpenTransactions();
         // A transaction that the search missed was decided before this no-op, so the epoch does not need it.
-        ClusterTime start = NoOp.write(site.place().primary());
+        ClusterTime start = NoOp.write(context.place().primary());
         List<Membership> shards =
-                tracksShards() ? ShardRoll.readAt(site.member().server(), start) : List.of();
-        follow(chain, hold, new Epoch(chain.state().nextEpochNumber(), start, start, shards, null), readFrom, null);
+                tracksShards() ? ShardHistory.readAt(context.member().server(), start) : List.of();
+        follow(
+                chain,
+                heldLease,
+                new Epoch(chain.state().nextEpochNumber(), start, start, shards, null),
+                readFrom,
+                null);
     }
 
     private void follow(
             ChainWriter<LogState, RunRef> chain,
-            Hold hold,
+            HeldLease heldLease,
             Epoch epoch,
             ClusterTime readFrom,
             @Nullable LogPosition resumeAt) {
-        ShardRoll shards = tracksShards() ? new ShardRoll(site.member().server(), epoch.shards()) : null;
+        ShardHistory shards = tracksShards() ? new ShardHistory(context.member().server(), epoch.shards()) : null;
         copyDirtySpans();
-        try (Tail tail = new Oplog(site, hold).tailFrom(readFrom);
-                Slicer slicer = new Slicer(chain, archive.wrongTimes(), hold, epoch, resumeAt, shards);
-                Coordinators coordinators = new Coordinators(site.cluster(), site.clock())) {
+        try (Tail tail = new Oplog(context, heldLease).tailFrom(readFrom);
+                Slicer slicer = new Slicer(chain, archive.wrongTimes(), heldLease, epoch, resumeAt, shards);
+                Coordinators coordinators = new Coordinators(context.cluster(), context.clock())) {
             try {
-                read(tail, slicer, coordinators, new Pace(site, epoch.start()), hold);
+                read(tail, slicer, coordinators, new SliceTimer(context, epoch.start()), heldLease);
             } catch (Gap | NotUnderstood | MongoException e) {
                 // What has been read is good, and may have left the oplog by the time a successor looks.
                 if (slicer.isAheadOfStore()) {
@@ -97,21 +103,21 @@ public final class LogJob implements Job {
         }
     }
 
-    private void read(Tail tail, Slicer slicer, Coordinators coordinators, Pace pace, Hold hold) {
+    private void read(Tail tail, Slicer slicer, Coordinators coordinators, SliceTimer pace, HeldLease heldLease) {
         while (true) {
             List<byte[]> entries = tail.batch();
-            if (site.group().leads() && entries.stream().anyMatch(LogJob::mayChangeDirtySpans)) {
+            if (context.group().leads() && entries.stream().anyMatch(LogJob::mayChangeDirtySpans)) {
                 copyDirtySpans();
             }
             entries.forEach(slicer::accept);
             slicer.learnFrom(coordinators);
-            hold.progressed();
+            heldLease.progressed();
             pace.step(slicer, !entries.isEmpty());
             if (!inCluster.getAsBoolean() && entries.isEmpty()) {
                 throw new Gap("the shard was removed from the cluster");
             }
             if (entries.stream().mapToInt(entry -> entry.length).sum() < BACKLOG_BYTES) {
-                pace.pause(hold);
+                pace.pause(heldLease);
                 tail.reviewSource();
             }
             tail.advance();
@@ -120,8 +126,8 @@ public final class LogJob implements Job {
 
     /** No time may become restorable before the ledger knows whether a restore was changing the cluster then. */
     private void copyDirtySpans() {
-        if (site.group().leads()) {
-            new DirtySpans(site.control()).copyTo(archive.ledger());
+        if (context.group().leads()) {
+            new DirtySpans(context.control()).copyTo(archive.ledger());
         }
     }
 
@@ -129,16 +135,16 @@ public final class LogJob implements Job {
         return Bytes.indexOf(entry, DIRTY_SPANS) >= 0;
     }
 
-    private void endEpoch(ChainWriter<LogState, RunRef> chain, Hold hold, String reason) {
+    private void endEpoch(ChainWriter<LogState, RunRef> chain, HeldLease heldLease, String reason) {
         // Every link lists every epoch.
         LogState state =
                 chain.state().withoutEpochsBefore(archive.ledger().read().floor());
         state.openEpoch()
                 .ifPresent(epoch -> chain.commit(state.with(epoch.ended(reason), null, 0), List.of(), List.of()));
-        hold.post("the log of " + hold.lease().group().name() + " has a gap: " + reason);
+        heldLease.post("the log of " + heldLease.lease().group().name() + " has a gap: " + reason);
     }
 
     private boolean tracksShards() {
-        return site.group().role() == Group.Role.CONFIG;
+        return context.group().role() == Group.Role.CONFIG;
     }
 }

@@ -3,8 +3,8 @@ package cutline.log;
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
 import cutline.bson.RawDocument;
-import cutline.job.Hold;
-import cutline.job.Site;
+import cutline.job.AgentContext;
+import cutline.job.HeldLease;
 import cutline.mongo.MajorityPoint;
 import cutline.mongo.OpenTransactions;
 import cutline.mongo.RawCursor;
@@ -27,12 +27,12 @@ final class Oplog {
     /** How long a member that cannot be asked may hold up the finding that an entry is gone. */
     private static final Duration WAIT_FOR_ABSENT_MEMBERS = Duration.ofSeconds(20);
 
-    private final Site site;
-    private final Hold hold;
+    private final AgentContext context;
+    private final HeldLease heldLease;
 
-    Oplog(Site site, Hold hold) {
-        this.site = site;
-        this.hold = hold;
+    Oplog(AgentContext context, HeldLease heldLease) {
+        this.context = context;
+        this.heldLease = heldLease;
     }
 
     static ClusterTime timeOf(byte[] entry) {
@@ -41,7 +41,7 @@ final class Oplog {
 
     /** Where to start reading so as to see the whole of every transaction that is decided from now on. */
     ClusterTime startOfOpenTransactions() {
-        Server member = site.member().server();
+        Server member = context.member().server();
         BsonDocument last = BsonDocument.parse(
                 "{find: 'oplog.rs', sort: {$natural: -1}, limit: 1, readConcern: {level: 'majority'}}");
         try (RawCursor cursor = member.open(LOCAL, last)) {
@@ -55,37 +55,37 @@ final class Oplog {
      * or has dropped it, and throws {@link Gap} if every member has dropped it.
      */
     Tail tailFrom(ClusterTime time) {
-        Duration began = site.clock().uptime();
+        Duration began = context.clock().uptime();
         while (true) {
-            Optional<RawCursor> local = open(site.member().server(), time);
+            Optional<RawCursor> local = open(context.member().server(), time);
             if (local.isEmpty()) {
                 Optional<Tail> primary = tailPrimary(time);
                 if (primary.isPresent()) {
                     return primary.get();
                 }
                 // That is no progress, so a peer's agent takes over if it lasts.
-                site.clock().sleep(RETRY);
+                context.clock().sleep(RETRY);
                 continue;
             }
             if (startsAt(local.get(), time)) {
-                return new Tail(site, site.member().server(), local.get());
+                return new Tail(context, context.member().server(), local.get());
             }
-            boolean lastTry = site.clock().since(began).compareTo(WAIT_FOR_ABSENT_MEMBERS) > 0;
-            Optional<Tail> peer = hold.waiting(() -> tailPeer(time, lastTry));
+            boolean lastTry = context.clock().since(began).compareTo(WAIT_FOR_ABSENT_MEMBERS) > 0;
+            Optional<Tail> peer = heldLease.waiting(() -> tailPeer(time, lastTry));
             if (peer.isPresent()) {
                 return peer.get();
             }
-            hold.pause(RETRY);
+            heldLease.pause(RETRY);
         }
     }
 
     private Optional<Tail> tailPrimary(ClusterTime time) {
         try {
-            Server primary = site.member()
-                    .peer(MajorityPoint.of(site.place().primary(), PROBE).host());
+            Server primary = context.member()
+                    .peer(MajorityPoint.of(context.place().primary(), PROBE).host());
             return open(primary, time)
                     .filter(cursor -> startsAt(cursor, time))
-                    .map(cursor -> new Tail(site, primary, cursor));
+                    .map(cursor -> new Tail(context, primary, cursor));
         } catch (MongoException e) {
             LOG.debug("could not read the primary's oplog", e);
             return Optional.empty();
@@ -94,15 +94,15 @@ final class Oplog {
 
     private Optional<Tail> tailPeer(ClusterTime time, boolean lastTry) {
         boolean allAnswered = true;
-        for (String peer : site.member().status().peers()) {
+        for (String peer : context.member().status().peers()) {
             try {
-                Server member = site.member().peer(peer);
+                Server member = context.member().peer(peer);
                 Optional<RawCursor> cursor = open(member, time);
                 allAnswered &= cursor.isPresent();
                 if (cursor.isPresent() && startsAt(cursor.get(), time)) {
-                    hold.post(
+                    heldLease.post(
                             "reading the oplog from " + peer + ", as this member's no longer reaches back far enough");
-                    return Optional.of(new Tail(site, member, cursor.get()));
+                    return Optional.of(new Tail(context, member, cursor.get()));
                 }
             } catch (MongoException e) {
                 LOG.debug("could not read the oplog of {}", peer, e);

@@ -10,7 +10,7 @@ import cutline.base.ClusterTime;
 import cutline.base.InFlight;
 import cutline.bson.RawDocument;
 import cutline.chain.ChainWriter;
-import cutline.job.Hold;
+import cutline.job.HeldLease;
 import cutline.mongo.Coordinators;
 import cutline.oplog.Decision;
 import cutline.oplog.OplogDecoder;
@@ -37,11 +37,11 @@ final class Slicer implements AutoCloseable {
     private static final int VERSION_OVERHEAD_BYTES = 160;
 
     private final ChainWriter<LogState, RunRef> chain;
-    private final Hold hold;
+    private final HeldLease heldLease;
     private final Epoch epoch;
     private final WrongTimes wrongTimes;
     private final ClockWatch clocks;
-    private final @Nullable ShardRoll shards;
+    private final @Nullable ShardHistory shards;
     private final ClusterTime storedThrough;
     private final OplogDecoder decoder;
     private final Sorter sorter = new Sorter(2 * SLICE_BYTES);
@@ -58,12 +58,12 @@ final class Slicer implements AutoCloseable {
     Slicer(
             ChainWriter<LogState, RunRef> chain,
             WrongTimes wrongTimes,
-            Hold hold,
+            HeldLease heldLease,
             Epoch epoch,
             @Nullable LogPosition resumeAt,
-            @Nullable ShardRoll shards) {
+            @Nullable ShardHistory shards) {
         this.chain = chain;
-        this.hold = hold;
+        this.heldLease = heldLease;
         this.epoch = epoch;
         this.toMeet = resumeAt;
         this.shards = shards;
@@ -115,7 +115,8 @@ final class Slicer implements AutoCloseable {
 
     /** Whether the next commit would settle a later beat than the store has. */
     boolean hasNewBeat() {
-        return Beat.of(settled()).isAfter(Beat.of(chain.state().settled()));
+        return SliceInterval.of(settled())
+                .isAfter(SliceInterval.of(chain.state().settled()));
     }
 
     boolean isAheadOfStore() {
@@ -157,7 +158,7 @@ final class Slicer implements AutoCloseable {
         try (sorted) {
             RunWriter.cut(sorted, 2 * SLICE_BYTES).forEachRemaining(run -> {
                 uploaded.add(chain.put(run));
-                hold.progressed();
+                heldLease.progressed();
             });
         }
     }
@@ -172,7 +173,7 @@ final class Slicer implements AutoCloseable {
             wrongTimes.add(upload.wrongTimes());
         }
         chain.commit(state, runs, runs.stream().map(RunRef::object).toList());
-        hold.progressed();
+        heldLease.progressed();
     }
 
     private void add(Version version) {

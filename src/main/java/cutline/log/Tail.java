@@ -2,7 +2,7 @@ package cutline.log;
 
 import com.mongodb.MongoException;
 import cutline.base.Clock;
-import cutline.job.Site;
+import cutline.job.AgentContext;
 import cutline.mongo.MajorityPoint;
 import cutline.mongo.RawCursor;
 import cutline.mongo.Server;
@@ -30,7 +30,7 @@ final class Tail implements AutoCloseable {
     /** A member that has fallen behind once will probably do so again. */
     private static final Duration STAY_AWAY = Duration.ofSeconds(30);
 
-    private final Site site;
+    private final AgentContext context;
     private final Clock clock;
     private Server source;
     private RawCursor cursor;
@@ -40,9 +40,9 @@ final class Tail implements AutoCloseable {
     private Duration reviewedAt;
 
     /** {@code cursor} is on {@code source}, and holds at least one entry. */
-    Tail(Site site, Server source, RawCursor cursor) {
-        this.site = site;
-        this.clock = site.clock();
+    Tail(AgentContext context, Server source, RawCursor cursor) {
+        this.context = context;
+        this.clock = context.clock();
         this.source = source;
         this.cursor = cursor;
         this.batch = cursor.batch();
@@ -71,10 +71,10 @@ final class Tail implements AutoCloseable {
             return;
         }
         boolean mayReturn = isAway() && clock.since(movedAt).compareTo(STAY_AWAY) >= 0;
-        boolean overdue = Beat.of(clock.now().minus(OVERDUE)).isAfter(Beat.of(Oplog.timeOf(last)));
+        boolean overdue = SliceInterval.of(clock.now().minus(OVERDUE)).isAfter(SliceInterval.of(Oplog.timeOf(last)));
         try {
             if (mayReturn) {
-                moveTo(site.member().host());
+                moveTo(context.member().host());
             }
             if (overdue) {
                 moveToPrimaryIfAhead();
@@ -93,21 +93,21 @@ final class Tail implements AutoCloseable {
     }
 
     private boolean isAway() {
-        return !source.equals(site.member().server());
+        return !source.equals(context.member().server());
     }
 
     /** Asked first, the primary is ahead only if the source really trails it. */
     private void moveToPrimaryIfAhead() {
-        MajorityPoint primary = MajorityPoint.of(site.place().primary(), Oplog.PROBE);
+        MajorityPoint primary = MajorityPoint.of(context.place().primary(), Oplog.PROBE);
         MajorityPoint current = MajorityPoint.of(source, Oplog.PROBE);
-        if (Beat.of(primary.time()).isAfter(Beat.of(current.time()))) {
+        if (SliceInterval.of(primary.time()).isAfter(SliceInterval.of(current.time()))) {
             moveTo(primary.host());
         }
     }
 
     /** Does nothing unless the member has the last entry read, which shows that it continues the same history. */
     private void moveTo(String host) {
-        Server member = site.member().peer(host);
+        Server member = context.member().peer(host);
         Optional<RawCursor> opened = Oplog.open(member, Oplog.timeOf(last));
         if (opened.isPresent() && Arrays.equals(opened.get().batch().getFirst(), last)) {
             RawCursor left = cursor;

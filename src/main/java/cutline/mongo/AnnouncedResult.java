@@ -69,7 +69,7 @@ public final class AnnouncedResult {
                 new BsonRegularExpression("^" + Pattern.quote(Operations.announcement(id)));
         BsonDocument command = Fields.of(
                 "find",
-                MongoBulletin.COMMANDS,
+                MongoCappedTables.COMMANDS,
                 "filter",
                 Fields.of("reason", announcement),
                 "tailable",
@@ -89,7 +89,7 @@ public final class AnnouncedResult {
             }
             command = Fields.of(
                     "getMore", cursor.getInt64("id"),
-                    "collection", MongoBulletin.COMMANDS,
+                    "collection", MongoCappedTables.COMMANDS,
                     "maxTimeMS", ONE_WAIT.toMillis());
         }
     }

@@ -34,7 +34,7 @@ public final class Cluster implements AutoCloseable {
         this.connector = connector;
         this.config = config;
         this.sharded = sharded;
-        this.control = new Control(new MongoTable(config), new MongoBulletin(config));
+        this.control = new Control(new MongoTable(config), new MongoCappedTables(config));
     }
 
     /** Connects as a client does: through routers, or to a plain replica set. */

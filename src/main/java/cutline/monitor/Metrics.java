@@ -17,7 +17,7 @@ import cutline.control.Leases;
 import cutline.control.Row;
 import cutline.control.Schedule;
 import cutline.control.Settings;
-import cutline.job.Site;
+import cutline.job.AgentContext;
 import cutline.selfcheck.CheckProgress;
 import cutline.store.StoreUnavailable;
 import cutline.store.Stores;
@@ -59,7 +59,7 @@ public final class Metrics {
     public static String of(Agent agent, String version) {
         Optional<AgentState> state = agent.state();
         Metrics metrics = new Metrics(
-                state.map(known -> Labels.of("group", known.site().group().name()))
+                state.map(known -> Labels.of("group", known.context().group().name()))
                         .orElse(Labels.EMPTY));
         metrics.gauge("agent_version", "The release, as a label.", 1, Labels.of("version", version));
         Optional<String> ailment = ailment(agent);
@@ -82,7 +82,7 @@ public final class Metrics {
         gauge(
                 "failed_attempts",
                 "The most attempts in a row that made no progress at one of the group's jobs.",
-                state.board().leases().stream()
+                state.controlSnapshot().leases().stream()
                         .filter(row -> row.value().state() != Lease.State.DONE)
                         .mapToLong(row -> row.value().failedAttempts().count())
                         .max()
@@ -91,11 +91,11 @@ public final class Metrics {
             flag(
                     "store_configured",
                     "Whether the cluster has a store.",
-                    state.board().settings() != null);
+                    state.controlSnapshot().settings() != null);
             flag(
                     "log_held",
                     "Whether any agent stores the group's log.",
-                    state.board()
+                    state.controlSnapshot()
                             .lease(Lease.LOG)
                             .filter(row -> !Leases.isFree(row))
                             .isPresent());
@@ -104,19 +104,20 @@ public final class Metrics {
                 "log_holder",
                 "Whether this agent stores its group's log.",
                 state.held().stream().anyMatch(Metrics::isLog));
-        state.board()
+        state.controlSnapshot()
                 .lease(Lease.LOG)
                 .ifPresent(log -> gauge(
                         "log_token",
                         "Rises by one at each takeover of the log.",
                         log.value().claimed().token()));
-        Optional.ofNullable(state.board().operation())
-                .flatMap(operation -> state.board().lease(operation.id()))
+        Optional.ofNullable(state.controlSnapshot().operation())
+                .flatMap(operation -> state.controlSnapshot().lease(operation.id()))
                 .ifPresent(part -> addPart(part.value()));
-        Optional<ClusterTime> storedThrough =
-                Optional.ofNullable(state.board().settings()).flatMap(settings -> addStore(state, settings.value()));
+        Optional<ClusterTime> storedThrough = Optional.ofNullable(
+                        state.controlSnapshot().settings())
+                .flatMap(settings -> addStore(state, settings.value()));
         if (state.member() != null) {
-            addOplog(state.site(), storedThrough);
+            addOplog(state.context(), storedThrough);
         }
     }
 
@@ -137,12 +138,12 @@ public final class Metrics {
 
     /** Returns how far the group's log is stored, if it is being kept. */
     private Optional<ClusterTime> addStore(AgentState state, Settings settings) {
-        Site site = state.site();
+        AgentContext context = state.context();
         String help = "Whether the agent can read the store.";
         try {
-            Archive archive = site.archive(settings.store());
+            Archive archive = context.archive(settings.store());
             LedgerState ledger = archive.contents();
-            GroupView view = new GroupView(archive, site.group(), ledger.backups());
+            GroupView view = new GroupView(archive, context.group(), ledger.backups());
             List<Withdrawal> withdrawn = archive.withdrawals().read();
             flag("store_up", help, true);
             addChecks(
@@ -151,7 +152,9 @@ public final class Metrics {
                     Withdrawals.awaitingImage(withdrawn, view, ledger.floor()),
                     Checks.progressOf(
                             view,
-                            state.board().leases().stream().map(Row::value).toList(),
+                            state.controlSnapshot().leases().stream()
+                                    .map(Row::value)
+                                    .toList(),
                             settings),
                     settings);
             flag("store_encrypted", "Whether the store is encrypted.", Stores.encrypts());
@@ -159,12 +162,12 @@ public final class Metrics {
                     "log_restorable",
                     "Whether the group's log leads on unbroken from an image.",
                     view.coverage().willCover(ClusterTime.MAX));
-            addBackups(ledger, settings, site.clock().now());
+            addBackups(ledger, settings, context.clock().now());
             gauge(
                     "clock_ahead_seconds",
                     "How far cluster time is ahead of the group's clock.",
                     view.log().clockAhead().toSeconds());
-            addLag(view, site.clock().now());
+            addLag(view, context.clock().now());
             return view.log().openEpoch().map(_ -> view.log().settled());
         } catch (StoreUnavailable | Failure | LinkageError e) {
             flag("store_up", help, false);
@@ -242,10 +245,10 @@ public final class Metrics {
                         secondsSince(newest, now)));
     }
 
-    private void addOplog(Site site, Optional<ClusterTime> storedThrough) {
+    private void addOplog(AgentContext context, Optional<ClusterTime> storedThrough) {
         OplogSize oplog;
         try {
-            oplog = OplogSize.of(site.member().server());
+            oplog = OplogSize.of(context.member().server());
         } catch (MongoException memberIsDown) {
             return;
         }

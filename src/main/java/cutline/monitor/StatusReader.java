@@ -19,7 +19,7 @@ import cutline.control.Settings;
 import cutline.mongo.Cluster;
 import cutline.mongo.Seeds;
 import cutline.owner.Standing;
-import cutline.restore.target.TtlPauses;
+import cutline.restore.ttl.TtlPauses;
 import cutline.store.StoreAddress;
 import cutline.store.Stores;
 import java.time.Duration;

@@ -179,7 +179,7 @@ public final class OplogDecoder implements AutoCloseable {
     }
 
     private static void emit(OpenTransaction transaction, ClusterTime effective, Consumer<Version> out) {
-        Changes changes = new Changes(effective, out);
+        EntryChanges changes = new EntryChanges(effective, out);
         transaction.forEachEntry(part -> changes.add(new Entry(RawDocument.of(part))));
     }
 
@@ -201,7 +201,7 @@ public final class OplogDecoder implements AutoCloseable {
     private static List<Version> decode(Entry entry) {
         List<Version> versions = new ArrayList<>();
         try {
-            new Changes(entry.time(), versions::add).add(entry);
+            new EntryChanges(entry.time(), versions::add).add(entry);
         } catch (IllegalArgumentException | BSONException e) {
             throw new NotUnderstood(entry.time(), String.valueOf(e.getMessage()));
         }

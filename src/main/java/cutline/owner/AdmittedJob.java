@@ -8,7 +8,7 @@ import cutline.base.Failure;
 import cutline.base.Refused;
 import cutline.control.FailedAttempts;
 import cutline.control.Operation;
-import cutline.job.Hold;
+import cutline.job.HeldLease;
 import cutline.job.Job;
 import cutline.owner.OwnerCheck.Verdict;
 import cutline.store.StoreUnavailable;
@@ -38,8 +38,8 @@ public record AdmittedJob(
     private static final int STORE_PATIENCE_SECONDS = 3;
 
     @Override
-    public void run(Hold hold) {
-        Group group = hold.lease().group();
+    public void run(HeldLease heldLease) {
+        Group group = heldLease.lease().group();
         if (operation != null && operation.kind() == Operation.Kind.RESTORE) {
             admitRestore(operation.id(), group);
         } else {
@@ -48,8 +48,8 @@ public record AdmittedJob(
         if (operation != null && !readsOtherStore && !group.leads()) {
             requireLogInThePast(group);
         }
-        hold.progressed();
-        job.run(hold);
+        heldLease.progressed();
+        job.run(heldLease);
     }
 
     @Override
@@ -58,8 +58,8 @@ public record AdmittedJob(
     }
 
     @Override
-    public void fail(Hold hold, Failure failure) {
-        job.fail(hold, failure);
+    public void fail(HeldLease heldLease, Failure failure) {
+        job.fail(heldLease, failure);
     }
 
     private void admitRestore(String id, Group group) {

@@ -136,7 +136,7 @@ public final class OwnerWatch {
 
     private void decide(Standing standing, String event) {
         Standing.rows(control).put(Rows.ONLY, standing);
-        control.bulletin().post("store", "agent", event);
-        control.bulletin().ring("standing");
+        control.cappedTables().post("store", "agent", event);
+        control.cappedTables().ring("standing");
     }
 }

@@ -4,7 +4,7 @@ import cutline.bson.RawDocument;
 import cutline.fold.CatalogEntry;
 import cutline.past.CollectionAt.Part;
 import cutline.past.CollectionAt.Sharding;
-import cutline.past.Home.Named;
+import cutline.past.PrimaryShardCatalog.Named;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Puts one collection's description together from the config group and the shards that own it. */
 record Assembly(Routing routing, Function<String, GroupCatalog> catalogs, Consumer<List<Part>> prefetch) {
     /** With {@code ids}, parts that cannot hold any of them are left out where the shard key shows it. */
-    CollectionAt describe(Named named, Home home, List<BsonValue> ids) {
+    CollectionAt describe(Named named, PrimaryShardCatalog home, List<BsonValue> ids) {
         BsonDocument tracked = named.tracked();
         Sharding sharding = tracked == null || isUnsplittable(tracked)
                 ? null

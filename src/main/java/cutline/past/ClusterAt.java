@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterAt {
     private final GroupsAt groups;
     private final Listing listing;
-    private final @Nullable Outline outline;
+    private final @Nullable CatalogSummary outline;
     private final Cache<Sharding, Ownership> ownerships =
             CacheBuilder.newBuilder().weakKeys().build();
 
@@ -43,7 +43,7 @@ public final class ClusterAt {
         this(time, groups, open, null);
     }
 
-    ClusterAt(ClusterTime time, List<Group> groups, Function<Group, GroupAt> open, @Nullable Outline outline) {
+    ClusterAt(ClusterTime time, List<Group> groups, Function<Group, GroupAt> open, @Nullable CatalogSummary outline) {
         this.groups = new GroupsAt(time, groups, open);
         this.listing = new Listing(this.groups);
         this.outline = outline;
@@ -61,7 +61,7 @@ public final class ClusterAt {
     }
 
     /** Takes {@code outline}'s word for what existed, and that its time can be restored. */
-    public static ClusterAt of(ArchiveView view, Outline outline, RunReader reader) {
+    public static ClusterAt of(ArchiveView view, CatalogSummary outline, RunReader reader) {
         return new ClusterAt(outline.time(), outline.groups(), opener(view, outline.time(), reader), outline);
     }
 

@@ -26,7 +26,8 @@ final class GroupsAt {
     private final Map<String, Member> members = new LinkedHashMap<>();
     private final Supplier<Routing> routing;
 
-    private record Member(Group group, Supplier<GroupAt> state, Supplier<GroupCatalog> catalog, Supplier<Home> home) {}
+    private record Member(
+            Group group, Supplier<GroupAt> state, Supplier<GroupCatalog> catalog, Supplier<PrimaryShardCatalog> home) {}
 
     /** The leading group comes first. */
     GroupsAt(ClusterTime time, List<Group> groups, Function<Group, GroupAt> open) {
@@ -79,7 +80,7 @@ final class GroupsAt {
         return catalog(leader.shard());
     }
 
-    Home home(String shard) {
+    PrimaryShardCatalog home(String shard) {
         return member(shard).home().get();
     }
 
@@ -117,11 +118,11 @@ final class GroupsAt {
         return Parallel.map(AT_ONCE, readings, Supplier::get);
     }
 
-    private Home readHome(Group group) {
+    private PrimaryShardCatalog readHome(Group group) {
         GroupCatalog catalog = catalog(group.shard());
         return isSharded()
-                ? Home.ofShard(group.shard(), catalog, routing())
-                : Home.ofReplicaSet(group.shard(), catalog);
+                ? PrimaryShardCatalog.ofShard(group.shard(), catalog, routing())
+                : PrimaryShardCatalog.ofReplicaSet(group.shard(), catalog);
     }
 
     private Member member(String shard) {

@@ -28,8 +28,8 @@ record Listing(GroupsAt groups) {
         List<CollectionAt> collections = new ArrayList<>();
         for (String shard :
                 databases().stream().map(DatabaseAt::primaryShard).distinct().toList()) {
-            Home home = groups.home(shard);
-            for (Home.Named named : home.collections()) {
+            PrimaryShardCatalog home = groups.home(shard);
+            for (PrimaryShardCatalog.Named named : home.collections()) {
                 try {
                     collections.add(assembly.describe(named, home, List.of()));
                 } catch (CatalogConflict conflict) {
@@ -75,7 +75,7 @@ record Listing(GroupsAt groups) {
                 .toList();
     }
 
-    private Optional<Home> homeOf(String db) {
+    private Optional<PrimaryShardCatalog> homeOf(String db) {
         return groups.primaryShard(db).map(groups::home);
     }
 }

@@ -9,26 +9,26 @@ import cutline.base.Records;
 import cutline.base.Refused;
 import cutline.control.Operation;
 import cutline.control.Rows;
-import cutline.job.Hold;
+import cutline.job.AgentContext;
+import cutline.job.HeldLease;
 import cutline.job.Job;
-import cutline.job.Site;
 import cutline.mongo.Access;
 import cutline.past.ClusterAt;
 import cutline.past.GroupAt;
-import cutline.restore.plan.Blueprint;
+import cutline.restore.fence.Hosts;
+import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Placement;
 import cutline.restore.plan.Request;
-import cutline.restore.steps.Dirty;
-import cutline.restore.steps.Ending;
-import cutline.restore.steps.History;
-import cutline.restore.steps.Leader;
-import cutline.restore.steps.Outlines;
-import cutline.restore.steps.Route;
-import cutline.restore.steps.State;
-import cutline.restore.steps.Worker;
-import cutline.restore.target.Assignment;
-import cutline.restore.target.Hosts;
-import cutline.restore.target.MongoTarget;
+import cutline.restore.protocol.Dirty;
+import cutline.restore.protocol.Leader;
+import cutline.restore.protocol.RestoreFinisher;
+import cutline.restore.protocol.Route;
+import cutline.restore.protocol.SharedCatalogSummary;
+import cutline.restore.protocol.State;
+import cutline.restore.protocol.TargetArchive;
+import cutline.restore.protocol.Worker;
+import cutline.restore.route.MongoTarget;
+import cutline.restore.route.RestoreContext;
 import cutline.run.RunReader;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,55 +41,58 @@ import org.slf4j.LoggerFactory;
 public final class RestoreJob implements Job {
     private static final Logger LOG = LoggerFactory.getLogger(RestoreJob.class);
 
-    private final Site site;
+    private final AgentContext context;
     private final Operation operation;
     private final Request request;
     private final RestoreMethod method;
     private final Restores restores;
     private final List<Route> opened = new ArrayList<>();
 
-    public RestoreJob(Site site, Operation operation) {
-        this.site = site;
+    public RestoreJob(AgentContext context, Operation operation) {
+        this.context = context;
         this.operation = operation;
         this.request = Records.fromDocument(operation.request(), Request.class);
         this.method = RestoreMethod.of(request.method());
-        this.restores = Restores.forOne(site.cluster(), site.archives(), site.clock());
+        this.restores = Restores.forOne(context.cluster(), context.archives(), context.clock());
     }
 
     @Override
-    public void run(Hold hold) {
+    public void run(HeldLease heldLease) {
         try {
-            serve(hold);
+            serve(heldLease);
         } finally {
             opened.forEach(Route::close);
         }
     }
 
-    private void serve(Hold hold) {
-        Hosts hosts = new Hosts(site.cluster(), request.routers(), hold::progressed, () -> requireCurrent(hold));
-        History history = restores.history();
-        if (site.group().leads()) {
+    private void serve(HeldLease heldLease) {
+        Hosts hosts =
+                new Hosts(context.cluster(), request.routers(), heldLease::progressed, () -> requireCurrent(heldLease));
+        TargetArchive history = restores.history();
+        if (context.group().leads()) {
             Leader.run(
-                    hold,
+                    heldLease,
                     request,
                     new MongoTarget(hosts),
                     history,
-                    dirty -> hold.waiting(() -> check(hosts, dirty)),
-                    state -> new FreshViews(() -> hold.waiting(() -> route(state, hosts, history, hold))));
+                    dirty -> heldLease.waiting(() -> check(hosts, dirty)),
+                    state ->
+                            new ReopeningRoute(() -> heldLease.waiting(() -> route(state, hosts, history, heldLease))));
         } else {
             Thread.startVirtualThread(this::readAhead);
             Worker.run(
-                    site.control(),
-                    hold,
-                    site.clock(),
-                    state -> new FreshViews(() -> hold.waiting(() -> route(state, hosts, history, hold))).opened());
+                    context.control(),
+                    heldLease,
+                    context.clock(),
+                    state -> new ReopeningRoute(() -> heldLease.waiting(() -> route(state, hosts, history, heldLease)))
+                            .opened());
         }
     }
 
     /** A cancel takes no lease away. */
-    private void requireCurrent(Hold hold) {
-        hold.renew();
-        if (State.rows(site.control())
+    private void requireCurrent(HeldLease heldLease) {
+        heldLease.renew();
+        if (State.rows(context.control())
                 .value(Rows.ONLY)
                 .filter(state -> state.operation().equals(operation.id()) && state.isAtWork())
                 .isEmpty()) {
@@ -99,13 +102,17 @@ public final class RestoreJob implements Job {
 
     /** A shard's holder leaves its failure for the leader, which alone knows what state the cluster is in. */
     @Override
-    public void fail(Hold hold, Failure failure) {
-        if (site.group().leads()) {
-            Hosts hosts = new Hosts(site.cluster(), request.routers(), hold::progressed);
-            new Ending(new MongoTarget(hosts), restores.history())
-                    .fail(operation, hold.token(), String.valueOf(failure.getMessage()), failure instanceof Refused);
+    public void fail(HeldLease heldLease, Failure failure) {
+        if (context.group().leads()) {
+            Hosts hosts = new Hosts(context.cluster(), request.routers(), heldLease::progressed);
+            new RestoreFinisher(new MongoTarget(hosts), restores.history())
+                    .fail(
+                            operation,
+                            heldLease.token(),
+                            String.valueOf(failure.getMessage()),
+                            failure instanceof Refused);
         } else {
-            Worker.fail(hold, failure);
+            Worker.fail(heldLease, failure);
         }
     }
 
@@ -114,15 +121,15 @@ public final class RestoreJob implements Job {
                 .require(hosts.leading().server());
         Archive source = restores.source(request.from());
         // It reads beside the pin, as it keeps no view. Each route takes its own afterwards.
-        Future<Blueprint> checking = source.store().ahead(() -> restores.check(request, hosts, dirty));
+        Future<DesiredState> checking = source.store().ahead(() -> restores.check(request, hosts, dirty));
         Parallel.forEach(Hosts.SIDE_BY_SIDE, hosts.dataGroups(), group -> Access.RESTORE.require(group.server()));
         if (request.from() == null) {
             source.ledger().pin(operation.id(), request.time());
         }
-        method.begin(operation.id(), hosts, site.control());
-        Blueprint blueprint = Parallel.await(checking);
-        outlines().savePast(blueprint.past());
-        return blueprint.placement();
+        method.begin(operation.id(), hosts, context.control());
+        DesiredState desired = Parallel.await(checking);
+        outlines().savePast(desired.past());
+        return desired.placement();
     }
 
     /** While the leader checks, a shard's holder reads the two catalogs that it will need. It only saves time. */
@@ -130,8 +137,8 @@ public final class RestoreJob implements Job {
         try {
             ArchiveView view = restores.source(request.from()).viewOnDemand();
             view.ledger().groups().stream()
-                    .filter(group ->
-                            group.leads() || group.shard().equals(site.group().shard()))
+                    .filter(group -> group.leads()
+                            || group.shard().equals(context.group().shard()))
                     .flatMap(group -> view.group(group.id()).stream())
                     .forEach(group -> new GroupAt(view.store(), group.sourcesAt(request.time())).catalog());
         } catch (RuntimeException e) {
@@ -139,19 +146,19 @@ public final class RestoreJob implements Job {
         }
     }
 
-    private Outlines outlines() {
-        return new Outlines(site.control(), operation.id());
+    private SharedCatalogSummary outlines() {
+        return new SharedCatalogSummary(context.control(), operation.id());
     }
 
-    private Route route(State state, Hosts hosts, History history, Hold hold) {
+    private Route route(State state, Hosts hosts, TargetArchive history, HeldLease heldLease) {
         // Its time was checked at the start. Refusing it now could leave the cluster half restored.
         ArchiveView view = restores.source(request.from()).viewOnDemand().ignoringWithdrawals();
         ClusterAt past = outlines()
                 .past()
                 .map(outline -> ClusterAt.of(view, outline, new RunReader(view.store())))
                 .orElseGet(() -> ClusterAt.of(view, request.time()));
-        Blueprint blueprint = Blueprint.of(past, request.scope(), state.placement(), hosts.isSharded());
-        Assignment job = new Assignment(request, view, blueprint, hosts, history, site, hold);
+        DesiredState desired = DesiredState.of(past, request.scope(), state.placement(), hosts.isSharded());
+        RestoreContext job = new RestoreContext(request, view, desired, hosts, history, context, heldLease);
         Route route = method.open(job);
         opened.add(route);
         return route;

@@ -2,16 +2,16 @@ package cutline.restore;
 
 import cutline.control.Control;
 import cutline.restore.documents.DocumentsMethod;
+import cutline.restore.fence.Hosts;
 import cutline.restore.files.FilesMethod;
 import cutline.restore.load.LoadMethod;
-import cutline.restore.plan.Blueprint;
+import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Request;
 import cutline.restore.preview.Forecast;
 import cutline.restore.preview.Preview;
+import cutline.restore.protocol.Route;
 import cutline.restore.rewind.RewindMethod;
-import cutline.restore.steps.Route;
-import cutline.restore.target.Assignment;
-import cutline.restore.target.Hosts;
+import cutline.restore.route.RestoreContext;
 import java.util.function.Supplier;
 
 /** All that differs between the ways to restore. A new one needs a {@link Request.Method}, and a line in {@link #of}. */
@@ -26,7 +26,7 @@ public interface RestoreMethod {
     }
 
     /** Refuses what this method cannot do, and changes nothing. The command asks, and then the leader. */
-    default void check(Request request, Blueprint blueprint, Hosts hosts, Restores restores) {}
+    default void check(Request request, DesiredState desired, Hosts hosts, Restores restores) {}
 
     /** What it would do, and how long that would take. It may refuse what only the sizes show. */
     Forecast forecast(Preview preview);
@@ -38,5 +38,5 @@ public interface RestoreMethod {
     default void begin(String operation, Hosts hosts, Control control) {}
 
     /** For each group's holder. */
-    Route open(Assignment job);
+    Route open(RestoreContext job);
 }

@@ -16,27 +16,27 @@ import cutline.control.Result;
 import cutline.control.Rows;
 import cutline.mongo.Cluster;
 import cutline.mongo.ErrorCodes;
+import cutline.mongo.Rejected;
 import cutline.mongo.Seeds;
 import cutline.mongo.Shard;
 import cutline.owner.Standing;
 import cutline.owner.StoreOwnership;
 import cutline.past.ClusterAt;
-import cutline.restore.plan.Blueprint;
-import cutline.restore.plan.Name;
+import cutline.past.Name;
+import cutline.restore.fence.Hosts;
+import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Request;
+import cutline.restore.preflight.TargetFit;
 import cutline.restore.preview.Preview;
+import cutline.restore.protocol.Acceptance;
+import cutline.restore.protocol.Dirty;
+import cutline.restore.protocol.RestoreFinisher;
+import cutline.restore.protocol.State;
+import cutline.restore.protocol.TargetArchive;
+import cutline.restore.protocol.Verdicts;
 import cutline.restore.rewind.Rewindable;
-import cutline.restore.steps.Acceptance;
-import cutline.restore.steps.Dirty;
-import cutline.restore.steps.Ending;
-import cutline.restore.steps.History;
-import cutline.restore.steps.State;
-import cutline.restore.steps.Verdicts;
-import cutline.restore.target.Fit;
-import cutline.restore.target.Hosts;
-import cutline.restore.target.MongoTarget;
-import cutline.restore.target.Rejected;
-import cutline.restore.target.TtlResumption;
+import cutline.restore.route.MongoTarget;
+import cutline.restore.ttl.TtlResumption;
 import cutline.store.MissingObject;
 import cutline.store.RememberingStore;
 import cutline.store.StoreAddress;
@@ -72,7 +72,7 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
     }
 
     /** Refuses what the leader would refuse, and changes nothing. The result is what the target would hold. */
-    public Blueprint check(Request request) {
+    public DesiredState check(Request request) {
         if (request.from() == null) {
             new StoreOwnership(cluster, control().requireSettings().store(), source(null)).require();
         }
@@ -80,25 +80,25 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
     }
 
     /** The part of {@link #check} that depends on the method. */
-    public void checkMethod(Request request, Blueprint blueprint, Hosts hosts) {
+    public void checkMethod(Request request, DesiredState desired, Hosts hosts) {
         LiveAgents.of(control())
                 .requireSupport(LiveAgents.restoreBy(request.method().name()));
-        RestoreMethod.of(request.method()).check(request, blueprint, hosts, this);
+        RestoreMethod.of(request.method()).check(request, desired, hosts, this);
     }
 
     /** {@code blueprint} is what {@link #check} gave for {@code request}. */
-    public Preview preview(Request request, Blueprint blueprint) {
+    public Preview preview(Request request, DesiredState desired) {
         Archive source = source(request.from());
         return new Preview(
                 source.view().about(request.scope().only()),
-                blueprint,
+                desired,
                 request,
                 hosts(request.routers()),
                 LiveAgents.of(control()),
                 this::dataMembers,
                 () -> {
                     dirty().ifPresent(left -> left.requireRewindableTo(request.time()));
-                    return Rewindable.check(request, source, blueprint);
+                    return Rewindable.check(request, source, desired);
                 });
     }
 
@@ -129,7 +129,7 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
 
     /** Leaves the cluster as it was and frees the lock. It is refused once live data has begun to change. */
     public Result cancel(Operation restore, String cancelledBy) {
-        Ending ending = ending(Records.fromDocument(restore.request(), Request.class));
+        RestoreFinisher ending = ending(Records.fromDocument(restore.request(), Request.class));
         Verdicts verdicts = new Verdicts(control());
         boolean cancelled = verdicts.cancel(restore, "cancelled by " + cancelledBy);
         // The agents do the rest, as this user may lack their privileges. If they are away, it does what it can.
@@ -147,7 +147,7 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
         return result;
     }
 
-    /** See {@link Ending#repair}. It costs a few small reads when there is nothing to do. */
+    /** See {@link RestoreFinisher#repair}. It costs a few small reads when there is nothing to do. */
     public void repair() {
         if (Acceptance.isAsked(control())) {
             new Acceptance(new MongoTarget(hosts(List.of())), history()).carryOut();
@@ -168,7 +168,7 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
         Acceptance.ask(control(), acceptedBy, clock);
     }
 
-    /** See {@link History#unpinEnded}. */
+    /** See {@link TargetArchive#unpinEnded}. */
     public void unpinEnded() {
         history().unpinEnded();
     }
@@ -189,7 +189,7 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
         return archives.apply(from == null ? control().requireSettings().store() : from);
     }
 
-    Blueprint check(Request request, Hosts hosts, @Nullable Dirty dirty) {
+    DesiredState check(Request request, Hosts hosts, @Nullable Dirty dirty) {
         try {
             return checkOnce(request, hosts, dirty);
         } catch (MissingObject perhapsCompacted) {
@@ -197,8 +197,8 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
         }
     }
 
-    History history() {
-        return new History(
+    TargetArchive history() {
+        return new TargetArchive(
                 control(),
                 control()
                         .settings()
@@ -208,8 +208,8 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
                 clock);
     }
 
-    private Blueprint checkOnce(Request request, Hosts hosts, @Nullable Dirty dirty) {
-        Blueprint blueprint = new Fit(
+    private DesiredState checkOnce(Request request, Hosts hosts, @Nullable Dirty dirty) {
+        DesiredState desired = new TargetFit(
                         hosts,
                         request,
                         ClusterAt.of(
@@ -219,8 +219,8 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
                                         request.time())
                                 .withCatalogsRead())
                 .check(dirty);
-        checkMethod(request, blueprint, hosts);
-        return blueprint;
+        checkMethod(request, desired, hosts);
+        return desired;
     }
 
     /** Hidden ones are left out. */
@@ -251,7 +251,7 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
         return control().operations().result(id);
     }
 
-    private Optional<Result> completeAlone(Ending ending, String id) {
+    private Optional<Result> completeAlone(RestoreFinisher ending, String id) {
         Rejected.unless(() -> ending.complete(id), ErrorCodes.UNAUTHORIZED);
         return control().operations().result(id);
     }
@@ -260,8 +260,8 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
         return State.rows(control()).value(Rows.ONLY).map(State::dirty);
     }
 
-    private Ending ending(Request request) {
-        return new Ending(new MongoTarget(hosts(request.routers())), history());
+    private RestoreFinisher ending(Request request) {
+        return new RestoreFinisher(new MongoTarget(hosts(request.routers())), history());
     }
 
     private TtlResumption expiry() {

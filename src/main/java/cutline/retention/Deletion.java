@@ -36,11 +36,11 @@ public record Deletion(Archive archive, String id) {
         }
         requireNothingRunning(ledger);
         // A base that this backup made unneeded may be about to go, so nothing may fall back on it.
-        Set<Base> unneeded = Expiry.unneededBases(view, ledger.floor());
+        Set<Base> unneeded = ExpiryRule.unneededBases(view, ledger.floor());
         // Its image may be what ends a withdrawal.
         Window after = new ArchiveView(archive, rest).window();
         requireNoDependents(view.window(), windowWithout(after, backup.bases(), unneeded), rest);
-        return Expiry.withoutBases(rest, unneeded);
+        return ExpiryRule.withoutBases(rest, unneeded);
     }
 
     private boolean isListed(LedgerState ledger) {

@@ -53,7 +53,7 @@ public final class Retention {
         Set<Group> toSweep = new LinkedHashSet<>(found.keySet());
         toSweep.add(group);
         if (group.leads()) {
-            toSweep.addAll(expire(new Expiry(archive, retain)));
+            toSweep.addAll(expire(new ExpiryRule(archive, retain)));
         }
         if (!unfinished.isEmpty()) {
             toSweep.retainAll(unfinished);
@@ -83,12 +83,12 @@ public final class Retention {
     }
 
     /** Returns the groups that have gone. */
-    private List<Group> expire(Expiry expiry) {
+    private List<Group> expire(ExpiryRule expiry) {
         LedgerState ledger = expiry.apply();
         ArchiveView all = new ArchiveView(archive, ledger);
         expiry.releaseRemovedShards(all);
         List<GroupView> gone = all.groups().stream()
-                .filter(view -> Expiry.isGone(view, ledger.floor()))
+                .filter(view -> ExpiryRule.isGone(view, ledger.floor()))
                 .toList();
         gone.forEach(expiry::retire);
         return gone.stream().map(GroupView::group).toList();

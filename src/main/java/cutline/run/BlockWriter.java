@@ -8,7 +8,7 @@ final class BlockWriter {
     private static final int USUAL_BYTES = Block.TARGET_BYTES + Block.TARGET_BYTES / 4;
 
     private final Compression.Level level;
-    private Output raw = new Output(USUAL_BYTES);
+    private ByteOutput raw = new ByteOutput(USUAL_BYTES);
     private byte[] previousKey = NO_KEY;
     private long previousTime;
 
@@ -51,7 +51,7 @@ final class BlockWriter {
         int length = raw.size();
         if (length > LargeDocuments.BYTES / 2) {
             // First, so that a large block can be collected before its frame is copied.
-            raw = new Output(USUAL_BYTES);
+            raw = new ByteOutput(USUAL_BYTES);
         }
         raw.clear();
         previousKey = NO_KEY;

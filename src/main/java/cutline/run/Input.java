@@ -3,7 +3,7 @@ package cutline.run;
 import cutline.base.Damaged;
 import java.util.Arrays;
 
-/** Reads what {@link Output} wrote. It trusts no length: whatever does not fit is reported as damage. */
+/** Reads what {@link ByteOutput} wrote. It trusts no length: whatever does not fit is reported as damage. */
 final class Input {
     private static final byte[] NOTHING = {};
 

@@ -23,7 +23,7 @@ record RunIndex(RunRef run, List<Block> blocks, List<Key> lastKeys, KeyFilter fi
 
     /** Everything that follows the blocks. The run's object name and stored size are not part of it. */
     byte[] encode() {
-        Output out = new Output(filter.bits().length);
+        ByteOutput out = new ByteOutput(filter.bits().length);
         out.varint(run.versions());
         out.varint(run.rawBytes());
         out.varint(run.oldest().value());

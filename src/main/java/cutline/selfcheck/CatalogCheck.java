@@ -5,7 +5,7 @@ import cutline.archive.Archive;
 import cutline.archive.BadHistory;
 import cutline.base.ClusterTime;
 import cutline.base.Units;
-import cutline.job.Site;
+import cutline.job.AgentContext;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,12 +19,12 @@ import org.slf4j.LoggerFactory;
  * it, at two times: while an index is built on one member after another, no copy would be right. It withdraws no time, as
  * the documents are not in doubt.
  */
-public record CatalogCheck(Site site, Archive archive) {
+public record CatalogCheck(AgentContext context, Archive archive) {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogCheck.class);
 
     /** Returns a line about what differs, if anything does. */
     public List<String> run() {
-        Optional<Moment> newest = Moment.newest(archive, site.group());
+        Optional<Moment> newest = Moment.newest(archive, context.group());
         try {
             return newest.map(this::run).orElse(List.of());
         } catch (MongoException unanswered) {
@@ -32,18 +32,19 @@ public record CatalogCheck(Site site, Archive archive) {
         }
         // A member that has just started has no snapshot of the time before.
         try {
-            return newest.flatMap(moment -> moment.later(site.clock()))
+            return newest.flatMap(moment -> moment.later(context.clock()))
                     .map(this::run)
                     .orElse(List.of());
         } catch (MongoException unanswered) {
-            return List.of("the catalog of " + site.group().name() + " was not compared: " + unanswered.getMessage());
+            return List.of(
+                    "the catalog of " + context.group().name() + " was not compared: " + unanswered.getMessage());
         }
     }
 
     private List<String> run(Moment first) {
-        Witnesses members = Witnesses.of(site);
+        Witnesses members = Witnesses.of(context);
         Map<UUID, String> lasting = differences(members, first);
-        Optional<Moment> second = lasting.isEmpty() ? Optional.empty() : first.later(site.clock());
+        Optional<Moment> second = lasting.isEmpty() ? Optional.empty() : first.later(context.clock());
         lasting.keySet()
                 .retainAll(second.map(moment -> differences(members, moment).keySet())
                         .orElse(Set.of()));
@@ -51,10 +52,10 @@ public record CatalogCheck(Site site, Archive archive) {
             return List.of();
         }
 
-        String reason = "in " + site.group().name() + ", "
+        String reason = "in " + context.group().name() + ", "
                 + Units.some(lasting.values().stream().sorted().toList());
-        BadHistory bad = new BadHistory(site.group().id(), BadHistory.Kind.WRONG, ClusterTime.MAX, first.time());
-        archive.withdrawals().report(bad, null, reason, site.clock().now());
+        BadHistory bad = new BadHistory(context.group().id(), BadHistory.Kind.WRONG, ClusterTime.MAX, first.time());
+        archive.withdrawals().report(bad, null, reason, context.clock().now());
         return List.of(reason);
     }
 

@@ -9,7 +9,7 @@ import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.Units;
 import cutline.fold.CatalogEntry;
-import cutline.job.Site;
+import cutline.job.AgentContext;
 import cutline.mongo.Release;
 import cutline.oplog.Namespaces;
 import cutline.run.Key;
@@ -50,7 +50,7 @@ final class ClusterCheck {
     private static final int RANGES_AFTER_A_DIFFERENCE = 10;
     private static final int MOST_SUSPECTS = 200;
 
-    private final Site site;
+    private final AgentContext context;
     private final Clock clock;
     private final Moment moment;
     private final Witnesses members;
@@ -61,11 +61,11 @@ final class ClusterCheck {
     private boolean comparedAny;
 
     /** It passes over the collections that {@code withdrawn} has found wrong already. */
-    ClusterCheck(Site site, Moment moment, List<Withdrawal> withdrawn) {
-        this.site = site;
-        this.clock = site.clock();
+    ClusterCheck(AgentContext context, Moment moment, List<Withdrawal> withdrawn) {
+        this.context = context;
+        this.clock = context.clock();
         this.moment = moment;
-        this.members = Witnesses.of(site);
+        this.members = Witnesses.of(context);
         this.member = members.firstAt(moment.time());
         boolean readsCapped = Release.of(member.server()).readsCappedAtSnapshot();
         Set<UUID> inAnotherStore = moment.state().fills().stream()
@@ -151,12 +151,15 @@ final class ClusterCheck {
 
         String reason = "in %s, the store does not give what the cluster held in %s at %s, for %s of those compared"
                 .formatted(
-                        site.group().name(),
+                        context.group().name(),
                         collection.namespace(),
                         moment.time().describe(),
                         Units.count(wrong.size(), "document"));
         BadHistory bad = new BadHistory(
-                site.group().id(), BadHistory.Kind.WRONG, lastGood, later.get().time());
+                context.group().id(),
+                BadHistory.Kind.WRONG,
+                lastGood,
+                later.get().time());
         return moment.archive().withdrawals().report(bad, scopeOf(collection), reason, clock.now())
                 ? Optional.of(reason)
                 : Optional.empty();

@@ -13,8 +13,8 @@ import cutline.base.Fenced;
 import cutline.control.Operation;
 import cutline.fold.CatalogEntry;
 import cutline.fold.Unfoldable;
-import cutline.job.Hold;
-import cutline.job.Site;
+import cutline.job.AgentContext;
+import cutline.job.HeldLease;
 import cutline.run.Key;
 import cutline.run.RunReader;
 import cutline.selfcheck.CheckProgress.Place;
@@ -48,24 +48,24 @@ public final class SelfCheck {
     private static final Duration OLDEST_RECENT_WRITE = Duration.ofMinutes(10);
     private static final Duration LONGEST_BETWEEN_LISTINGS = Duration.ofHours(1);
 
-    private final Site site;
+    private final AgentContext context;
     private final Clock clock;
     private final StoreAddress address;
     private final Archive archive;
-    private final Hold hold;
+    private final HeldLease heldLease;
     private final Supplier<Duration> retain;
     private final DamageSearch damage;
     private @Nullable CheckProgress progress;
 
-    public SelfCheck(Site site, StoreAddress address, Hold hold, Supplier<Duration> retain) {
-        this.site = site;
-        this.clock = site.clock();
+    public SelfCheck(AgentContext context, StoreAddress address, HeldLease heldLease, Supplier<Duration> retain) {
+        this.context = context;
+        this.clock = context.clock();
         this.address = address;
-        this.archive = site.archive(address);
-        this.hold = hold;
+        this.archive = context.archive(address);
+        this.heldLease = heldLease;
         this.retain = retain;
-        this.damage = new DamageSearch(archive, site.group(), clock);
-        this.progress = CheckProgress.in(hold.lease(), address).orElse(null);
+        this.damage = new DamageSearch(archive, context.group(), clock);
+        this.progress = CheckProgress.in(heldLease.lease(), address).orElse(null);
     }
 
     /** Each runs until the lease is lost. */
@@ -83,7 +83,7 @@ public final class SelfCheck {
 
     /** The lease has one place for saved progress, so retention's is kept with this. */
     public void noteGarbageGone() {
-        ClusterTime now = archive.log(site.group().id()).tail().state().settled();
+        ClusterTime now = archive.log(context.group().id()).tail().state().settled();
         if (now.isAfter(ClusterTime.MIN)) {
             save(now, saved -> saved.swept(now));
         }
@@ -106,20 +106,20 @@ public final class SelfCheck {
     private Duration listObjects() {
         Duration start = clock.uptime();
         damage.missing().forEach(this::announce);
-        if (site.group().leads() && !archive.withdrawals().read().isEmpty()) {
+        if (context.group().leads() && !archive.withdrawals().read().isEmpty()) {
             archive.withdrawals().forgetExpired(archive.viewOnDemand());
         }
         return restAfter(clock.since(start).multipliedBy(10), BETWEEN_PASSES, LONGEST_BETWEEN_LISTINGS);
     }
 
     private Duration readObjects() {
-        GroupView view = archive.group(site.group(), archive.contents());
+        GroupView view = archive.group(context.group(), archive.contents());
         if (view.bases().isEmpty()) {
             return SHORTEST_REST;
         }
         ClusterTime now = view.log().settled();
         CheckProgress before = save(now, UnaryOperator.identity());
-        Optional<ClusterTime> asked = PassRequest.latest(site.control())
+        Optional<ClusterTime> asked = PassRequest.latest(context.control())
                 .filter(request -> !request.isMetBy(before) && !request.time().isAfter(now))
                 .map(PassRequest::time);
         Place from = Optional.ofNullable(before.reading())
@@ -136,7 +136,7 @@ public final class SelfCheck {
         Duration start = clock.uptime();
         Duration usedBefore = processorTime();
         try {
-            Moment.newest(archive, site.group()).ifPresent(this::compare);
+            Moment.newest(archive, context.group()).ifPresent(this::compare);
         } catch (Damaged | MissingObject | Unfoldable unreadable) {
             suspect(unreadable);
         }
@@ -160,14 +160,14 @@ public final class SelfCheck {
                 .max(ClusterTime.of(now.seconds() - OLDEST_RECENT_WRITE.toSeconds(), 0));
         ClusterTime floor = archive.ledger().read().floor();
         List<Withdrawal> known = archive.withdrawals().awaitingImage(moment.view(), floor);
-        new ClusterCheck(site, moment, known).run(after, this::announce);
+        new ClusterCheck(context, moment, known).run(after, this::announce);
         Renames.follow(moment, floor);
         save(now, saved -> saved.compared(now));
     }
 
     /** A catalog entry that cannot be folded stops only its own collection's readers, and they say so. */
     private void withdraw(Unfoldable unfoldable) {
-        GroupView view = archive.group(site.group(), archive.contents());
+        GroupView view = archive.group(context.group(), archive.contents());
         Moment.at(archive, view, new RunReader(archive.store()), unfoldable.time())
                 .ifPresent(moment -> {
                     Key key = unfoldable.key();
@@ -181,10 +181,10 @@ public final class SelfCheck {
                             .orElse(ClusterTime.MAX);
                     String reason = "in %s, what is stored of %s cannot be folded"
                             .formatted(
-                                    site.group().name(),
+                                    context.group().name(),
                                     collection.map(CatalogEntry::namespace).orElse("the catalog"));
                     BadHistory bad = new BadHistory(
-                            site.group().id(),
+                            context.group().id(),
                             BadHistory.Kind.WRONG,
                             lastGood,
                             moment.base().time());
@@ -197,7 +197,7 @@ public final class SelfCheck {
 
     private void announce(String finding) {
         LOG.warn("the self-check failed: {}", finding);
-        hold.post("the self-check failed: " + finding);
+        heldLease.post("the self-check failed: " + finding);
     }
 
     private synchronized CheckProgress save(ClusterTime now, UnaryOperator<CheckProgress> change) {
@@ -205,7 +205,7 @@ public final class SelfCheck {
                 progress != null ? progress : new CheckProgress(address, now, null, null, null, now, null));
         if (!changed.equals(progress)) {
             progress = changed;
-            hold.save(changed);
+            heldLease.save(changed);
         }
         return changed;
     }
@@ -222,7 +222,7 @@ public final class SelfCheck {
     private Duration attempt(Supplier<Duration> check) {
         Duration start = clock.uptime();
         try {
-            return hold.waiting(check);
+            return heldLease.waiting(check);
         } catch (Fenced | CancellationException over) {
             throw over;
         } catch (RuntimeException e) {
@@ -233,14 +233,14 @@ public final class SelfCheck {
     }
 
     private void rest(Duration length) {
-        hold.pause(length);
+        heldLease.pause(length);
         while (isRestoring()) {
-            hold.pause(SHORTEST_REST);
+            heldLease.pause(SHORTEST_REST);
         }
     }
 
     private boolean isRestoring() {
-        Operation running = site.board().get().operation();
+        Operation running = context.controlSnapshot().get().operation();
         return running != null && running.kind() != Operation.Kind.BACKUP;
     }
 

@@ -2,7 +2,7 @@ package cutline.selfcheck;
 
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
-import cutline.job.Site;
+import cutline.job.AgentContext;
 import cutline.mongo.Member;
 import cutline.mongo.MemberSettings;
 import java.time.Duration;
@@ -20,13 +20,13 @@ record Witnesses(Member own, List<String> hosts) {
     private static final Logger LOG = LoggerFactory.getLogger(Witnesses.class);
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
-    static Witnesses of(Site site) {
-        Member own = site.member();
+    static Witnesses of(AgentContext context) {
+        Member own = context.member();
         List<MemberSettings> members;
         try {
             members = MemberSettings.of(own.server(), PATIENCE);
         } catch (MongoException _) {
-            members = MemberSettings.of(site.place().primary(), PATIENCE);
+            members = MemberSettings.of(context.place().primary(), PATIENCE);
         }
         return new Witnesses(
                 own,

@@ -1,20 +1,20 @@
 package cutline.agent;
 
 import com.mongodb.MongoException;
-import cutline.agent.Duties.Duty;
-import cutline.agent.Duties.Needs;
+import cutline.agent.RequiredJobs.Duty;
+import cutline.agent.RequiredJobs.Needs;
 import cutline.base.Clock;
 import cutline.base.SystemClock;
 import cutline.control.AgentInfo;
-import cutline.control.Board;
+import cutline.control.ControlSnapshot;
 import cutline.control.Lease;
 import cutline.control.Row;
-import cutline.job.Hold;
+import cutline.job.HeldLease;
 import cutline.job.Job;
-import cutline.job.RunningTurn;
-import cutline.job.StartedTurn;
-import cutline.job.Turn;
-import cutline.mongo.Doorbell;
+import cutline.job.JobAttempt;
+import cutline.job.RunningAttempt;
+import cutline.job.StartedAttempt;
+import cutline.mongo.CommandListener;
 import cutline.mongo.Member;
 import java.time.Duration;
 import java.util.HashMap;
@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StandInAgent implements AgentLoop.Surroundings, AutoCloseable {
     private final Clock clock = new SystemClock();
-    private final Rings rings = new Rings();
+    private final WakeSignal wakeSignal = new WakeSignal();
     private final AgentLoop.Claimant claimant;
     private final Fitness fitness;
     private final AgentLoop loop;
@@ -42,10 +42,10 @@ final class StandInAgent implements AgentLoop.Surroundings, AutoCloseable {
         claimant = new AgentLoop.Claimant(place.cluster().control(), place.group(), member.host(), clock);
         fitness = new Fitness(member, clock);
         loop = new AgentLoop(claimant, fitness, this);
-        Doorbell doorbell = new Doorbell(place.cluster().config(), clock);
+        CommandListener commandListener = new CommandListener(place.cluster().config(), clock);
         threads = List.of(
                 repeat(Duration.ZERO, loop::run),
-                repeat(Duration.ZERO, () -> doorbell.listen(rings::ring)),
+                repeat(Duration.ZERO, () -> commandListener.listen(wakeSignal::ring)),
                 repeat(AgentInfo.HEARTBEAT, this::heartbeat),
                 repeat(AgentInfo.HEARTBEAT.multipliedBy(2), place.cluster()::shards));
     }
@@ -53,7 +53,7 @@ final class StandInAgent implements AgentLoop.Surroundings, AutoCloseable {
     @Override
     public void close() {
         threads.forEach(Thread::interrupt);
-        loop.seats().fill(Map.of());
+        loop.jobScheduler().fill(Map.of());
     }
 
     @Override
@@ -63,8 +63,8 @@ final class StandInAgent implements AgentLoop.Surroundings, AutoCloseable {
     }
 
     @Override
-    public StartedTurn start(Turn turn) {
-        return RunningTurn.start(turn, clock, rings::ring);
+    public StartedAttempt start(JobAttempt turn) {
+        return RunningAttempt.start(turn, clock, wakeSignal::ring);
     }
 
     @Override
@@ -78,24 +78,25 @@ final class StandInAgent implements AgentLoop.Surroundings, AutoCloseable {
 
     @Override
     public boolean awaitRing(Duration longest) {
-        return rings.await(longest);
+        return wakeSignal.await(longest);
     }
 
     @Override
-    public Optional<Map<Duty, Supplier<Job>>> duties(Board board) {
-        Map<Duty, Supplier<Job>> duties = new HashMap<>();
-        duties.put(new Duty(Lease.LOG, null, Needs.FIT_MEMBER), () -> StandInAgent::work);
-        duties.put(new Duty(Lease.COMPACTION, null, Needs.NOTHING), () -> StandInAgent::work);
-        if (board.operation() != null) {
-            duties.put(new Duty(board.operation().id(), null, Needs.FIT_MEMBER), () -> StandInAgent::work);
+    public Optional<Map<Duty, Supplier<Job>>> requiredJobs(ControlSnapshot controlSnapshot) {
+        Map<Duty, Supplier<Job>> requiredJobs = new HashMap<>();
+        requiredJobs.put(new Duty(Lease.LOG, null, Needs.FIT_MEMBER), () -> StandInAgent::work);
+        requiredJobs.put(new Duty(Lease.COMPACTION, null, Needs.NOTHING), () -> StandInAgent::work);
+        if (controlSnapshot.operation() != null) {
+            requiredJobs.put(
+                    new Duty(controlSnapshot.operation().id(), null, Needs.FIT_MEMBER), () -> StandInAgent::work);
         }
-        return Optional.of(duties);
+        return Optional.of(requiredJobs);
     }
 
-    private static void work(Hold hold) {
-        hold.activate();
+    private static void work(HeldLease heldLease) {
+        heldLease.activate();
         while (true) {
-            hold.pause(Duration.ofSeconds(1));
+            heldLease.pause(Duration.ofSeconds(1));
         }
     }
 

@@ -8,7 +8,7 @@ import cutline.base.Refused;
 import cutline.compaction.Compactor;
 import cutline.compaction.ModelGroup;
 import cutline.retention.Deletion;
-import cutline.retention.Expiry;
+import cutline.retention.ExpiryRule;
 import cutline.store.MemoryStore;
 import java.time.Duration;
 import java.time.Instant;
@@ -120,7 +120,7 @@ class WithdrawalsTest {
         reportWrong(20, 100);
         group.advance(86_400, 1);
 
-        assertThat(new Expiry(archive, Duration.ofHours(1)).apply().floor()).isEqualTo(at(1));
+        assertThat(new ExpiryRule(archive, Duration.ofHours(1)).apply().floor()).isEqualTo(at(1));
     }
 
     private void withdraw(int after, int through, String only) {

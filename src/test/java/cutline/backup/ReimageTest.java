@@ -85,6 +85,7 @@ class ReimageTest {
 
     private void finish(String backup, Base... bases) {
         group.done(backup, bases);
-        control.operations().finish(Ending.resultOf(archive.outcome(backup).orElseThrow()));
+        control.operations()
+                .finish(BackupFinisher.resultOf(archive.outcome(backup).orElseThrow()));
     }
 }

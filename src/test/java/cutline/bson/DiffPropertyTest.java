@@ -34,32 +34,32 @@ class DiffPropertyTest {
         }
     }
 
-    private static byte[] build(Consumer<Output> content) {
-        Output out = new Output(64);
+    private static byte[] build(Consumer<BsonOutput> content) {
+        BsonOutput out = new BsonOutput(64);
         nest(out, () -> content.accept(out));
         return out.toBytes();
     }
 
-    private static void nest(Output out, Runnable content) {
+    private static void nest(BsonOutput out, Runnable content) {
         int start = out.startDocument();
         content.run();
         out.endDocument(start);
     }
 
-    private static void start(Output out, BsonType type, String name) {
+    private static void start(BsonOutput out, BsonType type, String name) {
         out.put(type.getValue());
         out.put(name.getBytes(StandardCharsets.UTF_8), 0, name.length());
         out.put(0);
     }
 
-    private static void fields(Output out, Random random, int names, int depth, boolean array) {
+    private static void fields(BsonOutput out, Random random, int names, int depth, boolean array) {
         for (int i = 0, count = random.nextInt(names + 2); i < count; i++) {
             int index = random.nextInt(12) == 0 ? random.nextInt(20) : i;
             value(out, random, array ? Integer.toString(index) : "n" + random.nextInt(names), depth);
         }
     }
 
-    private static void value(Output out, Random random, String name, int depth) {
+    private static void value(BsonOutput out, Random random, String name, int depth) {
         int choice = random.nextInt(depth > 0 ? 8 : 4);
         if (choice < 3) {
             start(out, choice == 0 ? BsonType.INT64 : BsonType.INT32, name);
@@ -72,14 +72,14 @@ class DiffPropertyTest {
         }
     }
 
-    private static void binary(Output out, Random random, String name) {
+    private static void binary(BsonOutput out, Random random, String name) {
         int length = random.nextInt(8);
         start(out, BsonType.BINARY, name);
         out.putLittleEndian(length, Integer.BYTES);
         out.putLittleEndian(random.nextLong(), 1 + length);
     }
 
-    private static void documentDiff(Output out, Random random, int names, int depth) {
+    private static void documentDiff(BsonOutput out, Random random, int names, int depth) {
         for (String section : new String[] {"d", "u", "i"}) {
             if (random.nextInt(section.equals("u") ? 2 : 5) == 0) {
                 start(out, BsonType.DOCUMENT, section);
@@ -102,14 +102,14 @@ class DiffPropertyTest {
         }
     }
 
-    private static void nestedDiff(Output out, Random random, String name, int depth) {
+    private static void nestedDiff(BsonOutput out, Random random, String name, int depth) {
         start(out, BsonType.DOCUMENT, name);
         nest(
                 out,
                 random.nextBoolean() ? () -> documentDiff(out, random, 4, depth) : () -> arrayDiff(out, random, depth));
     }
 
-    private static void arrayDiff(Output out, Random random, int depth) {
+    private static void arrayDiff(BsonOutput out, Random random, int depth) {
         start(out, BsonType.BOOLEAN, "a");
         out.put(1);
         if (random.nextInt(5) == 0) {

@@ -21,7 +21,7 @@ final class PlainDiff {
     private static final char ARRAY = 'a';
     private static final char LENGTH = 'l';
 
-    private final Output out;
+    private final BsonOutput out;
     private final boolean renumbering;
     private boolean sawWrongIndex;
     /** Whether every change so far has put a value in the place of one of the same size. */
@@ -40,7 +40,7 @@ final class PlainDiff {
     }
 
     private PlainDiff(byte[] document, byte[] diff, boolean renumbering) {
-        this.out = new Output(document.length + diff.length);
+        this.out = new BsonOutput(document.length + diff.length);
         this.renumbering = renumbering;
         patchDocument(RawDocument.of(document), RawDocument.of(diff));
     }

@@ -9,7 +9,7 @@ import cutline.archive.Archive;
 import cutline.archive.Outcome;
 import cutline.base.Clock;
 import cutline.base.Failure;
-import cutline.cli.output.Progress;
+import cutline.cli.output.ProgressLine;
 import cutline.control.Control;
 import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
@@ -112,7 +112,7 @@ class WaiterTest {
             }
             return method.invoke(table, arguments);
         });
-        Progress progress = new Progress(new PrintWriter(err), false, clock);
+        ProgressLine progress = new ProgressLine(new PrintWriter(err), false, clock);
         return new Waiter(new Control(flaky, new Silence()), _ -> store, clock, progress, id)
                 .await(new StoreAddress("bucket", "", null));
     }

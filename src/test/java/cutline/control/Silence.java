@@ -3,7 +3,7 @@ package cutline.control;
 import java.util.List;
 
 /** A bulletin that loses everything, which the protocol must survive. */
-public final class Silence implements Bulletin {
+public final class Silence implements CappedTables {
     @Override
     public void ring(String reason) {}
 

@@ -18,7 +18,7 @@ import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.ReplicaSet;
 import cutline.mongo.Cluster;
-import cutline.restore.steps.State;
+import cutline.restore.protocol.State;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

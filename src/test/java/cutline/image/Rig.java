@@ -10,8 +10,8 @@ import cutline.base.ClusterTime;
 import cutline.base.SystemClock;
 import cutline.control.Lease;
 import cutline.control.Progress;
-import cutline.job.Hold;
-import cutline.job.Site;
+import cutline.job.AgentContext;
+import cutline.job.HeldLease;
 import cutline.lab.sandbox.Node;
 import cutline.mongo.Connector;
 import cutline.mongo.Member;
@@ -60,24 +60,25 @@ final class Rig implements AutoCloseable {
         Member member = new Member(connector, node.address(), node.address());
         Member.Place place = member.locate().orElseThrow();
         Archive archive = new Archive(store);
-        Site site = new Site(member, place, _ -> archive, () -> null, CLOCK);
+        AgentContext context = new AgentContext(member, place, _ -> archive, () -> null, CLOCK);
         String run = UUID.randomUUID().toString();
-        Hold hold = new Hold(
-                site.control(),
+        HeldLease heldLease = new HeldLease(
+                context.control(),
                 CLOCK,
-                site.control()
+                context.control()
                         .leases()
-                        .claim(backup, site.group(), node.address(), run)
+                        .claim(backup, context.group(), node.address(), run)
                         .orElseThrow());
         try {
             ClusterTime now = NoOp.write(place.primary());
             ClusterTime notBefore = starts.computeIfAbsent(backup + "/" + epoch, _ -> now);
-            Base base = ImageCopy.run(site, archive, hold, new ImageRequest(backup, epoch, notBefore, bytesPerSecond));
+            Base base = ImageCopy.run(
+                    context, archive, heldLease, new ImageRequest(backup, epoch, notBefore, bytesPerSecond));
             assertThat(base.epoch()).isEqualTo(epoch);
             return base;
         } finally {
-            bytesRead = hold.bytesRead();
-            hold.release(lastChange);
+            bytesRead = heldLease.bytesRead();
+            heldLease.release(lastChange);
         }
     }
 

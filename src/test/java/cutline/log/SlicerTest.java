@@ -14,7 +14,7 @@ import cutline.control.Lease;
 import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
 import cutline.control.Silence;
-import cutline.job.Hold;
+import cutline.job.HeldLease;
 import cutline.store.MemoryStore;
 import java.util.List;
 import org.bson.BsonDocument;
@@ -50,7 +50,7 @@ class SlicerTest {
     private Slicer resumed() {
         ManualClock clock = new ManualClock();
         Control control = new Control(new MemoryTable(clock), new Silence());
-        Hold hold = new Hold(
+        HeldLease heldLease = new HeldLease(
                 control,
                 clock,
                 control.leases()
@@ -58,7 +58,7 @@ class SlicerTest {
                         .orElseThrow());
         LogPosition end = LogPosition.of(LAST_STORED);
         Epoch epoch = new Epoch(1, ClusterTime.of(100, 1), end.time(), List.of(), null);
-        return new Slicer(archive.log("g").takeOver(1, "test"), archive.wrongTimes(), hold, epoch, end, null);
+        return new Slicer(archive.log("g").takeOver(1, "test"), archive.wrongTimes(), heldLease, epoch, end, null);
     }
 
     private static byte[] entry(int increment, int term, String note) {

@@ -12,8 +12,8 @@ import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.SystemClock;
 import cutline.control.Lease;
-import cutline.job.Hold;
-import cutline.job.Site;
+import cutline.job.AgentContext;
+import cutline.job.HeldLease;
 import cutline.kit.Lab;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.ClusterSpec;
@@ -79,23 +79,23 @@ class TailIT {
         own = group.secondaries().getFirst();
         Member member = Member.at(LAB.closing(new Connector(new ConnectionString(own.uri()), login)), own.address());
         Member.Place place = member.locate().orElseThrow();
-        Site site = new Site(
+        AgentContext context = new AgentContext(
                 member,
                 place,
                 _ -> {
                     throw new UnsupportedOperationException("a tail needs no store");
                 },
-                () -> place.cluster().control().board(place.group()),
+                () -> place.cluster().control().controlSnapshot(place.group()),
                 clock);
-        site.control().leases().all().forEach(site.control().leases()::delete);
+        context.control().leases().all().forEach(context.control().leases()::delete);
         oplog = new Oplog(
-                site,
-                new Hold(
-                        site.control(),
+                context,
+                new HeldLease(
+                        context.control(),
                         clock,
-                        site.control()
+                        context.control()
                                 .leases()
-                                .claim(Lease.LOG, site.group(), member.host(), "test")
+                                .claim(Lease.LOG, context.group(), member.host(), "test")
                                 .orElseThrow()));
     }
 

@@ -47,9 +47,9 @@ class MongoTableIT extends TableContract {
     @Test
     void eventsCarryTheDatabasesTime() {
         Instant before = Instant.now().minusSeconds(1);
-        cluster.control().bulletin().post("job", "host", "something happened");
+        cluster.control().cappedTables().post("job", "host", "something happened");
 
-        Event event = cluster.control().bulletin().events().getLast();
+        Event event = cluster.control().cappedTables().events().getLast();
         assertThat(event.message()).isEqualTo("something happened");
         assertThat(event.at()).isBetween(before, Instant.now());
     }

@@ -14,7 +14,6 @@ import cutline.kit.Lab;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalCluster;
 import cutline.lab.sandbox.Node;
-import cutline.restore.target.Endpoint;
 import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.ArrayList;

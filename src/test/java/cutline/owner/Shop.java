@@ -14,7 +14,7 @@ import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.Sandbox;
-import cutline.lab.server.LocalStore;
+import cutline.store.server.LocalStore;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;

@@ -307,7 +307,7 @@ class ClusterAtIT {
     }
 
     private void requireSameFromOutline(ClusterAt whole) {
-        Outline outline = Records.fromBytes(Records.toBytes(Outline.of(whole)), Outline.class);
+        CatalogSummary outline = Records.fromBytes(Records.toBytes(CatalogSummary.of(whole)), CatalogSummary.class);
         Function<Group, GroupAt> leaderOnly = group -> {
             assertThat(group.leads()).as("reads %s", group).isTrue();
             return recordings.get(group).at(whole.time());

@@ -234,11 +234,11 @@ final class MixedWrites {
     }
 
     private void editSeries(ClientSession session, MongoCollection<BsonDocument> series) {
-        Bson site = Filters.eq("m.site", random.nextInt(4));
+        Bson context = Filters.eq("m.site", random.nextInt(4));
         switch (random.nextInt(6)) {
-            case 0 -> series.deleteMany(session, site);
+            case 0 -> series.deleteMany(session, context);
             case 1, 2 -> series.deleteMany(session, Filters.eq("v", random.nextInt(KEYS)));
-            default -> series.updateMany(session, site, Updates.set("m.tag", random.nextInt(3)));
+            default -> series.updateMany(session, context, Updates.set("m.tag", random.nextInt(3)));
         }
     }
 

@@ -8,7 +8,7 @@ import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Child;
 import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.Sandbox;
-import cutline.lab.server.Cable;
+import cutline.store.server.Cable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;

@@ -59,17 +59,17 @@ class RetentionGuardsTest {
         archive.ledger().pin("restore", pinned);
         backUpAfterDays(20);
 
-        assertThat(new Expiry(archive, Compactor.WEEK).apply().floor()).isEqualTo(pinned);
+        assertThat(new ExpiryRule(archive, Compactor.WEEK).apply().floor()).isEqualTo(pinned);
     }
 
     @Test
     void aLongerRetentionDoesNotLowerTheFloor() {
         group.done("old", group.copy("old", 1));
         backUpAfterDays(20);
-        ClusterTime floor = new Expiry(archive, Compactor.WEEK).apply().floor();
+        ClusterTime floor = new ExpiryRule(archive, Compactor.WEEK).apply().floor();
 
         assertThat(floor.seconds()).isEqualTo(group.now().seconds() - 7 * DAY);
-        assertThat(new Expiry(archive, Duration.ofDays(90)).apply().floor()).isEqualTo(floor);
+        assertThat(new ExpiryRule(archive, Duration.ofDays(90)).apply().floor()).isEqualTo(floor);
     }
 
     @Test
@@ -81,7 +81,7 @@ class RetentionGuardsTest {
         archive.ledger().endDirty(clean);
         backUpAfterDays(5);
 
-        assertThat(new Expiry(archive, Compactor.WEEK).apply().floor()).isLessThan(clean);
+        assertThat(new ExpiryRule(archive, Compactor.WEEK).apply().floor()).isLessThan(clean);
         assertThat(archive.view().window().spans().getFirst().from()).isEqualTo(clean);
     }
 
@@ -95,7 +95,7 @@ class RetentionGuardsTest {
         Layers merged = archive.layers("g").tail().state();
         assertThat(merged).isNotEqualTo(looked.layers());
 
-        new Expiry(archive, Compactor.WEEK).retire(looked);
+        new ExpiryRule(archive, Compactor.WEEK).retire(looked);
 
         assertThat(archive.layers("g").tail().state()).isEqualTo(merged);
         group.assertExact(group.sourcesAt(group.now()));

@@ -8,7 +8,7 @@ import cutline.archive.Archive;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.SystemClock;
-import cutline.job.Site;
+import cutline.job.AgentContext;
 import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.Sandbox;
 import cutline.mongo.Connector;
@@ -39,8 +39,9 @@ public final class ConstantComparison implements AutoCloseable {
         connector = new Connector(new ConnectionString(members.getFirst().uri()));
         for (Node node : members) {
             Member member = new Member(connector, node.address(), node.address());
-            Site site = new Site(member, member.locate().orElseThrow(), _ -> archive, () -> null, CLOCK);
-            loops.add(CompletableFuture.runAsync(() -> loop(site), Thread.ofPlatform()::start));
+            AgentContext context =
+                    new AgentContext(member, member.locate().orElseThrow(), _ -> archive, () -> null, CLOCK);
+            loops.add(CompletableFuture.runAsync(() -> loop(context), Thread.ofPlatform()::start));
         }
     }
 
@@ -65,13 +66,13 @@ public final class ConstantComparison implements AutoCloseable {
         archive.store().close();
     }
 
-    private void loop(Site site) {
+    private void loop(AgentContext context) {
         while (running) {
             try {
-                Moment.newest(archive, site.group()).ifPresent(moment -> {
+                Moment.newest(archive, context.group()).ifPresent(moment -> {
                     ClusterTime after = ClusterTime.of(moment.time().seconds() - 5, 0);
-                    new ClusterCheck(site, moment, List.of()).run(after, alarms::add);
-                    new CatalogCheck(site, archive)
+                    new ClusterCheck(context, moment, List.of()).run(after, alarms::add);
+                    new CatalogCheck(context, archive)
                             .run().stream()
                                     .filter(line -> !line.contains("was not compared"))
                                     .forEach(alarms::add);

@@ -9,13 +9,13 @@ import cutline.archive.Archive;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.SystemClock;
-import cutline.control.Board;
 import cutline.control.Control;
+import cutline.control.ControlSnapshot;
 import cutline.control.Lease;
 import cutline.control.MemoryTable;
 import cutline.control.Silence;
-import cutline.job.Hold;
-import cutline.job.Site;
+import cutline.job.AgentContext;
+import cutline.job.HeldLease;
 import cutline.kit.ChangedSource;
 import cutline.kit.Lab;
 import cutline.lab.judge.Judge;
@@ -121,15 +121,16 @@ class WrongFoldIT {
         Connector connector =
                 LAB.closing(new Connector(new ConnectionString(sandbox.cluster().uri(Access.BACKUP))));
         Member member = new Member(connector, node.address(), node.address());
-        Site site = new Site(member, member.locate().orElseThrow(), _ -> archive, () -> Board.EMPTY, CLOCK);
+        AgentContext context = new AgentContext(
+                member, member.locate().orElseThrow(), _ -> archive, () -> ControlSnapshot.EMPTY, CLOCK);
         Control control = new Control(new MemoryTable(CLOCK), new Silence());
-        Hold hold = new Hold(
+        HeldLease heldLease = new HeldLease(
                 control,
                 CLOCK,
                 control.leases()
-                        .claim(Lease.COMPACTION, site.group(), "test", "run")
+                        .claim(Lease.COMPACTION, context.group(), "test", "run")
                         .orElseThrow());
-        for (Runnable loop : new SelfCheck(site, address, hold, () -> Duration.ofDays(7)).loops()) {
+        for (Runnable loop : new SelfCheck(context, address, heldLease, () -> Duration.ofDays(7)).loops()) {
             LAB.closing(Thread.ofPlatform()
                     .daemon()
                     .uncaughtExceptionHandler((_, _) -> {})
@@ -145,7 +146,7 @@ class WrongFoldIT {
 
         System.out.printf(
                 "in %s, checking took %s of the agent and %s of the server: %s%n",
-                MEASURED, agent, server, CheckProgress.in(hold.lease(), address));
+                MEASURED, agent, server, CheckProgress.in(heldLease.lease(), address));
         assertThat(server).isPositive();
         assertThat(agent.plus(server)).as("2% of two cores").isLessThan(MEASURED.dividedBy(25));
         assertThat(shop.withdrawn()).isEmpty();

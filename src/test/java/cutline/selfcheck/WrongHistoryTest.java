@@ -13,15 +13,15 @@ import cutline.base.Failure;
 import cutline.bson.RawDocument;
 import cutline.chain.ChainWriter;
 import cutline.compaction.ModelGroup;
-import cutline.control.Board;
 import cutline.control.Control;
+import cutline.control.ControlSnapshot;
 import cutline.control.Lease;
 import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
 import cutline.control.Silence;
 import cutline.fold.Unfoldable;
-import cutline.job.Hold;
-import cutline.job.Site;
+import cutline.job.AgentContext;
+import cutline.job.HeldLease;
 import cutline.mongo.Member;
 import cutline.run.Key;
 import cutline.run.KeyRange;
@@ -53,15 +53,19 @@ class WrongHistoryTest {
         log(Runs.key(0, 99), Version.Kind.DIFF, "{u: {a: 1}}");
 
         Control control = new Control(new MemoryTable(clock), new Silence());
-        Site site = new Site(
-                null, new Member.Place(ModelGroup.PLAIN, "", "", null), _ -> archive, () -> Board.EMPTY, clock);
-        Hold hold = new Hold(
+        AgentContext context = new AgentContext(
+                null,
+                new Member.Place(ModelGroup.PLAIN, "", "", null),
+                _ -> archive,
+                () -> ControlSnapshot.EMPTY,
+                clock);
+        HeldLease heldLease = new HeldLease(
                 control,
                 clock,
                 control.leases()
                         .claim(Lease.COMPACTION, ModelGroup.PLAIN, "host", "run")
                         .orElseThrow());
-        check = new SelfCheck(site, new StoreAddress("bucket", "", null), hold, () -> Duration.ofDays(7));
+        check = new SelfCheck(context, new StoreAddress("bucket", "", null), heldLease, () -> Duration.ofDays(7));
     }
 
     @Test

@@ -1,6 +1,6 @@
 package cutline.sim;
 
-import cutline.restore.plan.Name;
+import cutline.past.Name;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

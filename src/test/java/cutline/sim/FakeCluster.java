@@ -2,7 +2,7 @@ package cutline.sim;
 
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
-import cutline.restore.plan.Name;
+import cutline.past.Name;
 import cutline.sim.Contents.Stored;
 import java.time.Duration;
 import java.util.HashMap;

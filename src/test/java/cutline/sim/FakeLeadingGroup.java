@@ -11,7 +11,8 @@ record FakeLeadingGroup(World world) implements LeadingGroup {
     @Override
     public Identity identity() {
         // As the holders of its log are named.
-        return new Identity(world.config().group.id(), List.of(world.site + "-config0#0", world.site + "-config1#0"));
+        return new Identity(
+                world.config().group.id(), List.of(world.context + "-config0#0", world.context + "-config1#0"));
     }
 
     @Override

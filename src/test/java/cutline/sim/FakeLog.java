@@ -8,7 +8,7 @@ import cutline.base.ClusterTime;
 import cutline.chain.ChainWriter;
 import cutline.control.DirtySpans;
 import cutline.control.Operation;
-import cutline.job.Hold;
+import cutline.job.HeldLease;
 import cutline.job.Job;
 import cutline.owner.Lineage;
 import cutline.run.RunRef;
@@ -24,14 +24,14 @@ record FakeLog(World world, FakeGroup source, SimProcess process, Supplier<Opera
     private static final Duration SLICE_EVERY = Duration.ofSeconds(2);
 
     @Override
-    public void run(Hold hold) {
+    public void run(HeldLease heldLease) {
         process.archive.ledger().register(source.group);
-        ChainWriter<LogState, RunRef> chain = hold.takeOver(process.archive.log(source.group.id()));
+        ChainWriter<LogState, RunRef> chain = heldLease.takeOver(process.archive.log(source.group.id()));
         while (true) {
             if (!source.isDown() && !process.isCutOff()) {
                 step(chain);
             }
-            hold.pause(SLICE_EVERY);
+            heldLease.pause(SLICE_EVERY);
         }
     }
 

@@ -4,15 +4,15 @@ import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Fenced;
 import cutline.control.Rows;
-import cutline.restore.plan.Name;
-import cutline.restore.steps.Crew;
-import cutline.restore.steps.Orders;
-import cutline.restore.steps.Orders.Order;
-import cutline.restore.steps.Route;
-import cutline.restore.steps.Shift;
-import cutline.restore.steps.State;
-import cutline.restore.steps.Swap;
-import cutline.restore.steps.Switch;
+import cutline.past.Name;
+import cutline.restore.protocol.Route;
+import cutline.restore.protocol.State;
+import cutline.restore.protocol.Swap;
+import cutline.restore.protocol.Switch;
+import cutline.restore.protocol.TaskArguments;
+import cutline.restore.protocol.TaskArguments.Order;
+import cutline.restore.protocol.TaskDispatcher;
+import cutline.restore.protocol.TaskRun;
 import cutline.sim.Contents.Stored;
 import cutline.sim.FakeCluster.Rank;
 import java.util.ArrayList;
@@ -27,7 +27,8 @@ import java.util.function.BiConsumer;
  * A model of both routes, with their fences, under the real leader. A load stages every collection. A rewind stages those
  * that have gone, and rewrites the rest in rounds. {@code shard} is negative in the config group.
  */
-record FakeRoute(World world, FakeTarget target, Orders orders, int shard, boolean rewinds) implements Route {
+record FakeRoute(World world, FakeTarget target, TaskArguments taskArguments, int shard, boolean rewinds)
+        implements Route {
     private static final String FILL = "fill";
     private static final String SURVEY = "survey ";
     private static final String REWRITE = "rewrite ";
@@ -42,23 +43,23 @@ record FakeRoute(World world, FakeTarget target, Orders orders, int shard, boole
     }
 
     @Override
-    public void prepare(Crew crew) {
+    public void prepare(TaskDispatcher dispatcher) {
         if (!rewinds) {
-            build(crew, ClusterTime.MIN);
+            build(dispatcher, ClusterTime.MIN);
         }
     }
 
     @Override
-    public List<Swap> plan(Crew crew, ClusterTime blockedAt) {
+    public List<Swap> plan(TaskDispatcher dispatcher, ClusterTime blockedAt) {
         if (rewinds) {
-            build(crew, blockedAt);
+            build(dispatcher, blockedAt);
         }
         Contents now = target.read();
         Map<Name, UUID> others = target.collections(_ -> true);
         others.keySet().removeIf(Name::inStaging);
         List<Swap> swaps = new ArrayList<>();
         List<Swap.Staged> staged = new ArrayList<>();
-        each(orders.require(FILL).collections(), (name, wanted) -> {
+        each(taskArguments.require(FILL).collections(), (name, wanted) -> {
             Stored copy = now.get(staging(name, wanted))
                     .filter(found -> found.parts().equals(wanted.parts()))
                     .orElseThrow(() -> new Failure("the staging copy of " + name + " differs"));
@@ -75,12 +76,12 @@ record FakeRoute(World world, FakeTarget target, Orders orders, int shard, boole
     }
 
     @Override
-    public void change(Crew crew, ClusterTime blockedAt) {
+    public void change(TaskDispatcher dispatcher, ClusterTime blockedAt) {
         if (rewinds) {
-            rewriteUntilExact(crew);
+            rewriteUntilExact(dispatcher);
         }
         if (target.read().view() != wanted().view()) {
-            crew.check();
+            dispatcher.check();
             target.mayLoseReplication(RISK_OF_A_SKIPPABLE_CHANGE);
             // The server has no fence for a view. The docs say so, and the simulation drops an edit that is too late.
             target.write(null, now -> isUndecided() ? now.withView(wanted().view()) : now);
@@ -88,12 +89,15 @@ record FakeRoute(World world, FakeTarget target, Orders orders, int shard, boole
     }
 
     @Override
-    public void finish(Crew crew, ClusterTime blockedAt) {}
+    public void finish(TaskDispatcher dispatcher, ClusterTime blockedAt) {}
 
     @Override
-    public Optional<String> laterWrite(Crew crew) {
+    public Optional<String> laterWrite(TaskDispatcher dispatcher) {
         return rewinds
-                ? Switch.laterWrite(target, orders.require(SURVEY + round(crew)).horizon(), Set.copyOf(kept()))
+                ? Switch.laterWrite(
+                        target,
+                        taskArguments.require(SURVEY + round(dispatcher)).horizon(),
+                        Set.copyOf(kept()))
                 : Optional.empty();
     }
 
@@ -103,20 +107,20 @@ record FakeRoute(World world, FakeTarget target, Orders orders, int shard, boole
     }
 
     @Override
-    public void work(Shift shift) {
+    public void work(TaskRun taskRun) {
         if (shard < 0) {
             return;
         }
-        Order order = orders.require(shift.task());
-        if (shift.task().equals(FILL)) {
+        Order order = taskArguments.require(taskRun.task());
+        if (taskRun.task().equals(FILL)) {
             fill(order);
-        } else if (shift.task().startsWith(REWRITE)) {
-            rewrite(order, new Rank(order.horizon(), shift.hold().token()));
+        } else if (taskRun.task().startsWith(REWRITE)) {
+            rewrite(order, new Rank(order.horizon(), taskRun.heldLease().token()));
         }
     }
 
-    private void build(Crew crew, ClusterTime horizon) {
-        Order order = orders.fix(FILL, () -> {
+    private void build(TaskDispatcher dispatcher, ClusterTime horizon) {
+        Order order = taskArguments.fix(FILL, () -> {
             target.awaitMajority();
             List<UUID> gone = new ArrayList<>();
             wanted().collections().forEach((name, wanted) -> {
@@ -126,7 +130,7 @@ record FakeRoute(World world, FakeTarget target, Orders orders, int shard, boole
             });
             return new Order(horizon, gone);
         });
-        if (!crew.hasStarted(FILL)) {
+        if (!dispatcher.hasStarted(FILL)) {
             each(order.collections(), (name, wanted) -> {
                 Name staging = staging(name, wanted);
                 target.write(
@@ -136,7 +140,7 @@ record FakeRoute(World world, FakeTarget target, Orders orders, int shard, boole
                                 : now.with(staging, Stored.empty(world.cluster.newUuid())));
             });
         }
-        crew.run(FILL);
+        dispatcher.run(FILL);
     }
 
     private void fill(Order order) {
@@ -149,23 +153,23 @@ record FakeRoute(World world, FakeTarget target, Orders orders, int shard, boole
                 }));
     }
 
-    private void rewriteUntilExact(Crew crew) {
+    private void rewriteUntilExact(TaskDispatcher dispatcher) {
         List<UUID> kept = kept();
-        for (int round = round(crew); ; round++) {
-            Order order = orders.fix(SURVEY + round, () -> {
+        for (int round = round(dispatcher); ; round++) {
+            Order order = taskArguments.fix(SURVEY + round, () -> {
                 ClusterTime horizon = target.now();
                 target.awaitMajority();
                 return new Order(horizon, kept);
             });
-            crew.run(SURVEY + round);
+            dispatcher.run(SURVEY + round);
             if (round > 0 && wrong(order, 0).isEmpty() && wrong(order, 1).isEmpty()) {
                 return;
             }
             if (round == LAST_ROUND) {
                 throw new Failure("documents still differ");
             }
-            orders.fix(REWRITE + round, () -> order);
-            crew.run(REWRITE + round);
+            taskArguments.fix(REWRITE + round, () -> order);
+            dispatcher.run(REWRITE + round);
         }
     }
 
@@ -202,16 +206,16 @@ record FakeRoute(World world, FakeTarget target, Orders orders, int shard, boole
                 : now;
     }
 
-    private static int round(Crew crew) {
+    private static int round(TaskDispatcher dispatcher) {
         int round = 0;
-        while (crew.hasStarted(SURVEY + (round + 1))) {
+        while (dispatcher.hasStarted(SURVEY + (round + 1))) {
             round++;
         }
         return round;
     }
 
     private List<UUID> kept() {
-        List<UUID> staged = orders.require(FILL).collections();
+        List<UUID> staged = taskArguments.require(FILL).collections();
         return wanted().collections().values().stream()
                 .map(Stored::uuid)
                 .filter(uuid -> !staged.contains(uuid))

@@ -12,7 +12,7 @@ import cutline.image.Chunk;
 import cutline.image.ImageCopy;
 import cutline.image.ImageRequest;
 import cutline.image.ImageState;
-import cutline.job.Hold;
+import cutline.job.HeldLease;
 import cutline.run.Key;
 import cutline.run.RunRef;
 import cutline.run.RunWriter;
@@ -44,7 +44,7 @@ record FakeSource(World world, FakeGroup source, SimProcess process) implements 
     }
 
     @Override
-    public void requireRestorable(Hold hold) {}
+    public void requireRestorable(HeldLease heldLease) {}
 
     @Override
     public List<String> compareCatalog() {
@@ -52,13 +52,13 @@ record FakeSource(World world, FakeGroup source, SimProcess process) implements 
     }
 
     @Override
-    public Base copy(ImageRequest request, Hold hold) {
+    public Base copy(ImageRequest request, HeldLease heldLease) {
         Chain<ImageState, Chunk> chain = ImageCopy.chain(process.archive, request.backup(), group().id());
-        ChainWriter<ImageState, Chunk> writer = hold.takeOver(chain);
+        ChainWriter<ImageState, Chunk> writer = heldLease.takeOver(chain);
         if (writer.state().epoch() != request.epoch()) {
             while (source.committed().isBefore(request.notBefore())) {
                 source.tick(request.notBefore());
-                hold.pause(READ_TIME);
+                heldLease.pause(READ_TIME);
             }
             ClusterTime from = source.committed();
             RunRef catalog = writer.put(RunWriter.write(List.of(catalogAt(from))));
@@ -74,7 +74,7 @@ record FakeSource(World world, FakeGroup source, SimProcess process) implements 
         List<Chunk> chunks = new ArrayList<>();
         chain.between(state.firstLink(), writer.tail()).forEach(link -> chunks.addAll(link.entries()));
         while (chunks.size() <= CHUNKS) {
-            hold.pause(READ_TIME);
+            heldLease.pause(READ_TIME);
             chunks.add(copyChunk(chunks.size() - 1, writer));
         }
         List<RunRef> runs =

@@ -57,7 +57,7 @@ public final class HistorySimulation {
     }
 
     private void run() {
-        world.site = "production";
+        world.context = "production";
         world.requestFaults = world.random.nextDouble(0.002);
         world.control.settings().put(Rows.ONLY, new Settings(STORE, null, Housekeeping.RETAIN, false, null));
         moveTo(world);
@@ -76,7 +76,7 @@ public final class HistorySimulation {
     /** With or without host names of its own. It must not give up standing back when the original later stops. */
     private void copyBesideTheOriginal() {
         World copy = snapshotSoon();
-        copy.site = world.strikes(0.5) ? "staging" : world.site;
+        copy.context = world.strikes(0.5) ? "staging" : world.context;
         observe(15);
         start(copy);
         observe(45);
@@ -88,7 +88,7 @@ public final class HistorySimulation {
 
     private void copyWhileTheOriginalIsDown() {
         World copy = snapshotSoon();
-        copy.site = "staging";
+        copy.context = "staging";
         observe(10);
         start(copy);
         restartAfterDowntime();
@@ -170,7 +170,7 @@ public final class HistorySimulation {
     private static void start(World cluster) {
         for (FakeGroup group : cluster.groups) {
             for (int member = 0; member < MEMBERS; member++) {
-                SimAgent.keepRunning(cluster, group, cluster.site + "-" + group.group.name() + member, false);
+                SimAgent.keepRunning(cluster, group, cluster.context + "-" + group.group.name() + member, false);
             }
             cluster.scheduler.spawn(() -> {
                 for (; !cluster.destroyed; cluster.sleep(cluster.upToSeconds(1))) {

@@ -5,7 +5,7 @@ import cutline.compaction.BaseWriter;
 import cutline.compaction.LayerMerger;
 import cutline.compaction.LayersWriter;
 import cutline.compaction.Tiers;
-import cutline.job.Hold;
+import cutline.job.HeldLease;
 import cutline.job.Job;
 import cutline.retention.Retention;
 import java.time.Duration;
@@ -17,8 +17,9 @@ record Housekeeping(Group group, SimProcess process) implements Job {
     private static final Duration REST = Duration.ofSeconds(3);
 
     @Override
-    public void run(Hold hold) {
-        LayersWriter writer = new LayersWriter(hold.takeOver(process.archive.layers(group.id())), hold::progressed);
+    public void run(HeldLease heldLease) {
+        LayersWriter writer =
+                new LayersWriter(heldLease.takeOver(process.archive.layers(group.id())), heldLease::progressed);
         LayerMerger merger = new LayerMerger(process.archive, group.id(), writer, PIECE_BYTES);
         BaseWriter bases = new BaseWriter(process.archive, group, writer, PIECE_BYTES);
         Retention retention = new Retention(process.archive, group);
@@ -26,7 +27,7 @@ record Housekeeping(Group group, SimProcess process) implements Job {
             merger.step(Tiers.of(RETAIN));
             bases.step();
             retention.round(RETAIN);
-            hold.pause(REST);
+            heldLease.pause(REST);
         }
     }
 }

@@ -31,13 +31,15 @@ enum Mutant {
     NO_HOSTS("owner/StoreOwner.java", "known.isEmpty() || !Collections.disjoint(known, members)", "true"),
     NO_LOOK_BACK("chain/Chain.java", "if (store.get(before).isEmpty()) {", "if (false) {"),
     NO_SECOND_LOOK("retention/Retention.java", "earlier.alsoIn(now).tryDelete", "earlier.tryDelete"),
-    NO_STORE_CLOCK("retention/Expiry.java", "presentSecond(leader.get())", "leader.get().log().settled().seconds()"),
-    NO_PROOF("restore/steps/SwitchStep.java", "swaps.laterWrite(frozen).or(() -> rewritten)", "rewritten"),
-    NO_DIRTY_SPAN("restore/steps/History.java", "own.ledger().beginDirty(operation, after)", "{}"),
-    NO_LAST_MOMENT_TO_CANCEL("restore/steps/Verdicts.java", "if (state.phase().changesLiveData()) {", "if (false) {"),
-    NO_BLOCK_REPAIR("restore/steps/WriteBlock.java", "if (wrong) {", "if (false) {"),
-    NO_DURABLE_STEPS("restore/steps/Leader.java", "target.awaitMajority();", "if (true) { return true; }"),
-    NO_FIRST_RUN_CHECK("restore/steps/Leadership.java", "requireFirstRun(control, operation);", ""),
+    NO_STORE_CLOCK(
+            "retention/ExpiryRule.java", "presentSecond(leader.get())", "leader.get().log().settled().seconds()"),
+    NO_PROOF("restore/protocol/SwitchStep.java", "swaps.laterWrite(frozen).or(() -> rewritten)", "rewritten"),
+    NO_DIRTY_SPAN("restore/protocol/TargetArchive.java", "own.ledger().beginDirty(operation, after)", "{}"),
+    NO_LAST_MOMENT_TO_CANCEL(
+            "restore/protocol/Verdicts.java", "if (state.phase().changesLiveData()) {", "if (false) {"),
+    NO_BLOCK_REPAIR("restore/protocol/WriteBlock.java", "if (wrong) {", "if (false) {"),
+    NO_DURABLE_STEPS("restore/protocol/Leader.java", "target.awaitMajority();", "if (true) { return true; }"),
+    NO_FIRST_RUN_CHECK("restore/protocol/Leadership.java", "requireFirstRun(control, operation);", ""),
     NO_ARM("restore/files/GroupAdoption.java", "switch (group.arm(order)) {", "switch (StagedGroup.Arming.ARMED) {"),
     NO_ARM_NOTICE("restore/files/GroupAdoption.java", "rows.raise(new ArmNotice(operation, order.laidAt()));", ""),
     NOTICE_AFTER_THE_ARM(

@@ -3,7 +3,7 @@ package cutline.sim;
 import cutline.archive.Archive;
 import cutline.chain.Chain;
 import cutline.control.Lease;
-import cutline.job.Hold;
+import cutline.job.HeldLease;
 import cutline.store.ObjectStore;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -26,7 +26,7 @@ final class OnlyTheCurrentHolder {
         }
     }
 
-    void created(String key, byte[] bytes, Hold writer) {
+    void created(String key, byte[] bytes, HeldLease writer) {
         byte[] earlier = earlierContents.put(key, bytes);
         if (writer == null || !key.startsWith(folderOf(writer.lease()) + "/")) {
             return;
@@ -43,7 +43,7 @@ final class OnlyTheCurrentHolder {
     }
 
     /** One that landed where a link had been deleted, or that closes the chain of a backup that has ended. */
-    private boolean isSealThatDisplacesNobody(String key, Hold writer) {
+    private boolean isSealThatDisplacesNobody(String key, HeldLease writer) {
         String tail = world.store.list(folderOf(writer.lease()) + Chain.LINKS, 1).stream()
                 .map(ObjectStore.Listed::key)
                 .findFirst()

@@ -1,6 +1,6 @@
 package cutline.sim;
 
-import cutline.job.Hold;
+import cutline.job.HeldLease;
 import cutline.store.ObjectStore;
 import cutline.store.StoreUnavailable;
 import java.util.Collection;
@@ -15,7 +15,7 @@ import java.util.function.Supplier;
 record RemoteStore(SimProcess process, World world) implements ObjectStore {
     @Override
     public boolean putIfAbsent(String key, byte[] bytes) {
-        Hold writer = SimProcess.hold();
+        HeldLease writer = SimProcess.heldLease();
         if (world.storeFull) {
             call(() -> key);
             throw new StoreUnavailable(World.INJECTED, null);
@@ -23,7 +23,7 @@ record RemoteStore(SimProcess process, World world) implements ObjectStore {
         return call(() -> {
             boolean created = world.store.putIfAbsent(key, bytes);
             // Tokens go back with the disks and with the bucket.
-            if (created && world.site == null) {
+            if (created && world.context == null) {
                 world.onlyTheCurrentHolder.created(key, bytes, writer);
             }
             return created;

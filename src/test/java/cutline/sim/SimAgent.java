@@ -1,24 +1,24 @@
 package cutline.sim;
 
 import cutline.agent.AgentLoop;
-import cutline.agent.Duties.Duty;
-import cutline.agent.Duties.Needs;
 import cutline.agent.MemberFitness;
+import cutline.agent.RequiredJobs.Duty;
+import cutline.agent.RequiredJobs.Needs;
 import cutline.backup.BackupJob;
 import cutline.backup.MajorityWatch;
 import cutline.backup.MajorityWatch.Watched;
 import cutline.base.ClusterTime;
-import cutline.control.Board;
+import cutline.control.ControlSnapshot;
 import cutline.control.Lease;
 import cutline.control.Operation;
 import cutline.job.Job;
-import cutline.job.StartedTurn;
-import cutline.job.Turn;
+import cutline.job.JobAttempt;
+import cutline.job.StartedAttempt;
 import cutline.owner.AdmittedJob;
 import cutline.owner.OwnerCheck;
 import cutline.owner.OwnerWatch;
 import cutline.restore.files.member.MemberDuty;
-import cutline.restore.steps.Acceptance;
+import cutline.restore.protocol.Acceptance;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -58,7 +58,7 @@ final class SimAgent implements AgentLoop.Surroundings, MemberFitness {
                 SimAgent agent = new SimAgent(world, group, new SimProcess(world, host + "#" + life, fragile));
                 world.scheduler.spawn(agent.loop::run);
                 world.scheduler.spawn(agent::watchBackups);
-                if (world.site != null) {
+                if (world.context != null) {
                     world.scheduler.spawn(agent::watchOwner);
                 }
                 if (world.files != null) {
@@ -80,30 +80,34 @@ final class SimAgent implements AgentLoop.Surroundings, MemberFitness {
     }
 
     @Override
-    public Optional<Map<Duty, Supplier<Job>>> duties(Board board) {
+    public Optional<Map<Duty, Supplier<Job>>> requiredJobs(ControlSnapshot controlSnapshot) {
         // In a fixed order, so that a seed repeats.
-        Map<Duty, Supplier<Job>> duties = new LinkedHashMap<>();
-        if (board.settings() != null && board.settings().value().keepLog()) {
-            duties.put(
+        Map<Duty, Supplier<Job>> requiredJobs = new LinkedHashMap<>();
+        if (controlSnapshot.settings() != null
+                && controlSnapshot.settings().value().keepLog()) {
+            requiredJobs.put(
                     duty(Lease.LOG),
                     () -> admitted(
                             null,
                             new FakeLog(
-                                    world, group, process, () -> loop.board().operation())));
+                                    world,
+                                    group,
+                                    process,
+                                    () -> loop.controlSnapshot().operation())));
             if (world.compacting) {
-                duties.put(duty(Lease.COMPACTION), () -> admitted(null, new Housekeeping(group.group, process)));
+                requiredJobs.put(duty(Lease.COMPACTION), () -> admitted(null, new Housekeeping(group.group, process)));
             }
         }
-        Operation operation = board.operation();
+        Operation operation = controlSnapshot.operation();
         if (operation != null) {
-            duties.put(duty(operation.id()), () -> admitted(operation, jobFor(operation)));
+            requiredJobs.put(duty(operation.id()), () -> admitted(operation, jobFor(operation)));
         }
-        return Optional.of(duties);
+        return Optional.of(requiredJobs);
     }
 
     @Override
-    public StartedTurn start(Turn turn) {
-        return new SimTurn(world, process, turn);
+    public StartedAttempt start(JobAttempt turn) {
+        return new SimAttempt(world, process, turn);
     }
 
     @Override
@@ -157,7 +161,7 @@ final class SimAgent implements AgentLoop.Surroundings, MemberFitness {
     }
 
     private Job admitted(Operation operation, Job job) {
-        return world.site == null
+        return world.context == null
                 ? job
                 : new AdmittedJob(job, owner, operation, false, () -> group.tick(ClusterTime.MIN));
     }
@@ -177,7 +181,7 @@ final class SimAgent implements AgentLoop.Surroundings, MemberFitness {
                 process);
         while (true) {
             process.sleep(process.insist(() -> duty.step(new MemberDuty.Sighting(
-                    Optional.ofNullable(loop.board().operation()).map(Operation::id), member.answers()))));
+                    Optional.ofNullable(loop.controlSnapshot().operation()).map(Operation::id), member.answers()))));
         }
     }
 
@@ -215,12 +219,12 @@ final class SimAgent implements AgentLoop.Surroundings, MemberFitness {
                         () -> other.isDown() || process.isCutOff() ? Optional.of("has no primary") : Optional.empty()))
                 .toList();
         while (true) {
-            Operation watched = loop.board().operation();
+            Operation watched = loop.controlSnapshot().operation();
             process.sleep(LOOK_EVERY);
             if (watched != null && watched.kind() == Operation.Kind.BACKUP) {
                 MajorityWatch watch = new MajorityWatch(watched.id(), process.control, process.archive, process);
-                while (loop.board().operation() != null
-                        && loop.board().operation().id().equals(watched.id())) {
+                while (loop.controlSnapshot().operation() != null
+                        && loop.controlSnapshot().operation().id().equals(watched.id())) {
                     process.insist(() -> {
                         watch.look(groups);
                         return watch;

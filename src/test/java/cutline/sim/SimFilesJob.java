@@ -6,8 +6,9 @@ import cutline.control.Operation;
 import cutline.control.Result;
 import cutline.filebuild.BuildRequest;
 import cutline.filebuild.BuiltFiles;
-import cutline.job.Hold;
+import cutline.job.HeldLease;
 import cutline.job.Job;
+import cutline.past.Name;
 import cutline.restore.files.AdoptionOrder;
 import cutline.restore.files.AdoptionOrder.Destination;
 import cutline.restore.files.FilesRows;
@@ -15,7 +16,6 @@ import cutline.restore.files.GroupAdoption;
 import cutline.restore.files.StagedGroup;
 import cutline.restore.files.Tripwire;
 import cutline.restore.files.member.MemberServer.TripwireDocument;
-import cutline.restore.plan.Name;
 import cutline.sim.ReplicatedData.Entry;
 import cutline.sim.ReplicatedData.Kind;
 import cutline.store.StoreAddress;
@@ -30,18 +30,18 @@ import org.bson.BsonDocument;
  */
 record SimFilesJob(World world, SimProcess process, String id) implements Job, StagedGroup {
     @Override
-    public void run(Hold hold) {
+    public void run(HeldLease heldLease) {
         if (!world.files.switches.containsKey(id)) {
             FilesRows rows = new FilesRows(process.control, id, world.config().group);
             rows.buildRequest()
                     .fix(() -> new BuildRequest(new StoreAddress("", "", null), ClusterTime.MIN, null, List.of()));
-            new GroupAdoption(id, rows, this, hold, process).adopt(id.hashCode() % 4 == 0);
+            new GroupAdoption(id, rows, this, heldLease, process).adopt(id.hashCode() % 4 == 0);
         }
         end(true);
     }
 
     @Override
-    public void fail(Hold hold, Failure failure) {
+    public void fail(HeldLease heldLease, Failure failure) {
         world.files.reasons.putIfAbsent(id, failure.getMessage());
         end(false);
     }

@@ -4,7 +4,7 @@ import cutline.archive.Archive;
 import cutline.base.Clock;
 import cutline.control.Control;
 import cutline.control.Silence;
-import cutline.job.Hold;
+import cutline.job.HeldLease;
 import cutline.store.MissingObject;
 import java.time.Duration;
 import java.time.Instant;
@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 
 /** One run of one agent or client. Each of its requests is a chance to be slow, be lost, pause it or crash it. */
 final class SimProcess implements Clock {
-    private static final ScopedValue<Hold> HOLD = ScopedValue.newInstance();
+    private static final ScopedValue<HeldLease> HOLD = ScopedValue.newInstance();
     private static final int LATENCY_MS = 30;
     private static final int LONGEST_FAULT_MS = 60_000;
     private static final int CLOCK_ERROR_SECONDS = 300;
@@ -41,11 +41,11 @@ final class SimProcess implements Clock {
     }
 
     /** Marks the requests that {@code work} makes as those of one holder. */
-    static void holding(Hold hold, Runnable work) {
-        ScopedValue.where(HOLD, hold).run(work);
+    static void holding(HeldLease heldLease, Runnable work) {
+        ScopedValue.where(HOLD, heldLease).run(work);
     }
 
-    static Hold hold() {
+    static HeldLease heldLease() {
         return HOLD.isBound() ? HOLD.get() : null;
     }
 
@@ -145,8 +145,8 @@ final class SimProcess implements Clock {
     }
 
     private static boolean isTakingOver() {
-        Hold hold = hold();
-        return hold != null && !hold.holder().equals(hold.lease().active());
+        HeldLease heldLease = heldLease();
+        return heldLease != null && !heldLease.holder().equals(heldLease.lease().active());
     }
 
     private void deliverLate(Supplier<?> request) {

@@ -4,59 +4,59 @@ import cutline.base.Failure;
 import cutline.base.Records;
 import cutline.base.Refused;
 import cutline.control.Operation;
-import cutline.job.Hold;
+import cutline.job.HeldLease;
 import cutline.job.Job;
 import cutline.restore.plan.Placement;
 import cutline.restore.plan.Request;
-import cutline.restore.steps.Acceptance;
-import cutline.restore.steps.Dirty;
-import cutline.restore.steps.Ending;
-import cutline.restore.steps.History;
-import cutline.restore.steps.Leader;
-import cutline.restore.steps.Orders;
-import cutline.restore.steps.Route;
-import cutline.restore.steps.Worker;
+import cutline.restore.protocol.Acceptance;
+import cutline.restore.protocol.Dirty;
+import cutline.restore.protocol.Leader;
+import cutline.restore.protocol.RestoreFinisher;
+import cutline.restore.protocol.Route;
+import cutline.restore.protocol.TargetArchive;
+import cutline.restore.protocol.TaskArguments;
+import cutline.restore.protocol.Worker;
 import java.util.List;
 import java.util.Optional;
 
 /** Runs the real leader, workers and ending of a restore on a {@link FakeTarget}. */
 record SimRestoreJob(World world, FakeGroup group, SimProcess process, Operation operation) implements Job {
     /** It touches only staging and the write block, so its changes are nobody's. */
-    static Ending ending(World world, SimProcess process) {
-        return new Ending(new FakeTarget(world, process, "tidying"), history(process));
+    static RestoreFinisher ending(World world, SimProcess process) {
+        return new RestoreFinisher(new FakeTarget(world, process, "tidying"), history(process));
     }
 
     static Acceptance acceptance(World world, SimProcess process) {
         return new Acceptance(new FakeTarget(world, process, "tidying"), history(process));
     }
 
-    static History history(SimProcess process) {
-        return new History(process.control, Optional.of(process.archive), process);
+    static TargetArchive history(SimProcess process) {
+        return new TargetArchive(process.control, Optional.of(process.archive), process);
     }
 
     @Override
-    public void run(Hold hold) {
+    public void run(HeldLease heldLease) {
         Request request = Records.fromDocument(operation.request(), Request.class);
         FakeTarget target = new FakeTarget(world, process, operation.id());
         Route route = new FakeRoute(
                 world,
                 target,
-                new Orders(process.control, operation.id()),
+                new TaskArguments(process.control, operation.id()),
                 world.shardNames().indexOf(group.group.shard()),
                 request.method() == Request.Method.REWIND);
         if (group.group.leads()) {
-            Leader.run(hold, request, target, history(process), dirty -> check(request, dirty), _ -> route);
+            Leader.run(heldLease, request, target, history(process), dirty -> check(request, dirty), _ -> route);
         } else {
-            Worker.run(process.control, hold, process, _ -> route);
+            Worker.run(process.control, heldLease, process, _ -> route);
         }
     }
 
     @Override
-    public void fail(Hold hold, Failure failure) {
+    public void fail(HeldLease heldLease, Failure failure) {
         if (group.group.leads()) {
-            ending(world, process).fail(operation, hold.token(), failure.getMessage(), failure instanceof Refused);
+            ending(world, process).fail(operation, heldLease.token(), failure.getMessage(), failure instanceof Refused);
         } else {
-            Worker.fail(hold, failure);
+            Worker.fail(heldLease, failure);
         }
     }
 

@@ -25,7 +25,7 @@ class SimulationTest {
 
     static {
         // They would warn of every injected fault.
-        List.of("cutline.agent.BoardReader", "cutline.restore.files.member")
+        List.of("cutline.agent.ControlReader", "cutline.restore.files.member")
                 .forEach(logger -> System.setProperty("org.slf4j.simpleLogger.log." + logger, "error"));
     }
 

@@ -10,7 +10,7 @@ import cutline.control.MemoryTable;
 import cutline.control.Operation;
 import cutline.control.Row;
 import cutline.control.Silence;
-import cutline.restore.steps.State;
+import cutline.restore.protocol.State;
 import cutline.store.MemoryStore;
 import java.time.Duration;
 import java.time.Instant;
@@ -61,7 +61,7 @@ final class World implements Clock {
     boolean storeFull;
 
     /** The start of its members' host names. Null in runs that have one cluster on one timeline, and check no owner. */
-    String site;
+    String context;
 
     String deployment;
     /** Every process of this cluster has stopped for good. */
@@ -103,7 +103,7 @@ final class World implements Clock {
         this.random = original.random;
         this.store = original.store;
         this.archive = original.archive;
-        this.site = original.site;
+        this.context = original.context;
         this.deployment = original.deployment;
         this.requestFaults = original.requestFaults;
         this.groups = original.groups.stream()

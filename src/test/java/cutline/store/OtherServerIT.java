@@ -13,7 +13,7 @@ import cutline.lab.load.TrafficSpec;
 import cutline.lab.sandbox.Child;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Sandbox;
-import cutline.lab.server.LocalStore;
+import cutline.store.server.LocalStore;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;

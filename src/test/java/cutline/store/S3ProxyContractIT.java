@@ -3,7 +3,7 @@ package cutline.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.lab.sandbox.Ports;
-import cutline.lab.server.LocalStore;
+import cutline.store.server.LocalStore;
 import dev.failsafe.Failsafe;
 import dev.failsafe.RetryPolicy;
 import java.net.InetAddress;

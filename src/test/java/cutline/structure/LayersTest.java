@@ -28,6 +28,7 @@ class LayersTest {
             "chain",
             "archive",
             "past",
+            "diff",
             "filebuild",
             "control",
             "mongo",

@@ -46,8 +46,8 @@ public final class Output {
     }
 
     /** Progress on standard error. Close it before printing the result. */
-    public Progress progress() {
-        return new Progress(err(), Terminal.isStandardError(), new SystemClock());
+    public ProgressLine progress() {
+        return new ProgressLine(err(), Terminal.isStandardError(), new SystemClock());
     }
 
     public PrintWriter err() {

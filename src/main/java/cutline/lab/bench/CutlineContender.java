@@ -39,9 +39,9 @@ public final class CutlineContender implements Contender {
     }
 
     @Override
-    public void run(Job job, Path folder, Scoreboard board) {
+    public void run(BenchJob job, Path folder, Scoreboard controlSnapshot) {
         try (Sandbox sandbox = Sandbox.start(job.cluster(), folder)) {
-            Trial trial = new Trial(NAME, job, sandbox.cluster(), board);
+            Trial trial = new Trial(NAME, job, sandbox.cluster(), controlSnapshot);
             // After the seeding, or the first backup would pay for logging and compacting all of that.
             sandbox.init();
             trial.account(sandbox.agents(), List.of(sandbox.store().process()));
@@ -51,7 +51,7 @@ public final class CutlineContender implements Contender {
             if (backup.isEmpty()) {
                 return;
             }
-            board.remark("cutline stored %,d bytes for %,d read."
+            controlSnapshot.remark("cutline stored %,d bytes for %,d read."
                     .formatted(
                             backup.get("bytesStored", Number.class).longValue(),
                             backup.get("bytesRead", Number.class).longValue()));
@@ -64,7 +64,7 @@ public final class CutlineContender implements Contender {
             sandbox.awaitRestorable(ClusterTime.of(written.time()));
             look(trial, cli, sandbox.cluster().client(), written);
             restore(trial, cli, sandbox.cluster().client(), backup.getString("id"), written);
-            backUpUnderWrites(trial, cli, sandbox.cluster().client(), board);
+            backUpUnderWrites(trial, cli, sandbox.cluster().client(), controlSnapshot);
         }
     }
 
@@ -135,7 +135,7 @@ public final class CutlineContender implements Contender {
         }
     }
 
-    private static void backUpUnderWrites(Trial trial, Cli cli, MongoClient client, Scoreboard board) {
+    private static void backUpUnderWrites(Trial trial, Cli cli, MongoClient client, Scoreboard controlSnapshot) {
         if (!trial.wants(Step.BACKUP_BUSY)) {
             return;
         }
@@ -146,11 +146,11 @@ public final class CutlineContender implements Contender {
             Uninterruptibles.sleepUninterruptibly(WARM_UP);
             traffic.report();
             Uninterruptibles.sleepUninterruptibly(QUIET_SAMPLE);
-            board.remark("Before backup-busy: " + traffic.report());
+            controlSnapshot.remark("Before backup-busy: " + traffic.report());
             trial.time(Step.BACKUP_BUSY, () -> {
                 traffic.report();
                 cli.json("backup", "--full");
-                board.remark("During backup-busy: " + traffic.report());
+                controlSnapshot.remark("During backup-busy: " + traffic.report());
             });
         }
     }

@@ -22,12 +22,12 @@ public final class DumpContender implements Contender {
     }
 
     @Override
-    public void run(Job job, Path folder, Scoreboard board) {
+    public void run(BenchJob job, Path folder, Scoreboard controlSnapshot) {
         Cli mongodump = program("mongodump", folder);
         Cli mongorestore = program("mongorestore", folder);
         Path dump = folder.resolve("dump");
         try (LocalCluster cluster = LocalCluster.start(job.cluster(), folder)) {
-            Trial trial = new Trial(NAME, job, cluster, board);
+            Trial trial = new Trial(NAME, job, cluster, controlSnapshot);
             String uri = "--uri=" + cluster.uri();
             trial.time(Step.BACKUP, () -> mongodump.run(uri, "--out=" + dump).succeeded());
             cluster.client().getDatabase(Tollmere.DATABASE).drop();

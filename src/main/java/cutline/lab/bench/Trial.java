@@ -31,27 +31,27 @@ final class Trial {
     private static final int LEAST_BATCHES = 100;
 
     private final String tool;
-    private final Job job;
+    private final BenchJob job;
     private final LocalCluster cluster;
     private final Judge judge;
-    private final Scoreboard board;
+    private final Scoreboard controlSnapshot;
     private final Snapshot seeded;
     private final List<Child> agents = new ArrayList<>();
     private final List<Child> stores = new ArrayList<>();
 
-    Trial(String tool, Job job, LocalCluster cluster, Scoreboard board) {
+    Trial(String tool, BenchJob job, LocalCluster cluster, Scoreboard controlSnapshot) {
         this.tool = tool;
         this.job = job;
         this.cluster = cluster;
         this.judge = new Judge(cluster.client());
-        this.board = board;
-        board.progress(tool + ": seeding");
+        this.controlSnapshot = controlSnapshot;
+        controlSnapshot.progress(tool + ": seeding");
         Seeder.seed(cluster.client(), job.data());
         this.seeded = judge.now();
-        board.progress(tool + ": seeded " + seeded);
+        controlSnapshot.progress(tool + ": seeded " + seeded);
     }
 
-    Job job() {
+    BenchJob job() {
         return job;
     }
 
@@ -81,7 +81,7 @@ final class Trial {
                 .withBatch(batch);
         try (Traffic traffic = Traffic.start(cluster.client(), job.data(), spec)) {
             Await.until("the writes", NO_HURRY, () -> traffic.writes() >= job.writes());
-            board.progress(tool + ": " + traffic.stop());
+            controlSnapshot.progress(tool + ": " + traffic.stop());
         }
         return judge.at(
                 ClusterTime.endOfSecond(ClusterTime.of(judge.time()).instant()).bson());
@@ -117,7 +117,7 @@ final class Trial {
         long peakRss = Usage.peakRssBytes(agents);
         List<String> problems = new ArrayList<>(failure.isEmpty() ? problemsOf(check) : failure);
         agents.stream().filter(agent -> !agent.isAlive()).forEach(agent -> problems.add(agent + " has exited"));
-        board.add(new Figure(tool, step, seeded.bytes(), wall, toolCpu, serverCpu, peakRss, problems));
+        controlSnapshot.add(new Figure(tool, step, seeded.bytes(), wall, toolCpu, serverCpu, peakRss, problems));
     }
 
     private static List<String> problemsOf(Supplier<List<String>> action) {

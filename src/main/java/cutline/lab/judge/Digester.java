@@ -42,7 +42,7 @@ final class Digester {
         }
     }
 
-    Contents finish(Catalog.Entry entry) {
+    Contents finish(SnapshotCatalog.Entry entry) {
         String digest = "%016x%016x".formatted(highSum, lowSum);
         return new Contents(
                 entry.facts(),

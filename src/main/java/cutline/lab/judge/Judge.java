@@ -70,7 +70,7 @@ public final class Judge {
         BsonTimestamp time = time();
         Map<String, Contents> tables = new HashMap<>();
         for (String table : List.of("system.users", "system.roles")) {
-            Catalog.Entry entry = new Catalog.Entry("admin", table, false, false, new TreeMap<>());
+            SnapshotCatalog.Entry entry = new SnapshotCatalog.Entry("admin", table, false, false, new TreeMap<>());
             tables.put(entry.namespace(), digest(Reader.at(client, time), entry));
         }
         return new Snapshot(time, tables);
@@ -81,15 +81,15 @@ public final class Judge {
         return expected.differencesTo(now());
     }
 
-    private Snapshot capture(BsonTimestamp time, BiFunction<Reader, Catalog.Entry, Contents> digest) {
+    private Snapshot capture(BsonTimestamp time, BiFunction<Reader, SnapshotCatalog.Entry, Contents> digest) {
         Reader reader = Reader.at(client, time);
         Map<String, Contents> namespaces = new ConcurrentHashMap<>();
-        Catalog.read(reader).parallelStream()
+        SnapshotCatalog.read(reader).parallelStream()
                 .forEach(entry -> namespaces.put(entry.namespace(), digest.apply(reader, entry)));
         return new Snapshot(time, namespaces);
     }
 
-    private static Contents digest(Reader reader, Catalog.Entry entry) {
+    private static Contents digest(Reader reader, SnapshotCatalog.Entry entry) {
         Digester digester = new Digester();
         if (!entry.view()) {
             reader.scan(entry.database(), entry.name(), digester::add);

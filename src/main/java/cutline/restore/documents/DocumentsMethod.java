@@ -2,19 +2,19 @@ package cutline.restore.documents;
 
 import cutline.restore.RestoreMethod;
 import cutline.restore.Restores;
-import cutline.restore.plan.Blueprint;
+import cutline.restore.fence.Hosts;
+import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Request;
 import cutline.restore.preview.Forecast;
 import cutline.restore.preview.Preview;
-import cutline.restore.steps.Route;
-import cutline.restore.target.Assignment;
-import cutline.restore.target.Hosts;
+import cutline.restore.protocol.Route;
+import cutline.restore.route.RestoreContext;
 
 /** Puts back the documents that {@code --id} names. */
 public final class DocumentsMethod implements RestoreMethod {
     @Override
-    public void check(Request request, Blueprint blueprint, Hosts hosts, Restores restores) {
-        DocumentsRoute.check(request, blueprint, hosts);
+    public void check(Request request, DesiredState desired, Hosts hosts, Restores restores) {
+        DocumentsRoute.check(request, desired, hosts);
     }
 
     @Override
@@ -23,7 +23,7 @@ public final class DocumentsMethod implements RestoreMethod {
     }
 
     @Override
-    public Route open(Assignment job) {
+    public Route open(RestoreContext job) {
         return new DocumentsRoute(job);
     }
 }

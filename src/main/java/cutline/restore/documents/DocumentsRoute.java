@@ -8,28 +8,28 @@ import cutline.base.Refused;
 import cutline.bson.Fields;
 import cutline.bson.Ids;
 import cutline.bson.RawDocument;
+import cutline.mongo.Endpoint;
 import cutline.mongo.ErrorCodes;
+import cutline.mongo.Rejected;
 import cutline.mongo.Server;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
-import cutline.restore.plan.Blueprint;
-import cutline.restore.plan.Name;
+import cutline.past.Name;
+import cutline.restore.fence.Hosts;
+import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Planned;
 import cutline.restore.plan.Request;
-import cutline.restore.steps.Crew;
-import cutline.restore.steps.Route;
-import cutline.restore.steps.Shift;
-import cutline.restore.steps.Swap;
-import cutline.restore.steps.UndoPoint;
-import cutline.restore.target.Assignment;
-import cutline.restore.target.Catalog;
-import cutline.restore.target.DueDocuments;
-import cutline.restore.target.Endpoint;
-import cutline.restore.target.Hosts;
-import cutline.restore.target.Indexes;
-import cutline.restore.target.InsertOptions;
-import cutline.restore.target.MongoTarget;
-import cutline.restore.target.Rejected;
+import cutline.restore.protocol.Route;
+import cutline.restore.protocol.Swap;
+import cutline.restore.protocol.TaskDispatcher;
+import cutline.restore.protocol.TaskRun;
+import cutline.restore.protocol.UndoPoint;
+import cutline.restore.route.MongoTarget;
+import cutline.restore.route.RestoreContext;
+import cutline.restore.schema.Indexes;
+import cutline.restore.schema.InsertOptions;
+import cutline.restore.schema.LiveCatalog;
+import cutline.restore.ttl.DueDocuments;
 import java.util.List;
 import java.util.UUID;
 import org.bson.BsonDocument;
@@ -45,40 +45,40 @@ public final class DocumentsRoute implements Route {
     private static final String OPEN = "open";
     private static final String USED = "used";
 
-    private final Assignment job;
+    private final RestoreContext job;
     private final Planned collection;
     private @Nullable Exchange exchange;
 
-    public DocumentsRoute(Assignment job) {
+    public DocumentsRoute(RestoreContext job) {
         this.job = job;
-        this.collection = job.blueprint().collections().getFirst();
+        this.collection = job.desired().collections().getFirst();
     }
 
-    public static void check(Request request, Blueprint blueprint, Hosts hosts) {
+    public static void check(Request request, DesiredState desired, Hosts hosts) {
         String name = request.scope().toString();
-        if (blueprint.collections().size() != 1
-                || blueprint.collections().getFirst().source().isCapped()
-                || blueprint.collections().getFirst().source().isTimeSeries()) {
+        if (desired.collections().size() != 1
+                || desired.collections().getFirst().source().isCapped()
+                || desired.collections().getFirst().source().isTimeSeries()) {
             throw new Refused(name + " is a view, a capped collection or a time series, whose documents cannot be put"
                     + " back one by one; restore all of it");
         }
-        Planned collection = blueprint.collections().getFirst();
-        requireNoneDue(request, blueprint, hosts, liveUuid(hosts, collection.name()));
+        Planned collection = desired.collections().getFirst();
+        requireNoneDue(request, desired, hosts, liveUuid(hosts, collection.name()));
     }
 
     /** The server would delete such a document again within a minute. The rules that count are those of today. */
-    private static void requireNoneDue(Request request, Blueprint blueprint, Hosts hosts, UUID uuid) {
-        Planned collection = blueprint.collections().getFirst();
+    private static void requireNoneDue(Request request, DesiredState desired, Hosts hosts, UUID uuid) {
+        Planned collection = desired.collections().getFirst();
         Endpoint router = hosts.router();
         DueDocuments due = new DueDocuments(
                 router,
-                Catalog.options(router, collection.name(), uuid).orElseGet(BsonDocument::new),
+                LiveCatalog.options(router, collection.name(), uuid).orElseGet(BsonDocument::new),
                 new Indexes(router, collection.name(), uuid).list());
         if (!due.canBeAny()) {
             return;
         }
         for (DocumentKey key : Lists.transform(request.ids(), DocumentKey::new)) {
-            if (Exchange.stored(blueprint.past(), collection.source(), key)
+            if (Exchange.stored(desired.past(), collection.source(), key)
                     .filter(document ->
                             due.count(List.of(RawDocument.of(document).copy())) > 0)
                     .isPresent()) {
@@ -100,7 +100,7 @@ public final class DocumentsRoute implements Route {
     }
 
     @Override
-    public void prepare(Crew crew) {
+    public void prepare(TaskDispatcher dispatcher) {
         BsonDocument ticket = Fields.of("_id", job.operation(), "state", OPEN);
         Rejected.unless(
                 () -> job.hosts()
@@ -110,18 +110,18 @@ public final class DocumentsRoute implements Route {
     }
 
     @Override
-    public List<Swap> plan(Crew crew, ClusterTime blockedAt) {
+    public List<Swap> plan(TaskDispatcher dispatcher, ClusterTime blockedAt) {
         new UndoPoint(blockedAt, job.request().scope(), exchange(blockedAt).undo())
-                .save(job.site().control());
+                .save(job.context().control());
         return List.of(Swap.keep(collection.name(), liveUuid(job.hosts(), collection.name())));
     }
 
     @Override
-    public void change(Crew crew, ClusterTime blockedAt) {
+    public void change(TaskDispatcher dispatcher, ClusterTime blockedAt) {
         Endpoint router = job.hosts().router();
         try {
             Exchange due = exchange(blockedAt);
-            job.hold().waiting(() -> router.server().inSession(session -> replace(router, session, due)));
+            job.heldLease().waiting(() -> router.server().inSession(session -> replace(router, session, due)));
         } catch (Failure failure) {
             if (!wasTicketUsed()) {
                 throw failure;
@@ -130,13 +130,12 @@ public final class DocumentsRoute implements Route {
     }
 
     @Override
-    public void finish(Crew crew, ClusterTime blockedAt) {}
+    public void finish(TaskDispatcher dispatcher, ClusterTime blockedAt) {}
 
     @Override
     public List<String> remarks() {
         boolean reordered = job.request().ids().stream()
-                .flatMap(id ->
-                        Exchange.stored(job.blueprint().past(), collection.source(), new DocumentKey(id)).stream())
+                .flatMap(id -> Exchange.stored(job.desired().past(), collection.source(), new DocumentKey(id)).stream())
                 .anyMatch(document -> !Ids.isFirst(RawDocument.of(document).copy()));
         return reordered
                 ? List.of("A document that did not start with its _id now does, as after any update.")
@@ -144,7 +143,7 @@ public final class DocumentsRoute implements Route {
     }
 
     @Override
-    public void work(Shift shift) {
+    public void work(TaskRun taskRun) {
         throw new IllegalStateException("this route gives out no task");
     }
 
@@ -152,10 +151,10 @@ public final class DocumentsRoute implements Route {
         if (exchange == null) {
             exchange = new Exchange(
                     job.hosts(),
-                    job.blueprint().past(),
+                    job.desired().past(),
                     collection.source(),
                     job.request().ids(),
-                    () -> job.history().awaitLogged(job.operation(), now, job.hold()));
+                    () -> job.history().awaitLogged(job.operation(), now, job.heldLease()));
         }
         return exchange;
     }

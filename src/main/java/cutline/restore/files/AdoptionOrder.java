@@ -1,7 +1,7 @@
 package cutline.restore.files;
 
 import cutline.base.ClusterTime;
-import cutline.restore.plan.Name;
+import cutline.past.Name;
 import java.util.List;
 import java.util.UUID;
 import org.bson.BsonDocument;

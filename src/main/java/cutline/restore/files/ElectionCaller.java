@@ -2,7 +2,7 @@ package cutline.restore.files;
 
 import com.mongodb.MongoException;
 import cutline.bson.Fields;
-import cutline.job.Site;
+import cutline.job.AgentContext;
 import cutline.mongo.Server;
 import java.time.Duration;
 import java.util.List;
@@ -20,12 +20,12 @@ final class ElectionCaller implements AutoCloseable {
     private static final Duration EVERY = Duration.ofMillis(50);
     private static final Duration PROBE = Duration.ofSeconds(1);
 
-    private final Site site;
+    private final AgentContext context;
     private final List<String> hosts;
     private final Thread thread;
 
-    ElectionCaller(Site site, List<String> hosts) {
-        this.site = site;
+    ElectionCaller(AgentContext context, List<String> hosts) {
+        this.context = context;
         this.hosts = hosts;
         this.thread = Thread.startVirtualThread(this::run);
     }
@@ -38,10 +38,10 @@ final class ElectionCaller implements AutoCloseable {
     private void run() {
         try {
             for (int turn = 0; ; ) {
-                if (!isLed(site.member().peer(hosts.get(turn % hosts.size())))) {
+                if (!isLed(context.member().peer(hosts.get(turn % hosts.size())))) {
                     turn++;
                 }
-                site.clock().sleep(EVERY);
+                context.clock().sleep(EVERY);
             }
         } catch (CancellationException closed) {
             LOG.debug("no more elections are called", closed);

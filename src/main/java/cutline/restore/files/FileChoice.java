@@ -12,8 +12,8 @@ import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Part;
 import cutline.restore.plan.Planned;
-import cutline.restore.target.Expiry;
-import cutline.restore.target.Indexes;
+import cutline.restore.schema.Indexes;
+import cutline.restore.schema.TtlRules;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -109,7 +109,7 @@ public record FileChoice(Planned collection) {
 
     private BsonDocument options() {
         BsonDocument options = source().options().clone();
-        options.remove(Expiry.SECONDS);
+        options.remove(TtlRules.SECONDS);
         return options;
     }
 

@@ -1,9 +1,9 @@
 package cutline.restore.files;
 
 import cutline.filebuild.CollectionRequest;
-import cutline.restore.plan.Blueprint;
+import cutline.restore.fence.Hosts;
+import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Planned;
-import cutline.restore.target.Hosts;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -13,12 +13,12 @@ import java.util.stream.Collectors;
 
 /** Which of the target's shards get the files of each collection. It looks up a database's primary shard only once. */
 public final class FilePlacement {
-    private final Blueprint blueprint;
+    private final DesiredState desired;
     private final Hosts hosts;
     private final Map<String, String> homes = new ConcurrentHashMap<>();
 
-    public FilePlacement(Blueprint blueprint, Hosts hosts) {
-        this.blueprint = blueprint;
+    public FilePlacement(DesiredState desired, Hosts hosts) {
+        this.desired = desired;
         this.hosts = hosts;
     }
 
@@ -26,7 +26,7 @@ public final class FilePlacement {
     public List<CollectionRequest> requests(List<Planned> written, String shard) {
         return written.stream()
                 .filter(collection -> owners(collection).contains(shard))
-                .map(collection -> new FileChoice(collection).request(shard, blueprint.partsFor(collection, shard)))
+                .map(collection -> new FileChoice(collection).request(shard, desired.partsFor(collection, shard)))
                 .toList();
     }
 
@@ -35,12 +35,12 @@ public final class FilePlacement {
             return Set.of(homes.computeIfAbsent(collection.name().db(), this::homeOf));
         }
         return collection.source().parts().stream()
-                .map(part -> blueprint.placement().targetOf(part.shard()))
+                .map(part -> desired.placement().targetOf(part.shard()))
                 .collect(Collectors.toSet());
     }
 
     private String homeOf(String db) {
         return hosts.primaryShard(db)
-                .orElse(Objects.requireNonNull(blueprint.primaryShards().get(db)));
+                .orElse(Objects.requireNonNull(desired.primaryShards().get(db)));
     }
 }

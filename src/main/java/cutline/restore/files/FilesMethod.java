@@ -3,22 +3,21 @@ package cutline.restore.files;
 import cutline.control.LiveAgents;
 import cutline.restore.RestoreMethod;
 import cutline.restore.Restores;
-import cutline.restore.plan.Blueprint;
+import cutline.restore.fence.Hosts;
+import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Request;
 import cutline.restore.preview.Forecast;
 import cutline.restore.preview.Preview;
-import cutline.restore.steps.Route;
-import cutline.restore.target.Assignment;
-import cutline.restore.target.Hosts;
+import cutline.restore.protocol.Route;
+import cutline.restore.route.RestoreContext;
 
 /** Writes the members' files, and loads what cannot be written. */
 public final class FilesMethod implements RestoreMethod {
     @Override
-    public void check(Request request, Blueprint blueprint, Hosts hosts, Restores restores) {
+    public void check(Request request, DesiredState desired, Hosts hosts, Restores restores) {
         FilesReadiness.requireKnownVersion(hosts.leading());
         FilesReadiness.requireOfAgents(
-                LiveAgents.of(restores.cluster().control()),
-                blueprint.placement().targets());
+                LiveAgents.of(restores.cluster().control()), desired.placement().targets());
     }
 
     @Override
@@ -27,7 +26,7 @@ public final class FilesMethod implements RestoreMethod {
     }
 
     @Override
-    public Route open(Assignment job) {
+    public Route open(RestoreContext job) {
         return new FilesRoute(job);
     }
 }

@@ -7,8 +7,8 @@ import cutline.control.AgentInfo;
 import cutline.control.AgentInfo.FileAccess;
 import cutline.control.LiveAgents;
 import cutline.index.Writable;
+import cutline.mongo.Endpoint;
 import cutline.mongo.Server;
-import cutline.restore.target.Endpoint;
 import java.util.List;
 import java.util.Optional;
 

@@ -6,22 +6,22 @@ import cutline.archive.Group;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Parallel;
+import cutline.mongo.Endpoint;
+import cutline.past.Name;
+import cutline.restore.fence.Hosts;
 import cutline.restore.files.FilesProgress.Step;
 import cutline.restore.files.GroupFiles.Unwritten;
-import cutline.restore.load.Guard;
-import cutline.restore.load.Staging;
-import cutline.restore.load.StagingCopy;
-import cutline.restore.load.StagingRoute;
-import cutline.restore.plan.Name;
 import cutline.restore.plan.Planned;
-import cutline.restore.steps.Crew;
-import cutline.restore.steps.Orders;
-import cutline.restore.steps.Shift;
-import cutline.restore.steps.Swap;
-import cutline.restore.target.Assignment;
-import cutline.restore.target.Endpoint;
-import cutline.restore.target.Furnishing;
-import cutline.restore.target.Hosts;
+import cutline.restore.protocol.Swap;
+import cutline.restore.protocol.TaskArguments;
+import cutline.restore.protocol.TaskDispatcher;
+import cutline.restore.protocol.TaskRun;
+import cutline.restore.route.MetadataRestorer;
+import cutline.restore.route.RestoreContext;
+import cutline.restore.staging.Staging;
+import cutline.restore.staging.StagingCopy;
+import cutline.restore.staging.StagingRoute;
+import cutline.restore.staging.StagingWatches;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -46,83 +46,83 @@ public final class FilesRoute extends StagingRoute {
     private static final String TAKE_TOGETHER = "take files together";
     private static final String TAKE_LAST = "take files last";
 
-    private final Assignment job;
-    private final Orders orders;
-    private final Guard guard;
+    private final RestoreContext job;
+    private final TaskArguments taskArguments;
+    private final StagingWatches guard;
     private final GroupFiles own;
     private final Map<String, Set<UUID>> toLoad = new ConcurrentHashMap<>();
     private final Map<Group, StagingWatch> watches = new ConcurrentHashMap<>();
 
-    public FilesRoute(Assignment job) {
+    public FilesRoute(RestoreContext job) {
         super(job);
         this.job = job;
-        this.orders = new Orders(job.site().control(), job.operation());
-        this.guard = new Guard(job);
+        this.taskArguments = new TaskArguments(job.context().control(), job.operation());
+        this.guard = new StagingWatches(job);
         this.own = new GroupFiles(job);
     }
 
     @Override
-    protected void stage(Crew crew) {
-        List<Planned> all = job.blueprint().collections();
+    protected void stage(TaskDispatcher dispatcher) {
+        List<Planned> all = job.desired().collections();
         load(
                 LOAD,
                 () -> all.stream()
                         .filter(collection -> new FileChoice(collection)
-                                .whyLoaded(job.blueprint().past())
+                                .whyLoaded(job.desired().past())
                                 .isPresent())
                         .map(collection -> collection.source().uuid())
                         .toList());
-        if (!crew.hasStarted(ORDER)) {
-            new Furnishing(job).createDatabases(); // That settles where unsharded collections go.
+        if (!dispatcher.hasStarted(ORDER)) {
+            new MetadataRestorer(job).createDatabases(); // That settles where unsharded collections go.
         }
-        crew.start(ORDER);
-        new Staging(job, DEFINE, all).create(crew);
-        fill(crew, LOAD);
-        guard.keepUpDuring(crew, loadedBy(LOAD), () -> crew.run(BUILD));
+        dispatcher.start(ORDER);
+        new Staging(job, DEFINE, all).create(dispatcher);
+        fill(dispatcher, LOAD);
+        guard.keepUpDuring(dispatcher, loadedBy(LOAD), () -> dispatcher.run(BUILD));
         load(
                 LOAD_LATE,
-                () -> crew.saved(BUILD, Unwritten.class).stream()
+                () -> dispatcher.saved(BUILD, Unwritten.class).stream()
                         .flatMap(unwritten -> unwritten.collections().stream())
                         .distinct()
                         .toList());
-        fill(crew, LOAD_LATE);
-        guard.keepUpDuring(crew, loadedBy(LOAD, LOAD_LATE), () -> take(crew));
+        fill(dispatcher, LOAD_LATE);
+        guard.keepUpDuring(dispatcher, loadedBy(LOAD, LOAD_LATE), () -> take(dispatcher));
         // Not sooner: until its shard has the files, a range can move without a document showing it.
         Parallel.forEach(
                 Hosts.SIDE_BY_SIDE, written(), new StagingLayout(job.hosts(), job.operation())::requireAsPlanned);
-        history(crew).keep(filledGroups(crew), job.target().now(), job.hold());
+        history(dispatcher).keep(filledGroups(dispatcher), job.target().now(), job.heldLease());
     }
 
     @Override
-    public void work(Shift shift) {
-        switch (shift.task()) {
+    public void work(TaskRun taskRun) {
+        switch (taskRun.task()) {
             case ORDER -> own.order(writtenAtFirst());
             case DEFINE -> own.define(writtenAtFirst());
-            case BUILD -> shift.save(own.awaitBuilt(writtenAtFirst()));
-            case LOAD, LOAD_LATE -> staging(shift.task()).fill(shift);
+            case BUILD -> taskRun.save(own.awaitBuilt(writtenAtFirst()));
+            case LOAD, LOAD_LATE -> staging(taskRun.task()).fill(taskRun);
             case TAKE, TAKE_TOGETHER -> {
                 if (isConfigShard()) {
-                    shift.forTask(TAKE).save(new FilesProgress(job.site().group(), Step.DEFERRED, null));
+                    taskRun.forTask(TAKE).save(new FilesProgress(job.context().group(), Step.DEFERRED, null));
                 } else {
-                    own.take(written(), shift.task().equals(TAKE_TOGETHER), shift.forTask(TAKE));
+                    own.take(written(), taskRun.task().equals(TAKE_TOGETHER), taskRun.forTask(TAKE));
                 }
             }
             case TAKE_LAST -> {
                 if (isConfigShard()) {
-                    own.take(written(), false, shift.forTask(TAKE));
+                    own.take(written(), false, taskRun.forTask(TAKE));
                 }
             }
-            default -> throw new IllegalArgumentException(shift.task());
+            default -> throw new IllegalArgumentException(taskRun.task());
         }
     }
 
     @Override
-    protected List<Swap.Staged> staged(Crew crew, Map<Name, UUID> live) {
+    protected List<Swap.Staged> staged(TaskDispatcher dispatcher, Map<Name, UUID> live) {
         SetMultimap<UUID, String> filledOn = HashMultimap.create();
-        adoptions(crew)
+        adoptions(dispatcher)
                 .forEach((group, order) ->
                         order.collections().forEach(collection -> filledOn.put(collection.uuid(), group.shard())));
-        FilePlacement placement = new FilePlacement(job.blueprint(), job.hosts());
+        FilePlacement placement = new FilePlacement(job.desired(), job.hosts());
         List<Swap.Staged> staged = new ArrayList<>();
         Staging written = new Staging(job, TAKE, written());
         for (Planned collection : written.collections()) {
@@ -132,44 +132,44 @@ public final class FilesRoute extends StagingRoute {
             }
             staged.add(copy);
         }
-        loadedBy(LOAD, LOAD_LATE).forEach(staging -> staged.addAll(staging.built(crew, live)));
+        loadedBy(LOAD, LOAD_LATE).forEach(staging -> staged.addAll(staging.built(dispatcher, live)));
         return staged;
     }
 
     @Override
-    public void requireStagingIntact(Crew crew) {
+    public void requireStagingIntact(TaskDispatcher dispatcher) {
         List<Planned> written = written();
         Parallel.forEach(
                 Hosts.SIDE_BY_SIDE,
-                onTargets(crew),
+                onTargets(dispatcher),
                 progress -> watches.computeIfAbsent(progress.group(), _ -> watch(progress, written))
                         .sweep());
         guard.requireShardKeys(written);
-        guard.requireIntact(crew, loadedBy(LOAD, LOAD_LATE));
+        guard.requireIntact(dispatcher, loadedBy(LOAD, LOAD_LATE));
     }
 
     @Override
-    public void change(Crew crew, ClusterTime blockedAt) {
-        history(crew).beforeSwitch(filledGroups(crew), blockedAt);
-        super.change(crew, blockedAt);
+    public void change(TaskDispatcher dispatcher, ClusterTime blockedAt) {
+        history(dispatcher).beforeSwitch(filledGroups(dispatcher), blockedAt);
+        super.change(dispatcher, blockedAt);
     }
 
     @Override
-    public List<Name> unordered(Crew crew) {
+    public List<Name> unordered(TaskDispatcher dispatcher) {
         return loadedBy(LOAD, LOAD_LATE).stream()
-                .flatMap(staging -> staging.unordered(crew).stream())
+                .flatMap(staging -> staging.unordered(dispatcher).stream())
                 .toList();
     }
 
     /** The config group's members restart last, as every other group's depend on its control tables. */
-    private void take(Crew crew) {
-        boolean together = crew.hasStarted(TAKE_TOGETHER) || (!crew.hasStarted(TAKE) && isUnused());
-        crew.start(together ? TAKE_TOGETHER : TAKE);
-        crew.await(TAKE, FilesProgress.class, progress -> progress.step() == Step.FINISHED || !isShard(progress));
+    private void take(TaskDispatcher dispatcher) {
+        boolean together = dispatcher.hasStarted(TAKE_TOGETHER) || (!dispatcher.hasStarted(TAKE) && isUnused());
+        dispatcher.start(together ? TAKE_TOGETHER : TAKE);
+        dispatcher.await(TAKE, FilesProgress.class, progress -> progress.step() == Step.FINISHED || !isShard(progress));
         if (isConfigShard()) {
-            crew.start(TAKE_LAST);
+            dispatcher.start(TAKE_LAST);
         }
-        crew.await(TAKE, FilesProgress.class, progress -> progress.step() == Step.FINISHED);
+        dispatcher.await(TAKE, FilesProgress.class, progress -> progress.step() == Step.FINISHED);
     }
 
     /** A cluster with no collection has no client that a pause could harm. */
@@ -182,18 +182,18 @@ public final class FilesRoute extends StagingRoute {
     }
 
     private boolean isConfigShard() {
-        return job.site().group().role() == Group.Role.CONFIG && targets().contains(job.shard());
+        return job.context().group().role() == Group.Role.CONFIG && targets().contains(job.shard());
     }
 
     private void load(String task, Supplier<List<UUID>> collections) {
-        Orders.Order order =
-                orders.fix(task, () -> new Orders.Order(job.request().time(), collections.get()));
+        TaskArguments.Order order = taskArguments.fix(
+                task, () -> new TaskArguments.Order(job.request().time(), collections.get()));
         toLoad.put(task, Set.copyOf(order.collections()));
     }
 
-    private void fill(Crew crew, String task) {
+    private void fill(TaskDispatcher dispatcher, String task) {
         if (!staging(task).collections().isEmpty()) {
-            staging(task).awaitFilled(crew);
+            staging(task).awaitFilled(dispatcher);
         }
     }
 
@@ -208,14 +208,14 @@ public final class FilesRoute extends StagingRoute {
         return new Staging(
                 job,
                 task,
-                job.blueprint().collections().stream()
+                job.desired().collections().stream()
                         .filter(collection -> isLoadedBy(task, collection))
                         .toList());
     }
 
     /** Before the builds have shown what else must be loaded. */
     private List<Planned> writtenAtFirst() {
-        return job.blueprint().collections().stream()
+        return job.desired().collections().stream()
                 .filter(collection -> !isLoadedBy(LOAD, collection))
                 .toList();
     }
@@ -227,7 +227,8 @@ public final class FilesRoute extends StagingRoute {
     }
 
     private boolean isLoadedBy(String task, Planned collection) {
-        return toLoad.computeIfAbsent(task, _ -> Set.copyOf(orders.require(task).collections()))
+        return toLoad.computeIfAbsent(
+                        task, _ -> Set.copyOf(taskArguments.require(task).collections()))
                 .contains(collection.source().uuid());
     }
 
@@ -239,33 +240,33 @@ public final class FilesRoute extends StagingRoute {
         return new StagingWatch(job.hosts(), group, copies, progress.requireSweptTo());
     }
 
-    private Map<Group, AdoptionOrder> adoptions(Crew crew) {
+    private Map<Group, AdoptionOrder> adoptions(TaskDispatcher dispatcher) {
         Map<Group, AdoptionOrder> adoptions = new ConcurrentHashMap<>();
         Parallel.forEach(
                 Hosts.SIDE_BY_SIDE,
-                onTargets(crew),
-                progress -> new FilesRows(job.site().control(), job.operation(), progress.group())
+                onTargets(dispatcher),
+                progress -> new FilesRows(job.context().control(), job.operation(), progress.group())
                         .adoption()
                         .value()
                         .ifPresent(order -> adoptions.put(progress.group(), order)));
         return adoptions;
     }
 
-    private Set<String> filledGroups(Crew crew) {
-        return adoptions(crew).keySet().stream().map(Group::id).collect(Collectors.toSet());
+    private Set<String> filledGroups(TaskDispatcher dispatcher) {
+        return adoptions(dispatcher).keySet().stream().map(Group::id).collect(Collectors.toSet());
     }
 
-    private FillHistory history(Crew crew) {
-        return new FillHistory(job.history(), crew.state());
+    private FillHistory history(TaskDispatcher dispatcher) {
+        return new FillHistory(job.history(), dispatcher.state());
     }
 
-    private List<FilesProgress> onTargets(Crew crew) {
-        return crew.saved(TAKE, FilesProgress.class).stream()
+    private List<FilesProgress> onTargets(TaskDispatcher dispatcher) {
+        return dispatcher.saved(TAKE, FilesProgress.class).stream()
                 .filter(progress -> targets().contains(progress.group().shard()))
                 .toList();
     }
 
     private List<String> targets() {
-        return job.blueprint().placement().targets();
+        return job.desired().placement().targets();
     }
 }

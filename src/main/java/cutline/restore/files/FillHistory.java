@@ -10,14 +10,14 @@ import cutline.archive.LedgerState;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.control.DirtySpans;
-import cutline.job.Hold;
-import cutline.job.Patience;
+import cutline.job.HeldLease;
+import cutline.job.PollBackoff;
 import cutline.past.CollectionAt;
-import cutline.restore.plan.Blueprint;
+import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Planned;
 import cutline.restore.plan.Request;
-import cutline.restore.steps.History;
-import cutline.restore.steps.State;
+import cutline.restore.protocol.State;
+import cutline.restore.protocol.TargetArchive;
 import cutline.run.RunReader;
 import java.time.Duration;
 import java.util.List;
@@ -29,16 +29,16 @@ import java.util.UUID;
  * Fill} for each collection, the log keeps those, and each group's compaction later writes the {@link AwaitedBase}. Every
  * step may be repeated. Groups are given by their ids.
  */
-public record FillHistory(History history, State state) {
+public record FillHistory(TargetArchive history, State state) {
     private static final Duration LOG_PATIENCE = Duration.ofMinutes(2);
 
     /** What the arm of the target's {@code shard} says of one collection that it got by files. */
     public static Fill fill(
-            String operation, Request request, Blueprint blueprint, Planned collection, String shard, UUID staging) {
+            String operation, Request request, DesiredState desired, Planned collection, String shard, UUID staging) {
         CollectionAt source = collection.source();
         Preconditions.checkArgument(!source.keepsInsertionOrder(), "a fill has no order for %s", source.namespace());
-        List<Group> groups = blueprint.past().groups();
-        List<String> owners = blueprint.partsFor(collection, shard).stream()
+        List<Group> groups = desired.past().groups();
+        List<String> owners = desired.partsFor(collection, shard).stream()
                 .map(CollectionAt.Part::shard)
                 .toList();
         CollectionAt.Sharding sharding = source.sharding();
@@ -59,18 +59,18 @@ public record FillHistory(History history, State state) {
      * Once every group is armed, and before writes are blocked. It fails unless each log has its fills, and keeps their
      * source from expiring. A restore from another store waits for nothing, as {@link #beforeSwitch} covers it.
      */
-    public void keep(Set<String> filledGroups, ClusterTime armedBy, Hold hold) {
+    public void keep(Set<String> filledGroups, ClusterTime armedBy, HeldLease heldLease) {
         if (state.request().from() != null || filledGroups.isEmpty()) {
             return;
         }
         Archive own = history.archive().orElseThrow();
         history.control().operations().publishCut(state.operation(), armedBy);
-        LedgerState ledger = hold.waiting(own::contents);
+        LedgerState ledger = heldLease.waiting(own::contents);
         List<Group> groups = ledger.groups().stream()
                 .filter(group -> filledGroups.contains(group.id()))
                 .toList();
-        awaitLogs(own, groups, armedBy, hold);
-        hold.waiting(() -> {
+        awaitLogs(own, groups, armedBy, heldLease);
+        heldLease.waiting(() -> {
             RunReader reader = new RunReader(own.store());
             own.store().each(groups, group -> requireLogged(own.group(group, ledger), armedBy, reader));
             List<String> pins = groups.stream()
@@ -105,11 +105,11 @@ public record FillHistory(History history, State state) {
         return new AwaitedBase(state.operation(), kind, group, time);
     }
 
-    private void awaitLogs(Archive own, List<Group> groups, ClusterTime time, Hold hold) {
+    private void awaitLogs(Archive own, List<Group> groups, ClusterTime time, HeldLease heldLease) {
         Duration start = history.clock().uptime();
-        Patience patience = new Patience(hold, history.clock());
+        PollBackoff patience = new PollBackoff(heldLease, history.clock());
         for (Group group : groups) {
-            while (hold.waiting(() -> own.log(group.id()).tail().state().isBehind(time))) {
+            while (heldLease.waiting(() -> own.log(group.id()).tail().state().isBehind(time))) {
                 if (history.clock().since(start).compareTo(LOG_PATIENCE) > 0) {
                     throw new Failure("the log of " + group.name() + " has not reached the present in "
                             + LOG_PATIENCE.toSeconds() + " s; see 'cutline status', or pass --method load --no-undo");

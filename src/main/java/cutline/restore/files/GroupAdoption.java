@@ -5,7 +5,7 @@ import cutline.base.Failure;
 import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.filebuild.BuiltFiles;
-import cutline.job.Hold;
+import cutline.job.HeldLease;
 import cutline.restore.files.MemberProgress.Standing;
 import cutline.restore.files.MemberReport.Stage;
 import cutline.restore.files.StagedGroup.Membership;
@@ -33,16 +33,16 @@ public final class GroupAdoption {
     private final String operation;
     private final FilesRows rows;
     private final StagedGroup group;
-    private final Hold hold;
+    private final HeldLease heldLease;
     private final Clock clock;
     private final MemberProgress progress;
     private final Duration began;
 
-    public GroupAdoption(String operation, FilesRows rows, StagedGroup group, Hold hold, Clock clock) {
+    public GroupAdoption(String operation, FilesRows rows, StagedGroup group, HeldLease heldLease, Clock clock) {
         this.operation = operation;
         this.rows = rows;
         this.group = group;
-        this.hold = hold;
+        this.heldLease = heldLease;
         this.clock = clock;
         this.progress = new MemberProgress(clock);
         this.began = clock.uptime();
@@ -200,7 +200,7 @@ public final class GroupAdoption {
                 .map(Standing::report)
                 .filter(report -> report.bytesTotal() > 0)
                 .max(Comparator.comparingLong(MemberReport::bytesDone))
-                .ifPresent(furthest -> hold.report(furthest.bytesDone(), furthest.bytesTotal()));
+                .ifPresent(furthest -> heldLease.report(furthest.bytesDone(), furthest.bytesTotal()));
         return members;
     }
 
@@ -221,7 +221,7 @@ public final class GroupAdoption {
     private void noteLeftBehind(List<Standing> members, long round) {
         members.stream()
                 .filter(member -> !isVerified(member, round))
-                .forEach(member -> hold.post("going on without " + member.describe()));
+                .forEach(member -> heldLease.post("going on without " + member.describe()));
     }
 
     private static String describe(List<Standing> unfinished) {
@@ -238,7 +238,7 @@ public final class GroupAdoption {
     }
 
     private void pause(String note) {
-        hold.note(note);
-        hold.pause(clock.since(began).compareTo(SLOW_AFTER) < 0 ? POLL : SLOW_POLL);
+        heldLease.note(note);
+        heldLease.pause(clock.since(began).compareTo(SLOW_AFTER) < 0 ? POLL : SLOW_POLL);
     }
 }

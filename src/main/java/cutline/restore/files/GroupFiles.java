@@ -13,20 +13,20 @@ import cutline.filebuild.CollectionRequest;
 import cutline.filebuild.DiskNeed;
 import cutline.fold.CatalogEntry;
 import cutline.index.Writable;
-import cutline.job.Site;
+import cutline.job.AgentContext;
+import cutline.mongo.Endpoint;
+import cutline.restore.fence.Hosts;
 import cutline.restore.files.FilesProgress.Step;
 import cutline.restore.files.StagedGroup.DataMember;
-import cutline.restore.load.StagingCopy;
 import cutline.restore.plan.Planned;
-import cutline.restore.steps.Outlines;
-import cutline.restore.steps.Phase;
-import cutline.restore.steps.Shift;
-import cutline.restore.steps.State;
-import cutline.restore.target.Assignment;
-import cutline.restore.target.Catalog;
-import cutline.restore.target.Endpoint;
-import cutline.restore.target.Hosts;
-import cutline.restore.target.Indexes;
+import cutline.restore.protocol.Phase;
+import cutline.restore.protocol.SharedCatalogSummary;
+import cutline.restore.protocol.State;
+import cutline.restore.protocol.TaskRun;
+import cutline.restore.route.RestoreContext;
+import cutline.restore.schema.Indexes;
+import cutline.restore.schema.LiveCatalog;
+import cutline.restore.staging.StagingCopy;
 import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -50,22 +50,22 @@ final class GroupFiles {
     /** The collections that this group must load after all, by their UUIDs in the backup. */
     public record Unwritten(List<UUID> collections) {}
 
-    private final Assignment job;
-    private final Site site;
+    private final RestoreContext job;
+    private final AgentContext context;
     private final Endpoint group;
     private final FilesRows rows;
 
-    GroupFiles(Assignment job) {
+    GroupFiles(RestoreContext job) {
         this.job = job;
-        this.site = job.site();
-        this.group = new Endpoint(site.place().primary(), job.hold()::progressed);
-        this.rows = new FilesRows(site.control(), job.operation(), site.group());
+        this.context = job.context();
+        this.group = new Endpoint(context.place().primary(), job.heldLease()::progressed);
+        this.rows = new FilesRows(context.control(), job.operation(), context.group());
     }
 
     /** Sets the members building. That needs no staging, so it comes first. */
     void order(List<Planned> written) {
         List<CollectionRequest> collections =
-                new ArrayList<>(new FilePlacement(job.blueprint(), job.hosts()).requests(written, job.shard()));
+                new ArrayList<>(new FilePlacement(job.desired(), job.hosts()).requests(written, job.shard()));
         if (collections.isEmpty()) {
             return;
         }
@@ -74,7 +74,9 @@ final class GroupFiles {
         BuildRequest request = new BuildRequest(
                 store(),
                 job.request().time(),
-                new Outlines(site.control(), job.operation()).past().orElse(null),
+                new SharedCatalogSummary(context.control(), job.operation())
+                        .past()
+                        .orElse(null),
                 collections);
         rows.buildRequest().fix(() -> checked(request));
     }
@@ -117,54 +119,54 @@ final class GroupFiles {
     }
 
     /** Has the members take their files, arms, and lets the server build the other indexes. */
-    void take(List<Planned> written, boolean together, Shift shift) {
+    void take(List<Planned> written, boolean together, TaskRun taskRun) {
         List<StagingCopy> copies = copies(written);
-        FilesProgress progress = shift.saved(FilesProgress.class)
+        FilesProgress progress = taskRun.saved(FilesProgress.class)
                 .filter(saved -> saved.step() != Step.DEFERRED)
-                .orElse(new FilesProgress(site.group(), Step.ADOPTING, null));
+                .orElse(new FilesProgress(context.group(), Step.ADOPTING, null));
         if (progress.step() == Step.ADOPTING) {
-            progress = progress.at(Step.ARMED, adopt(takingFiles(copies), together, progress, shift));
-            shift.checkpoint(progress);
+            progress = progress.at(Step.ARMED, adopt(takingFiles(copies), together, progress, taskRun));
+            taskRun.checkpoint(progress);
         }
         StagingWatch watch = new StagingWatch(job.hosts(), group, copies, progress.requireSweptTo());
         if (progress.step() == Step.ARMED) {
-            buildOtherIndexes(copies, watch, progress, shift);
+            buildOtherIndexes(copies, watch, progress, taskRun);
             watch.sweepDocuments();
             watch.requireDefinitions();
-            shift.checkpoint(progress.at(Step.FINISHED, watch.sweptTo()));
+            taskRun.checkpoint(progress.at(Step.FINISHED, watch.sweptTo()));
         }
         // The leader takes over the watch only when the slowest group has finished, and an oplog can wrap by then.
-        while (site.group().role() == Group.Role.SHARD && !copies.isEmpty() && isStillPreparing()) {
+        while (context.group().role() == Group.Role.SHARD && !copies.isEmpty() && isStillPreparing()) {
             watch.sweep();
-            shift.save(progress.at(Step.FINISHED, watch.sweptTo()));
+            taskRun.save(progress.at(Step.FINISHED, watch.sweptTo()));
         }
     }
 
     private BuildRequest checked(BuildRequest request) {
         FilesReadiness.requireKnownVersion(group);
         FilesReadiness.requireOfMembers(
-                new GroupMembers(site, job.hold()).survey().members(),
-                site.control().agents().list().stream().map(Row::value).toList());
+                new GroupMembers(context, job.heldLease()).survey().members(),
+                context.control().agents().list().stream().map(Row::value).toList());
         FilesReadiness.requireDisk(
-                FilesReadiness.onShard(LiveAgents.of(site.control()), job.shard()),
-                job.hold().waiting(() -> DiskNeed.estimate(job.blueprint().past(), request.collections())));
+                FilesReadiness.onShard(LiveAgents.of(context.control()), job.shard()),
+                job.heldLease().waiting(() -> DiskNeed.estimate(job.desired().past(), request.collections())));
         return request;
     }
 
     /** For each collection, the indexes for which this group's server makes other keys than we do. */
     private Map<String, Map<String, String>> checkSamples(List<StagingCopy> copies) {
         Map<String, CollectionRequest> ordered = ordered();
-        SampledKeys samples = new SampledKeys(job.blueprint().past(), group, copies.size());
+        SampledKeys samples = new SampledKeys(job.desired().past(), group, copies.size());
         Map<String, Map<String, String>> distrusted = new ConcurrentHashMap<>();
         Parallel.forEach(
                 SAMPLES_AT_ONCE,
                 copies,
                 copy -> distrusted.put(
                         nameInBuild(copy),
-                        job.hold()
+                        job.heldLease()
                                 .waiting(() -> samples.distrusted(
                                         new FileChoice(copy.planned()),
-                                        job.blueprint().partsFor(copy.planned(), job.shard()),
+                                        job.desired().partsFor(copy.planned(), job.shard()),
                                         Objects.requireNonNull(ordered.get(nameInBuild(copy)))))));
         return distrusted;
     }
@@ -172,12 +174,12 @@ final class GroupFiles {
     /** Drops the indexes that were not built as staging has them. The result is the collection, if that is not enough. */
     private Optional<UUID> fit(StagingCopy copy, BuiltIndexes files) {
         files.reasons()
-                .forEach((index, why) -> job.hold()
+                .forEach((index, why) -> job.heldLease()
                         .post("cannot write the index " + index + " of "
                                 + copy.planned().name() + ": " + why));
         List<BsonDocument> listed = listIndexes(copy);
         if (!listed.stream().allMatch(files::covers)) {
-            job.hold().renew(); // A stale holder would drop what the server has built since.
+            job.heldLease().renew(); // A stale holder would drop what the server has built since.
             copy.indexes().dropOtherNames(listed.stream().filter(files::covers).toList());
             listed = listIndexes(copy);
         }
@@ -186,28 +188,29 @@ final class GroupFiles {
                 .map(index -> "its index " + CatalogEntry.indexName(index) + " could not be written")
                 .findAny()
                 .or(files::whyNoRecords)
-                .or(() -> Catalog.options(group, copy.name(), copy.uuid()).flatMap(Writable::whyNotCollection));
-        whyNot.ifPresent(why -> job.hold().post("loading " + copy.planned().name() + ", as " + why));
+                .or(() -> LiveCatalog.options(group, copy.name(), copy.uuid()).flatMap(Writable::whyNotCollection));
+        whyNot.ifPresent(why -> job.heldLease().post("loading " + copy.planned().name() + ", as " + why));
         return whyNot.map(_ -> copy.planned().source().uuid());
     }
 
     /** Returns a time after the arm, up to which nothing else has touched what the members took. */
-    private ClusterTime adopt(List<StagingCopy> copies, boolean together, FilesProgress progress, Shift shift) {
+    private ClusterTime adopt(List<StagingCopy> copies, boolean together, FilesProgress progress, TaskRun taskRun) {
         if (copies.isEmpty()) {
             return group.awaitMajority();
         }
         MongoStagedGroup staged = new MongoStagedGroup(
-                job, group, copies, progress.sweptTo(), sweptTo -> shift.save(progress.at(Step.ADOPTING, sweptTo)));
+                job, group, copies, progress.sweptTo(), sweptTo -> taskRun.save(progress.at(Step.ADOPTING, sweptTo)));
         List<String> hosts =
                 staged.membership().members().stream().map(DataMember::host).toList();
-        try (ElectionCaller _ = together ? new ElectionCaller(site, hosts) : null) {
+        try (ElectionCaller _ = together ? new ElectionCaller(context, hosts) : null) {
             staged.requireUnchanged(adoption(staged).adopt(together));
         }
         return staged.sweptTo();
     }
 
-    private void buildOtherIndexes(List<StagingCopy> copies, StagingWatch watch, FilesProgress progress, Shift shift) {
-        job.hold().note("building indexes");
+    private void buildOtherIndexes(
+            List<StagingCopy> copies, StagingWatch watch, FilesProgress progress, TaskRun taskRun) {
+        job.heldLease().note("building indexes");
         CountDownLatch built = new CountDownLatch(1);
         Runnable build = () -> {
             Parallel.forEach(Hosts.SIDE_BY_SIDE, copies, copy -> {
@@ -220,7 +223,7 @@ final class GroupFiles {
         Runnable sweep = () -> {
             while (!hasEnded(built)) {
                 watch.sweepDocuments();
-                shift.save(progress.at(Step.ARMED, watch.sweptTo()));
+                taskRun.save(progress.at(Step.ARMED, watch.sweptTo()));
             }
         };
         Parallel.forEach(2, List.of(build, sweep), Runnable::run);
@@ -235,15 +238,15 @@ final class GroupFiles {
     }
 
     private boolean isStillPreparing() {
-        job.hold().pause(SWEEP_EVERY);
-        return State.rows(site.control())
+        job.heldLease().pause(SWEEP_EVERY);
+        return State.rows(context.control())
                 .value(Rows.ONLY)
                 .filter(state -> state.operation().equals(job.operation()) && state.phase() == Phase.PREPARING)
                 .isPresent();
     }
 
     private GroupAdoption adoption(StagedGroup staged) {
-        return new GroupAdoption(job.operation(), rows, staged, job.hold(), site.clock());
+        return new GroupAdoption(job.operation(), rows, staged, job.heldLease(), context.clock());
     }
 
     private List<StagingCopy> copies(List<Planned> written) {
@@ -275,11 +278,11 @@ final class GroupFiles {
     }
 
     private boolean holdsData() {
-        return job.blueprint().placement().targets().contains(job.shard());
+        return job.desired().placement().targets().contains(job.shard());
     }
 
     private StoreAddress store() {
         StoreAddress from = job.request().from();
-        return from == null ? site.control().requireSettings().store() : from;
+        return from == null ? context.control().requireSettings().store() : from;
     }
 }

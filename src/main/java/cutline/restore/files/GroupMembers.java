@@ -5,8 +5,8 @@ import cutline.base.Clock;
 import cutline.bson.Fields;
 import cutline.control.AgentInfo;
 import cutline.control.LiveAgents;
-import cutline.job.Hold;
-import cutline.job.Site;
+import cutline.job.AgentContext;
+import cutline.job.HeldLease;
 import cutline.mongo.MemberSettings;
 import cutline.mongo.Server;
 import cutline.restore.files.StagedGroup.DataMember;
@@ -27,16 +27,16 @@ final class GroupMembers {
     /** Every agent of the cluster is in one listing, and a heartbeat is slow anyway. */
     private static final Duration AGENTS_EVERY = Duration.ofSeconds(5);
 
-    private final Site site;
-    private final Hold hold;
+    private final AgentContext context;
+    private final HeldLease heldLease;
     private final Clock clock;
     private List<String> attended = List.of();
     private Duration agentsDue;
 
-    GroupMembers(Site site, Hold hold) {
-        this.site = site;
-        this.hold = hold;
-        this.clock = site.clock();
+    GroupMembers(AgentContext context, HeldLease heldLease) {
+        this.context = context;
+        this.heldLease = heldLease;
+        this.clock = context.clock();
         this.agentsDue = clock.uptime();
     }
 
@@ -44,25 +44,25 @@ final class GroupMembers {
         Duration began = clock.uptime();
         while (true) {
             try {
-                return hold.waiting(this::surveyOnce);
+                return heldLease.waiting(this::surveyOnce);
             } catch (MongoException e) {
                 if (clock.since(began).compareTo(WITHOUT_PRIMARY) > 0) {
                     throw e;
                 }
-                hold.pause(RETRY_AFTER);
+                heldLease.pause(RETRY_AFTER);
             }
         }
     }
 
     private Membership surveyOnce() {
-        Server primary = site.place().primary();
+        Server primary = context.place().primary();
         BsonDocument status = primary.run(Server.ADMIN, Server.command("replSetGetStatus"), PROBE);
         Map<String, BsonDocument> states = new HashMap<>();
         for (BsonValue member : status.getArray("members")) {
             states.put(Fields.text(member.asDocument(), "name"), member.asDocument());
         }
         if (clock.uptime().compareTo(agentsDue) >= 0) {
-            attended = LiveAgents.of(site.control()).all().stream()
+            attended = LiveAgents.of(context.control()).all().stream()
                     .map(AgentInfo::host)
                     .toList();
             agentsDue = clock.uptime().plus(AGENTS_EVERY);

@@ -8,17 +8,17 @@ import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
 import cutline.filebuild.BuiltFiles;
+import cutline.mongo.Endpoint;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.OpenTransactions;
+import cutline.mongo.Rejected;
 import cutline.mongo.Server;
+import cutline.past.Name;
+import cutline.restore.fence.Hosts;
 import cutline.restore.files.AdoptionOrder.Destination;
-import cutline.restore.load.StagingCopy;
-import cutline.restore.plan.Name;
-import cutline.restore.target.Assignment;
-import cutline.restore.target.Catalog;
-import cutline.restore.target.Endpoint;
-import cutline.restore.target.Hosts;
-import cutline.restore.target.Rejected;
+import cutline.restore.route.RestoreContext;
+import cutline.restore.schema.LiveCatalog;
+import cutline.restore.staging.StagingCopy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -33,7 +33,7 @@ final class MongoStagedGroup implements StagedGroup {
     private static final Set<Integer> DOCUMENT_TOO_LARGE = Set.of(10334, 17419);
     private static final int STAY_DOWN_SECONDS = 20;
 
-    private final Assignment job;
+    private final RestoreContext job;
     private final Endpoint group;
     private final GroupMembers members;
     private final List<StagingCopy> copies;
@@ -45,14 +45,14 @@ final class MongoStagedGroup implements StagedGroup {
      * @param sweptTo how far earlier holders have searched the oplog, if at all; {@code onSwept} gets each later time
      */
     MongoStagedGroup(
-            Assignment job,
+            RestoreContext job,
             Endpoint group,
             List<StagingCopy> copies,
             @Nullable ClusterTime sweptTo,
             Consumer<ClusterTime> onSwept) {
         this.job = job;
         this.group = group;
-        this.members = new GroupMembers(job.site(), job.hold());
+        this.members = new GroupMembers(job.context(), job.heldLease());
         this.copies = copies;
         this.sweptTo = sweptTo == null ? ClusterTime.MIN : sweptTo;
         this.onSwept = onSwept;
@@ -130,7 +130,7 @@ final class MongoStagedGroup implements StagedGroup {
 
     private Fill fill(StagingCopy copy) {
         return FillHistory.fill(
-                job.operation(), job.request(), job.blueprint(), copy.planned(), job.shard(), copy.uuid());
+                job.operation(), job.request(), job.desired(), copy.planned(), job.shard(), copy.uuid());
     }
 
     /** They make the server record each index's multikey paths, which the files do not hold. */
@@ -145,11 +145,11 @@ final class MongoStagedGroup implements StagedGroup {
         Rejected.unless(
                 () -> group.change(tripwire.db(), Fields.of("create", tripwire.collection())),
                 ErrorCodes.NAMESPACE_EXISTS);
-        return Catalog.uuid(group, tripwire).orElseThrow(() -> dropped(tripwire));
+        return LiveCatalog.uuid(group, tripwire).orElseThrow(() -> dropped(tripwire));
     }
 
     private Destination destination(String built, Name name, UUID uuid) {
-        BsonDocument options = Catalog.options(group, name, uuid).orElseThrow(() -> dropped(name));
+        BsonDocument options = LiveCatalog.options(group, name, uuid).orElseThrow(() -> dropped(name));
         return new Destination(
                 built, name, uuid, options, group.all(name.db(), Fields.of("listIndexes", name.collection())));
     }

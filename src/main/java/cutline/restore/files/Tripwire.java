@@ -1,7 +1,7 @@
 package cutline.restore.files;
 
 import cutline.bson.Fields;
-import cutline.restore.plan.Name;
+import cutline.past.Name;
 import java.util.UUID;
 import org.bson.BsonBinary;
 import org.bson.BsonDocument;

@@ -3,8 +3,8 @@ package cutline.restore.load;
 import cutline.restore.RestoreMethod;
 import cutline.restore.preview.Forecast;
 import cutline.restore.preview.Preview;
-import cutline.restore.steps.Route;
-import cutline.restore.target.Assignment;
+import cutline.restore.protocol.Route;
+import cutline.restore.route.RestoreContext;
 
 /** Inserts every document anew. */
 public final class LoadMethod implements RestoreMethod {
@@ -15,7 +15,7 @@ public final class LoadMethod implements RestoreMethod {
     }
 
     @Override
-    public Route open(Assignment job) {
+    public Route open(RestoreContext job) {
         return new LoadRoute(job);
     }
 }

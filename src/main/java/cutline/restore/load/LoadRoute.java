@@ -1,10 +1,13 @@
 package cutline.restore.load;
 
-import cutline.restore.plan.Name;
-import cutline.restore.steps.Crew;
-import cutline.restore.steps.Shift;
-import cutline.restore.steps.Swap;
-import cutline.restore.target.Assignment;
+import cutline.past.Name;
+import cutline.restore.protocol.Swap;
+import cutline.restore.protocol.TaskDispatcher;
+import cutline.restore.protocol.TaskRun;
+import cutline.restore.route.RestoreContext;
+import cutline.restore.staging.Staging;
+import cutline.restore.staging.StagingRoute;
+import cutline.restore.staging.StagingWatches;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -12,36 +15,36 @@ import java.util.UUID;
 /** Fills staging by inserting every document. It works on any target. */
 public final class LoadRoute extends StagingRoute {
     private final Staging staging;
-    private final Guard guard;
+    private final StagingWatches guard;
 
-    public LoadRoute(Assignment job) {
+    public LoadRoute(RestoreContext job) {
         super(job);
-        this.staging = new Staging(job, "fill", job.blueprint().collections());
-        this.guard = new Guard(job);
+        this.staging = new Staging(job, "fill", job.desired().collections());
+        this.guard = new StagingWatches(job);
     }
 
     @Override
-    protected void stage(Crew crew) {
-        staging.build(crew);
+    protected void stage(TaskDispatcher dispatcher) {
+        staging.build(dispatcher);
     }
 
     @Override
-    protected List<Swap.Staged> staged(Crew crew, Map<Name, UUID> live) {
-        return staging.built(crew, live);
+    protected List<Swap.Staged> staged(TaskDispatcher dispatcher, Map<Name, UUID> live) {
+        return staging.built(dispatcher, live);
     }
 
     @Override
-    public void requireStagingIntact(Crew crew) {
-        guard.requireIntact(crew, List.of(staging));
+    public void requireStagingIntact(TaskDispatcher dispatcher) {
+        guard.requireIntact(dispatcher, List.of(staging));
     }
 
     @Override
-    public List<Name> unordered(Crew crew) {
-        return staging.unordered(crew);
+    public List<Name> unordered(TaskDispatcher dispatcher) {
+        return staging.unordered(dispatcher);
     }
 
     @Override
-    public void work(Shift shift) {
-        staging.fill(shift);
+    public void work(TaskRun taskRun) {
+        staging.fill(taskRun);
     }
 }

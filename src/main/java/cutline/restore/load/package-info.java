@@ -1,4 +1,4 @@
-/** The load route: each collection is built anew under a staging name, and verified there. */
+/** The load route: every collection goes through {@link cutline.restore.staging}, filled by inserts. */
 @NullMarked
 package cutline.restore.load;
 

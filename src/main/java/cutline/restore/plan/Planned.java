@@ -2,6 +2,7 @@ package cutline.restore.plan;
 
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Chunk;
+import cutline.past.Name;
 import java.util.List;
 
 /**

@@ -1,6 +1,7 @@
 package cutline.restore.plan;
 
 import cutline.oplog.Namespaces;
+import cutline.past.Name;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

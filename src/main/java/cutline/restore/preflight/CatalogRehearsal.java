@@ -5,21 +5,21 @@ import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.bson.Fields;
 import cutline.mongo.Creatable;
+import cutline.mongo.Endpoint;
 import cutline.mongo.ErrorCodes;
+import cutline.mongo.Rejected;
 import cutline.mongo.Release;
 import cutline.past.CollectionAt;
-import cutline.restore.plan.Name;
+import cutline.past.Name;
+import cutline.restore.fence.Hosts;
 import cutline.restore.plan.Planned;
 import cutline.restore.plan.ViewSources;
-import cutline.restore.target.Assignment;
-import cutline.restore.target.Catalog;
-import cutline.restore.target.Creation;
-import cutline.restore.target.Endpoint;
-import cutline.restore.target.Expiry;
-import cutline.restore.target.Furnishing;
-import cutline.restore.target.Hosts;
-import cutline.restore.target.Indexes;
-import cutline.restore.target.Rejected;
+import cutline.restore.route.MetadataRestorer;
+import cutline.restore.route.RestoreContext;
+import cutline.restore.schema.Creation;
+import cutline.restore.schema.Indexes;
+import cutline.restore.schema.LiveCatalog;
+import cutline.restore.schema.TtlRules;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,11 +33,11 @@ import org.bson.BsonDocument;
  * point of no return. So only the server decides what it accepts. Definitions that are alike are tried once.
  */
 final class CatalogRehearsal {
-    private final Assignment job;
+    private final RestoreContext job;
     private final Hosts hosts;
     private final Set<Object> tried = ConcurrentHashMap.newKeySet();
 
-    CatalogRehearsal(Assignment job) {
+    CatalogRehearsal(RestoreContext job) {
         this.job = job;
         this.hosts = job.hosts();
     }
@@ -55,13 +55,13 @@ final class CatalogRehearsal {
 
     /** Staging has no expiry times, so a load first sets them on live data. */
     void expiryTimes() {
-        Parallel.forEach(Hosts.SIDE_BY_SIDE, job.blueprint().collections(), collection -> {
+        Parallel.forEach(Hosts.SIDE_BY_SIDE, job.desired().collections(), collection -> {
             CollectionAt source = collection.source();
-            if (!Expiry.rulesOf(source).isEmpty()) {
+            if (!TtlRules.rulesOf(source).isEmpty()) {
                 indexes(
                         collection,
                         source.indexes().stream()
-                                .filter(spec -> spec.isNumber(Expiry.SECONDS))
+                                .filter(spec -> spec.isNumber(TtlRules.SECONDS))
                                 .map(spec -> Creatable.index(spec, source.options()))
                                 .toList());
             }
@@ -77,8 +77,8 @@ final class CatalogRehearsal {
             rehearse(collection.name().visible(), options, scratch -> {
                 Name stored = collection.name().holdsBuckets() ? scratch.buckets() : scratch;
                 Endpoint home = hosts.homeOf(scratch.db());
-                UUID uuid =
-                        Catalog.uuid(home, stored).orElseThrow(() -> new Failure("something else dropped " + stored));
+                UUID uuid = LiveCatalog.uuid(home, stored)
+                        .orElseThrow(() -> new Failure("something else dropped " + stored));
                 new Indexes(home, stored, uuid).build(specs);
             });
         }
@@ -87,7 +87,7 @@ final class CatalogRehearsal {
     /** What a failure leaves behind goes with the rest of staging. */
     private void rehearse(Name real, BsonDocument options, Consumer<Name> then) {
         if (hosts.isSharded() && hosts.primaryShard(real.db()).isEmpty()) {
-            new Furnishing(job).createDatabases();
+            new MetadataRestorer(job).createDatabases();
         }
         Name scratch = real.staging(job.operation(), UUID.randomUUID());
         Endpoint server = options.containsKey("timeseries") ? hosts.router() : hosts.homeOf(real.db());

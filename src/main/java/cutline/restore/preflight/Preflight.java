@@ -3,14 +3,14 @@ package cutline.restore.preflight;
 import cutline.base.Clock;
 import cutline.base.Parallel;
 import cutline.mongo.Access;
-import cutline.restore.plan.Blueprint;
+import cutline.restore.fence.Hosts;
+import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Planned;
 import cutline.restore.plan.Request;
-import cutline.restore.steps.Crew;
-import cutline.restore.target.Assignment;
-import cutline.restore.target.Catalog;
-import cutline.restore.target.Hosts;
-import cutline.restore.target.LostCollections;
+import cutline.restore.protocol.TaskDispatcher;
+import cutline.restore.route.RestoreContext;
+import cutline.restore.schema.LiveCatalog;
+import cutline.restore.schema.LostCollections;
 import java.time.Duration;
 import java.util.List;
 import org.bson.BsonDocument;
@@ -26,23 +26,23 @@ public final class Preflight {
     /** A refusal now throws away all that was prepared. */
     private static final Duration ONCE_PREPARED = Duration.ofMinutes(1);
 
-    private final Assignment job;
+    private final RestoreContext job;
     private final Hosts hosts;
-    private final Blueprint blueprint;
+    private final DesiredState desired;
     private final CatalogRehearsal rehearsal;
 
-    public Preflight(Assignment job) {
+    public Preflight(RestoreContext job) {
         this.job = job;
         this.hosts = job.hosts();
-        this.blueprint = job.blueprint();
+        this.desired = job.desired();
         this.rehearsal = new CatalogRehearsal(job);
     }
 
     /** What a command can find out through a router, with its own login. It changes nothing. */
-    public static void checkAsClient(Hosts hosts, Request request, Blueprint blueprint, Clock clock) {
-        Catalog live = Catalog.read(hosts, blueprint.scope()::touches);
-        new Privileges(level(request), request.method(), blueprint, live).requireOfInstalledRole(hosts.leading());
-        ViewGraph.check(blueprint, live.views());
+    public static void checkAsClient(Hosts hosts, Request request, DesiredState desired, Clock clock) {
+        LiveCatalog live = LiveCatalog.read(hosts, desired.scope()::touches);
+        new Privileges(level(request), request.method(), desired, live).requireOfInstalledRole(hosts.leading());
+        ViewGraph.check(desired, live.views());
         requireNoneRunning(hosts, request, clock);
     }
 
@@ -51,10 +51,10 @@ public final class Preflight {
         new RunningOperations(hosts, List.of(hosts.router()), request).awaitEnd(clock, A_MOMENT, _ -> {});
     }
 
-    public void atStart(Crew crew) {
-        check(crew, A_MOMENT);
+    public void atStart(TaskDispatcher dispatcher) {
+        check(dispatcher, A_MOMENT);
         rehearsal.expiryTimes();
-        new LostCollections(hosts, blueprint.scope()).recreate();
+        new LostCollections(hosts, desired.scope()).recreate();
     }
 
     /** For indexes that will be built on a live collection. */
@@ -62,38 +62,38 @@ public final class Preflight {
         rehearsal.indexes(collection, indexes);
     }
 
-    public void oncePrepared(Crew crew) {
-        check(crew, ONCE_PREPARED);
+    public void oncePrepared(TaskDispatcher dispatcher) {
+        check(dispatcher, ONCE_PREPARED);
     }
 
     /** A whole restore has writes blocked by now, and leaves no view alone, so it has less to look at. */
-    public void atLastMoment(Crew crew) {
-        if (blueprint.scope().whole()) {
-            awaitRunning(crew, A_MOMENT);
+    public void atLastMoment(TaskDispatcher dispatcher) {
+        if (desired.scope().whole()) {
+            awaitRunning(dispatcher, A_MOMENT);
         } else {
-            check(crew, A_MOMENT);
+            check(dispatcher, A_MOMENT);
         }
     }
 
-    private void check(Crew crew, Duration patience) {
-        Catalog live = Catalog.read(hosts, blueprint.scope()::touches);
-        new Privileges(level(job.request()), job.request().method(), blueprint, live)
+    private void check(TaskDispatcher dispatcher, Duration patience) {
+        LiveCatalog live = LiveCatalog.read(hosts, desired.scope()::touches);
+        new Privileges(level(job.request()), job.request().method(), desired, live)
                 .requireOfLogin(hosts.leading(), "the cluster");
-        Privileges onShards = new Privileges(Access.RESTORE, job.request().method(), blueprint, live);
+        Privileges onShards = new Privileges(Access.RESTORE, job.request().method(), desired, live);
         Parallel.forEach(
                 Hosts.SIDE_BY_SIDE,
                 hosts.shards(),
                 shard -> onShards.requireOfLogin(hosts.shard(shard.name()), "shard " + shard.name()));
-        ViewGraph.check(blueprint, live.views());
-        rehearsal.views(ViewGraph.changedViews(blueprint, live.views()));
-        awaitRunning(crew, patience);
+        ViewGraph.check(desired, live.views());
+        rehearsal.views(ViewGraph.changedViews(desired, live.views()));
+        awaitRunning(dispatcher, patience);
     }
 
-    private void awaitRunning(Crew crew, Duration patience) {
+    private void awaitRunning(TaskDispatcher dispatcher, Duration patience) {
         new RunningOperations(hosts, hosts.dataGroups(), job.request())
-                .awaitEnd(job.site().clock(), patience, running -> {
-                    job.hold().note("waiting for " + running);
-                    crew.check();
+                .awaitEnd(job.context().clock(), patience, running -> {
+                    job.heldLease().note("waiting for " + running);
+                    dispatcher.check();
                 });
     }
 

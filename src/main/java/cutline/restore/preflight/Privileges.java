@@ -4,15 +4,15 @@ import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.bson.Fields;
 import cutline.mongo.Access;
+import cutline.mongo.Endpoint;
 import cutline.mongo.ErrorCodes;
+import cutline.mongo.Rejected;
 import cutline.mongo.Server;
-import cutline.restore.plan.Blueprint;
-import cutline.restore.plan.Name;
+import cutline.past.Name;
+import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Planned;
 import cutline.restore.plan.Request;
-import cutline.restore.target.Catalog;
-import cutline.restore.target.Endpoint;
-import cutline.restore.target.Rejected;
+import cutline.restore.schema.LiveCatalog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -37,13 +37,13 @@ final class Privileges {
     private final List<BsonDocument> needed;
 
     /** What only views, time series, stored scripts or restarts need is asked for only if the restore will meet one. */
-    Privileges(Access level, Request.Method method, Blueprint blueprint, Catalog live) {
+    Privileges(Access level, Request.Method method, DesiredState desired, LiveCatalog live) {
         Set<String> met = Stream.of(
-                        blueprint.collections().stream().map(Planned::name),
-                        blueprint.scripts().keySet().stream(),
-                        live.collections().keySet().stream().filter(blueprint.scope()::covers),
-                        Stream.concat(blueprint.views().keySet().stream(), live.views().keySet().stream())
-                                .filter(blueprint.scope()::covers)
+                        desired.collections().stream().map(Planned::name),
+                        desired.scripts().keySet().stream(),
+                        live.collections().keySet().stream().filter(desired.scope()::covers),
+                        Stream.concat(desired.views().keySet().stream(), live.views().keySet().stream())
+                                .filter(desired.scope()::covers)
                                 .map(view -> new Name(view.db(), VIEWS)))
                 .flatMap(names -> names)
                 .flatMap(name -> name.holdsBuckets() ? Stream.of(BUCKETS, VIEWS) : Stream.of(name.collection()))

@@ -7,8 +7,8 @@ import com.google.common.graph.MutableGraph;
 import com.google.common.graph.Traverser;
 import cutline.base.Refused;
 import cutline.fold.Definitions;
-import cutline.restore.plan.Blueprint;
-import cutline.restore.plan.Name;
+import cutline.past.Name;
+import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Scope;
 import cutline.restore.plan.ViewSources;
 import java.util.ArrayList;
@@ -46,26 +46,24 @@ final class ViewGraph {
     }
 
     /** Refuses a restore that would define a view against the rules, or break a view that it leaves alone. */
-    static void check(Blueprint blueprint, Map<Name, BsonDocument> live) {
-        Map<Name, BsonDocument> restored = new TreeMap<>(changedViews(blueprint, live));
-        blueprint
-                .timeSeriesViews()
+    static void check(DesiredState desired, Map<Name, BsonDocument> live) {
+        Map<Name, BsonDocument> restored = new TreeMap<>(changedViews(desired, live));
+        desired.timeSeriesViews()
                 .forEach((view, series) -> restored.put(view, series.source().options()));
         Map<Name, BsonDocument> all = new TreeMap<>(Maps.filterKeys(
-                live,
-                name -> !blueprint.scope().covers(name) || blueprint.views().containsKey(name)));
+                live, name -> !desired.scope().covers(name) || desired.views().containsKey(name)));
         all.putAll(restored);
         // A whole database comes back as it was, with no live view left beside it.
-        Scope scope = blueprint.scope();
+        Scope scope = desired.scope();
         new ViewGraph(all)
                 .requireValid(
                         Sets.filter(restored.keySet(), view -> scope.replaced().contains(view.toString())));
     }
 
     /** The options of the views that the restore must create or redefine. */
-    static Map<Name, BsonDocument> changedViews(Blueprint blueprint, Map<Name, BsonDocument> live) {
+    static Map<Name, BsonDocument> changedViews(DesiredState desired, Map<Name, BsonDocument> live) {
         return Maps.filterEntries(
-                Maps.transformValues(blueprint.views(), view -> view.options()),
+                Maps.transformValues(desired.views(), view -> view.options()),
                 view -> !Definitions.sameView(view.getValue(), live.getOrDefault(view.getKey(), new BsonDocument())));
     }
 

@@ -4,7 +4,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import cutline.archive.RunSet;
 import cutline.base.ClusterTime;
-import cutline.restore.rewind.Present;
+import cutline.diff.ClusterAtHorizon;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
@@ -23,7 +23,7 @@ record ChangeCount(Multiset<UUID> documents, long logBytes, ClusterTime newest) 
     private static final long SAMPLE_BYTES = 32 << 20;
     private static final int SAMPLED_PIECES = 64;
 
-    static ChangeCount of(Present present, String shard, Set<UUID> collections, ClusterTime since) {
+    static ChangeCount of(ClusterAtHorizon present, String shard, Set<UUID> collections, ClusterTime since) {
         Multiset<UUID> documents = HashMultiset.create();
         ClusterTime newest = since;
         RunSet runs = present.logRuns(shard, since);

@@ -7,8 +7,8 @@ import cutline.fold.Folded;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Part;
-import cutline.restore.plan.Blueprint;
-import cutline.restore.plan.Name;
+import cutline.past.Name;
+import cutline.restore.plan.DesiredState;
 import cutline.restore.preview.Forecast.Action;
 import cutline.restore.preview.Forecast.Line;
 import cutline.run.Cursor;
@@ -34,9 +34,9 @@ public final class Counts {
     private Counts() {}
 
     /** Adds what each load brings and what each load or drop discards. {@code newest} is the target, if it has a store. */
-    public static Forecast addTo(Forecast forecast, Blueprint blueprint, Optional<ClusterAt> newest) {
+    public static Forecast addTo(Forecast forecast, DesiredState desired, Optional<ClusterAt> newest) {
         Map<Name, CollectionAt> wanted = new HashMap<>();
-        blueprint.collections().forEach(each -> wanted.put(each.name().visible(), each.source()));
+        desired.collections().forEach(each -> wanted.put(each.name().visible(), each.source()));
         Set<Line> counted = forecast.lines().stream()
                 .filter(line -> line.action().fills() || line.action() == Action.DROP)
                 .limit(MOST_COLLECTIONS)
@@ -46,7 +46,7 @@ public final class Counts {
                 return line;
             }
             CollectionAt source = line.action().fills() ? wanted.get(line.name()) : null;
-            Amount loaded = source == null ? Amount.NONE : count(blueprint.past(), source);
+            Amount loaded = source == null ? Amount.NONE : count(desired.past(), source);
             List<String> details = Stream.concat(
                             Stream.of(line.detail()).filter(detail -> !detail.isEmpty()),
                             newest.flatMap(live -> discarded(live, line.name())).stream())

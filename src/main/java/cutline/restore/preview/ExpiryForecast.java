@@ -6,12 +6,12 @@ import cutline.fold.Folded;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Part;
-import cutline.restore.plan.Blueprint;
+import cutline.restore.fence.Hosts;
+import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Planned;
 import cutline.restore.plan.Request;
-import cutline.restore.target.DueDocuments;
-import cutline.restore.target.Expiry;
-import cutline.restore.target.Hosts;
+import cutline.restore.schema.TtlRules;
+import cutline.restore.ttl.DueDocuments;
 import cutline.run.Cursor;
 import cutline.run.KeyRange;
 import java.util.ArrayList;
@@ -31,9 +31,9 @@ final class ExpiryForecast {
     private ExpiryForecast() {}
 
     /** Under one heading, each collection that has a TTL rule. */
-    static Map<String, List<String>> of(Hosts hosts, Request request, Blueprint blueprint) {
-        List<Planned> expiring = blueprint.collections().stream()
-                .filter(collection -> !Expiry.rulesOf(collection.source()).isEmpty())
+    static Map<String, List<String>> of(Hosts hosts, Request request, DesiredState desired) {
+        List<Planned> expiring = desired.collections().stream()
+                .filter(collection -> !TtlRules.rulesOf(collection.source()).isEmpty())
                 .toList();
         if (expiring.isEmpty()) {
             return Map.of();
@@ -46,7 +46,7 @@ final class ExpiryForecast {
                 Parallel.map(AT_ONCE, expiring, collection -> {
                     CollectionAt source = collection.source();
                     DueDocuments due = new DueDocuments(hosts.router(), source.options(), source.indexes());
-                    return collection.name().visible() + " (" + describe(blueprint.past(), source, due, budget) + ")";
+                    return collection.name().visible() + " (" + describe(desired.past(), source, due, budget) + ")";
                 }));
     }
 

@@ -1,6 +1,6 @@
 package cutline.restore.preview;
 
-import cutline.restore.plan.Name;
+import cutline.past.Name;
 import cutline.restore.plan.Request;
 import java.time.Duration;
 import java.util.List;

@@ -8,20 +8,20 @@ import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.control.LiveAgents;
+import cutline.diff.ClusterAtHorizon;
+import cutline.diff.CollectionPair;
 import cutline.filebuild.CollectionRequest;
 import cutline.filebuild.DiskNeed;
+import cutline.restore.fence.Hosts;
 import cutline.restore.files.FileChoice;
 import cutline.restore.files.FilePlacement;
 import cutline.restore.files.FilesReadiness;
-import cutline.restore.plan.Blueprint;
+import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Planned;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Request.Method;
-import cutline.restore.rewind.Comparison;
-import cutline.restore.rewind.Kept;
-import cutline.restore.rewind.Present;
-import cutline.restore.target.Catalog;
-import cutline.restore.target.Hosts;
+import cutline.restore.rewind.RewindPlanner;
+import cutline.restore.schema.LiveCatalog;
 import cutline.store.MissingObject;
 import java.util.List;
 import java.util.Map;
@@ -39,31 +39,31 @@ public final class Preview {
 
     private static final int SHARDS_AT_ONCE = 4;
 
-    private final Blueprint blueprint;
+    private final DesiredState desired;
     private final Request request;
-    private final Future<Catalog> live;
+    private final Future<LiveCatalog> live;
     private final Future<Sizes> sizes;
     private final FilePlacement placement;
     private final LiveAgents agents;
     private final Supplier<List<String>> dataMembers;
-    private final Supplier<Present> present;
+    private final Supplier<ClusterAtHorizon> present;
 
     private record Rewind(Forecast forecast, boolean inUse) {}
 
     /** {@code present} throws {@link Refused} if the cluster cannot be rewound. */
     public Preview(
             ArchiveView source,
-            Blueprint blueprint,
+            DesiredState desired,
             Request request,
             Hosts hosts,
             LiveAgents agents,
             Supplier<List<String>> dataMembers,
-            Supplier<Present> present) {
-        this.blueprint = blueprint;
+            Supplier<ClusterAtHorizon> present) {
+        this.desired = desired;
         this.request = request;
-        this.live = source.store().ahead(() -> Catalog.read(hosts, blueprint.scope()::touches));
-        this.sizes = source.store().ahead(() -> new Sizes(blueprint));
-        this.placement = new FilePlacement(blueprint, hosts);
+        this.live = source.store().ahead(() -> LiveCatalog.read(hosts, desired.scope()::touches));
+        this.sizes = source.store().ahead(() -> new Sizes(desired));
+        this.placement = new FilePlacement(desired, hosts);
         this.agents = agents;
         this.dataMembers = dataMembers;
         this.present = present;
@@ -81,7 +81,7 @@ public final class Preview {
     /** For {@code --id}, which has one route and leaves the rest of its collection alone. */
     public Forecast documents() {
         int count = request.ids().size();
-        Planned collection = blueprint.collections().getFirst();
+        Planned collection = desired.collections().getFirst();
         long bytes = Parallel.await(sizes)
                 .ofDocuments(collection.source().parts().getFirst(), count)
                 .bytes();
@@ -118,10 +118,10 @@ public final class Preview {
         if (inPlace.duration().compareTo(anew.duration()) >= 0) {
             return alsoBecause(anew, "so much has changed that a rewind would take " + against(inPlace, anew));
         }
-        if (rewind.inUse() && !blueprint.scope().whole()) {
+        if (rewind.inUse() && !desired.scope().whole()) {
             return alsoBecause(
                     anew,
-                    "clients are writing to " + blueprint.scope() + ", so a rewind would have to block"
+                    "clients are writing to " + desired.scope() + ", so a rewind would have to block"
                             + " writes on the whole cluster; --method rewind would take " + against(inPlace, anew));
         }
         String other = anew.method() == Method.FILES ? "writing the files" : "a load";
@@ -152,31 +152,31 @@ public final class Preview {
         return "about " + Units.span(other.duration()) + " against " + Units.span(chosen.duration());
     }
 
-    private Draft draft() {
-        return new Draft(blueprint, Parallel.await(sizes), Parallel.await(live));
+    private ForecastBuilder draft() {
+        return new ForecastBuilder(desired, Parallel.await(sizes), Parallel.await(live));
     }
 
     /** Refuses if a member lacks the disk. */
     public Forecast files() {
-        List<Planned> written = blueprint.collections().stream()
+        List<Planned> written = desired.collections().stream()
                 .filter(collection ->
-                        new FileChoice(collection).whyLoaded(blueprint.past()).isEmpty())
+                        new FileChoice(collection).whyLoaded(desired.past()).isEmpty())
                 .toList();
-        Parallel.forEach(SHARDS_AT_ONCE, blueprint.placement().targets(), shard -> {
+        Parallel.forEach(SHARDS_AT_ONCE, desired.placement().targets(), shard -> {
             List<CollectionRequest> requests = placement.requests(written, shard);
             if (!requests.isEmpty()) {
                 FilesReadiness.requireDisk(
-                        FilesReadiness.onShard(agents, shard), DiskNeed.estimate(blueprint.past(), requests));
+                        FilesReadiness.onShard(agents, shard), DiskNeed.estimate(desired.past(), requests));
             }
         });
         return draftOfFiles().finish(Method.FILES, false);
     }
 
-    private Draft draftOfFiles() {
-        Draft draft = draft();
-        for (Planned collection : blueprint.collections()) {
+    private ForecastBuilder draftOfFiles() {
+        ForecastBuilder draft = draft();
+        for (Planned collection : desired.collections()) {
             FileChoice choice = new FileChoice(collection);
-            choice.whyLoaded(blueprint.past())
+            choice.whyLoaded(desired.past())
                     .ifPresentOrElse(
                             why -> draft.load(collection, why),
                             () -> draft.write(collection, placement.owners(collection), choice.serverBuilt()));
@@ -186,8 +186,8 @@ public final class Preview {
     }
 
     public Forecast load() {
-        Draft draft = draft();
-        blueprint.collections().forEach(collection -> draft.load(collection, ""));
+        ForecastBuilder draft = draft();
+        desired.collections().forEach(collection -> draft.load(collection, ""));
         return draft.finish(Method.LOAD, false);
     }
 
@@ -196,21 +196,21 @@ public final class Preview {
     }
 
     private Rewind inPlace() {
-        Present now = present.get();
-        Comparison comparison = new Comparison(blueprint, now, request.keepTtlPaused());
+        ClusterAtHorizon now = present.get();
+        RewindPlanner comparison = new RewindPlanner(desired, now, request.keepTtlPaused());
         Map<String, ChangeCount> changes = countChanges(now, comparison.kept());
-        Draft draft = draft();
+        ForecastBuilder draft = draft();
         changes.forEach((shard, count) -> draft.readLog(shard, count.logBytes()));
-        for (Planned collection : blueprint.collections()) {
+        for (Planned collection : desired.collections()) {
             Optional.ofNullable(comparison.reloaded().get(collection.name()))
                     .ifPresent(why -> draft.load(collection, why));
         }
-        for (Kept collection : comparison.kept()) {
+        for (CollectionPair collection : comparison.kept()) {
             if (!collection.takesDocumentsBack()
                     && changes.values().stream()
                             .anyMatch(count -> count.documents().contains(collection.uuid()))) {
                 draft.load(
-                        collection.wanted(),
+                        desired.collection(collection.wantedName()),
                         collection.now().isCapped() ? "it is capped" : "one of its indexes is becoming unique");
             } else {
                 draft.rewind(collection, changes);
@@ -223,7 +223,7 @@ public final class Preview {
         return new Rewind(draft.finish(Method.REWIND, inUse), inUse);
     }
 
-    private Map<String, ChangeCount> countChanges(Present now, List<Kept> kept) {
+    private Map<String, ChangeCount> countChanges(ClusterAtHorizon now, List<CollectionPair> kept) {
         SetMultimap<String, UUID> byShard = HashMultimap.create();
         kept.forEach(collection -> collection.shards().forEach(shard -> byShard.put(shard, collection.uuid())));
         Map<String, ChangeCount> changes = new ConcurrentHashMap<>();
@@ -233,7 +233,7 @@ public final class Preview {
                 shard -> changes.put(
                         shard,
                         ChangeCount.of(
-                                now, shard, byShard.get(shard), blueprint.past().time())));
+                                now, shard, byShard.get(shard), desired.past().time())));
         return changes;
     }
 }

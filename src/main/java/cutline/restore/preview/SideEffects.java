@@ -11,17 +11,17 @@ import cutline.inspect.Lookup;
 import cutline.inspect.TypedId;
 import cutline.mongo.Access;
 import cutline.mongo.ErrorCodes;
+import cutline.mongo.Rejected;
 import cutline.mongo.Server;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
-import cutline.restore.plan.Blueprint;
-import cutline.restore.plan.Name;
+import cutline.past.Name;
+import cutline.restore.fence.Hosts;
+import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Request;
-import cutline.restore.target.AccountTables;
-import cutline.restore.target.Catalog;
-import cutline.restore.target.Hosts;
-import cutline.restore.target.Rejected;
-import cutline.restore.target.ZoneLayout;
+import cutline.restore.schema.AccountTables;
+import cutline.restore.schema.LiveCatalog;
+import cutline.restore.schema.ZoneLayout;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -40,13 +40,13 @@ public final class SideEffects {
     private static final String UNKNOWN = "any that the backup lacks, which this login may not list";
 
     private final Hosts hosts;
-    private final Blueprint blueprint;
+    private final DesiredState desired;
     private final Optional<ClusterAt> newest;
     private final Map<String, List<String>> effects = new LinkedHashMap<>();
 
-    private SideEffects(Hosts hosts, Blueprint blueprint, Optional<ClusterAt> newest) {
+    private SideEffects(Hosts hosts, DesiredState desired, Optional<ClusterAt> newest) {
         this.hosts = hosts;
-        this.blueprint = blueprint;
+        this.desired = desired;
         this.newest = newest;
     }
 
@@ -55,13 +55,13 @@ public final class SideEffects {
      * stands in for the tables that an operator's login may not read.
      */
     public static Map<String, List<String>> of(
-            Hosts hosts, Request request, Blueprint blueprint, Optional<ClusterAt> newest, LedgerState source) {
-        SideEffects found = new SideEffects(hosts, blueprint, newest);
-        found.add("not restored", notRestored(request, blueprint, source));
+            Hosts hosts, Request request, DesiredState desired, Optional<ClusterAt> newest, LedgerState source) {
+        SideEffects found = new SideEffects(hosts, desired, newest);
+        found.add("not restored", notRestored(request, desired, source));
         if (request.method() != Request.Method.DOCUMENTS) {
             found.placement();
             found.scripts();
-            ExpiryForecast.of(hosts, request, blueprint).forEach(found::add);
+            ExpiryForecast.of(hosts, request, desired).forEach(found::add);
         }
         if (request.users()) {
             found.accounts();
@@ -70,11 +70,11 @@ public final class SideEffects {
     }
 
     /** What the cluster had at the time and will not get back, as far as {@code source}'s backups saw. */
-    public static List<String> notRestored(Request request, Blueprint blueprint, LedgerState source) {
+    public static List<String> notRestored(Request request, DesiredState desired, LedgerState source) {
         if (request.method() == Request.Method.DOCUMENTS) {
             return List.of();
         }
-        Stream<String> indexes = blueprint.collections().stream()
+        Stream<String> indexes = desired.collections().stream()
                 .flatMap(collection -> collection.source().unevenIndexes().stream()
                         .map(index -> "what only some shards had of the index " + index + " of "
                                 + collection.name().visible()));
@@ -83,13 +83,13 @@ public final class SideEffects {
     }
 
     private void placement() {
-        Set<String> holding = blueprint.collections().stream()
+        Set<String> holding = desired.collections().stream()
                 .flatMap(collection -> collection.source().parts().stream())
                 .map(CollectionAt.Part::shard)
                 .collect(Collectors.toSet());
         add(
                 "data placed",
-                blueprint.placement().moves().stream()
+                desired.placement().moves().stream()
                         .filter(move -> holding.contains(move.source())
                                 && !move.source().equals(move.target()))
                         .map(move -> move.source() + " on " + move.target())
@@ -97,18 +97,19 @@ public final class SideEffects {
         add(
                 "shards added to zones",
                 new ZoneLayout(hosts)
-                        .joins(blueprint).entries().stream()
+                        .joins(desired).entries().stream()
                                 .map(join -> join.getKey() + " to " + join.getValue())
                                 .toList());
     }
 
     private void scripts() {
         Map<String, BsonDocument> wanted = new HashMap<>();
-        blueprint.scripts().forEach((name, table) -> addScripts(wanted, name, documents(blueprint.past(), table)));
+        desired.scripts().forEach((name, table) -> addScripts(wanted, name, documents(desired.past(), table)));
         Map<String, BsonDocument> live = new HashMap<>();
         for (Name name :
-                Catalog.read(hosts, blueprint.scope()::touches).collections().keySet()) {
-            if (name.collection().equals(Blueprint.SCRIPTS) && blueprint.scope().covers(name)) {
+                LiveCatalog.read(hosts, desired.scope()::touches).collections().keySet()) {
+            if (name.collection().equals(DesiredState.SCRIPTS)
+                    && desired.scope().covers(name)) {
                 live(
                                 name,
                                 cluster -> cluster.collection(name.db(), name.collection())
@@ -136,7 +137,7 @@ public final class SideEffects {
         }
         AccountTables live = AccountTables.of(users.get(), roles.get());
         AccountTables wanted = live.restoredTo(
-                AccountTables.at(blueprint.past()), Set.of(), Set.of(Server.ADMIN + "." + Access.ACCOUNTS.role()));
+                AccountTables.at(desired.past()), Set.of(), Set.of(Server.ADMIN + "." + Access.ACCOUNTS.role()));
         compare("users", live.users(), wanted.users());
         compare("roles", live.roles(), wanted.roles());
     }

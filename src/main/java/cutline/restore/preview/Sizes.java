@@ -3,7 +3,7 @@ package cutline.restore.preview;
 import cutline.base.Parallel;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt.Part;
-import cutline.restore.plan.Blueprint;
+import cutline.restore.plan.DesiredState;
 import cutline.run.KeyRange;
 import cutline.run.RunRef;
 import java.util.List;
@@ -18,9 +18,9 @@ final class Sizes {
     private final Map<Part, Long> bytes = new ConcurrentHashMap<>();
     private final Map<Part, Long> documentBytes = new ConcurrentHashMap<>();
 
-    Sizes(Blueprint blueprint) {
-        ClusterAt past = blueprint.past();
-        List<Part> parts = blueprint.collections().stream()
+    Sizes(DesiredState desired) {
+        ClusterAt past = desired.past();
+        List<Part> parts = desired.collections().stream()
                 .flatMap(collection -> collection.source().parts().stream())
                 .toList();
         Parallel.forEach(READS_AT_ONCE, parts, part -> {

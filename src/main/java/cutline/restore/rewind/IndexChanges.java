@@ -2,9 +2,10 @@ package cutline.restore.rewind;
 
 import com.google.common.collect.Maps;
 import cutline.bson.Fields;
+import cutline.diff.CollectionPair;
 import cutline.fold.CatalogEntry;
 import cutline.past.CollectionAt;
-import cutline.restore.target.Indexes;
+import cutline.restore.schema.Indexes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,7 +25,13 @@ public record IndexChanges(
         List<String> surplus, List<BsonDocument> missing, Map<String, Boolean> toggled, List<String> redefined) {
     private static final String HIDDEN = "hidden";
 
-    static IndexChanges between(CollectionAt wanted, CatalogEntry present) {
+    public static IndexChanges of(CollectionPair collection, String shard) {
+        return between(
+                collection.then(),
+                collection.present().group(shard).collection(collection.uuid()).orElseThrow());
+    }
+
+    private static IndexChanges between(CollectionAt wanted, CatalogEntry present) {
         Map<String, BsonDocument> unmatched = new HashMap<>();
         present.indexes().forEach(spec -> unmatched.put(CatalogEntry.indexName(spec), spec));
         unmatched.remove(CatalogEntry.ID_INDEX);

@@ -1,7 +1,8 @@
 package cutline.restore.rewind;
 
-import cutline.restore.steps.Shift;
-import cutline.restore.target.Rejected;
+import cutline.diff.CollectionPair;
+import cutline.mongo.Rejected;
+import cutline.restore.protocol.TaskRun;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -11,16 +12,16 @@ import java.util.stream.Stream;
  * leader loads them. They are kept in the group's lease, so a successor knows them too. Any thread may use it.
  */
 public final class Reloads {
-    private final Shift notes;
+    private final TaskRun notes;
 
     public record Saved(List<UUID> collections) {}
 
-    Reloads(Shift shift) {
-        this.notes = shift.forTask("reloads");
+    Reloads(TaskRun taskRun) {
+        this.notes = taskRun.forTask("reloads");
     }
 
     /** Runs {@code step} unless the collection has been given up, and gives it up if the server refuses the step. */
-    void attempt(Kept collection, Runnable step) {
+    void attempt(CollectionPair collection, Runnable step) {
         if (all().contains(collection.uuid())) {
             return;
         }
@@ -31,12 +32,12 @@ public final class Reloads {
         }
     }
 
-    synchronized void add(Kept collection, String reason) {
+    synchronized void add(CollectionPair collection, String reason) {
         List<UUID> known = all();
         if (!known.contains(collection.uuid())) {
             notes.save(new Saved(
                     Stream.concat(known.stream(), Stream.of(collection.uuid())).toList()));
-            notes.hold().post("loading " + collection.name().visible() + " instead of rewinding it: " + reason);
+            notes.heldLease().post("loading " + collection.name().visible() + " instead of rewinding it: " + reason);
         }
     }
 

@@ -3,7 +3,9 @@ package cutline.restore.rewind;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
-import cutline.restore.rewind.Finding.Remedy;
+import cutline.diff.CollectionPair;
+import cutline.diff.Repair;
+import cutline.diff.Repair.Remedy;
 import cutline.run.Key;
 import java.util.HashSet;
 import java.util.List;
@@ -28,11 +30,11 @@ final class Replacements {
     }
 
     /** Takes one pass's batches in key order. Any thread may run the result, which tells whether the batch is written. */
-    synchronized BooleanSupplier of(Kept collection, List<Finding> batch) {
+    synchronized BooleanSupplier of(CollectionPair collection, List<Repair> batch) {
         Key first = batch.getFirst().key();
         Key last = batch.getLast().key();
         if (abandoned.contains(collection.uuid())
-                || batch.stream().noneMatch(finding -> finding.remedy() == Remedy.REPLACE)
+                || batch.stream().noneMatch(repair -> repair.remedy() == Remedy.REPLACE)
                 || (!collection.hasRivalValues() && isSkipped())) {
             return () -> false;
         }
@@ -55,7 +57,7 @@ final class Replacements {
     }
 
     /** Giving up on a collection whose outcomes are remembered keeps {@link #done} to a few ranges for each. */
-    private synchronized boolean note(Kept collection, Range<Key> keys, boolean replaced) {
+    private synchronized boolean note(CollectionPair collection, Range<Key> keys, boolean replaced) {
         if (!collection.hasRivalValues()) {
             toSkip = replaced ? toSkip : BATCHES_SKIPPED_AFTER_REFUSAL;
         } else if (replaced) {

@@ -3,21 +3,21 @@ package cutline.restore.rewind;
 import cutline.control.Control;
 import cutline.restore.RestoreMethod;
 import cutline.restore.Restores;
-import cutline.restore.plan.Blueprint;
+import cutline.restore.fence.Hosts;
+import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Request;
 import cutline.restore.preview.Forecast;
 import cutline.restore.preview.Preview;
-import cutline.restore.steps.Route;
-import cutline.restore.target.Assignment;
-import cutline.restore.target.Hosts;
-import cutline.restore.target.MongoTarget;
+import cutline.restore.protocol.Route;
+import cutline.restore.route.MongoTarget;
+import cutline.restore.route.RestoreContext;
 import java.util.function.Supplier;
 
 /** Takes back, in place, what has changed since. */
 public final class RewindMethod implements RestoreMethod {
     @Override
-    public void check(Request request, Blueprint blueprint, Hosts hosts, Restores restores) {
-        Rewindable.check(request, restores.source(request.from()), blueprint);
+    public void check(Request request, DesiredState desired, Hosts hosts, Restores restores) {
+        Rewindable.check(request, restores.source(request.from()), desired);
     }
 
     @Override
@@ -37,7 +37,7 @@ public final class RewindMethod implements RestoreMethod {
     }
 
     @Override
-    public Route open(Assignment job) {
+    public Route open(RestoreContext job) {
         return new RewindRoute(job);
     }
 }

@@ -5,21 +5,22 @@ import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Units;
 import cutline.control.Operation;
-import cutline.restore.load.Guard;
-import cutline.restore.plan.Name;
+import cutline.diff.CollectionPair;
+import cutline.past.Name;
 import cutline.restore.plan.Scope;
 import cutline.restore.preflight.Preflight;
-import cutline.restore.steps.Crew;
-import cutline.restore.steps.Orders;
-import cutline.restore.steps.Orders.Order;
-import cutline.restore.steps.Route;
-import cutline.restore.steps.Shift;
-import cutline.restore.steps.Swap;
-import cutline.restore.steps.Switch;
-import cutline.restore.steps.UndoPoint;
-import cutline.restore.target.Assignment;
-import cutline.restore.target.FinalCheck;
-import cutline.restore.target.Furnishing;
+import cutline.restore.protocol.Route;
+import cutline.restore.protocol.Swap;
+import cutline.restore.protocol.Switch;
+import cutline.restore.protocol.TaskArguments;
+import cutline.restore.protocol.TaskArguments.Order;
+import cutline.restore.protocol.TaskDispatcher;
+import cutline.restore.protocol.TaskRun;
+import cutline.restore.protocol.UndoPoint;
+import cutline.restore.route.FinalCheck;
+import cutline.restore.route.MetadataRestorer;
+import cutline.restore.route.RestoreContext;
+import cutline.restore.staging.StagingWatches;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,26 +39,26 @@ public final class RewindRoute implements Route {
     /** After an early round that took longer, another one saves more blocked time than it costs. */
     private static final Duration SHORT_ROUND = Duration.ofSeconds(3);
 
-    private final Assignment job;
+    private final RestoreContext job;
     private final Scope scope;
-    private final Orders orders;
-    private final Outlook outlook;
+    private final TaskArguments taskArguments;
+    private final HorizonCache horizons;
     private final Stagings stagings;
     private final ShardWork work;
-    private final Guard guard;
-    private final Furnishing furnishing;
+    private final StagingWatches guard;
+    private final MetadataRestorer metadata;
     private final Preflight preflight;
     private final List<String> remarks = new ArrayList<>();
 
-    public RewindRoute(Assignment job) {
+    public RewindRoute(RestoreContext job) {
         this.job = job;
         this.scope = job.request().scope();
-        this.orders = new Orders(job.site().control(), job.operation());
-        this.outlook = new Outlook(job);
-        this.stagings = new Stagings(job, orders, outlook);
-        this.work = new ShardWork(job, orders, outlook);
-        this.guard = new Guard(job);
-        this.furnishing = new Furnishing(job);
+        this.taskArguments = new TaskArguments(job.context().control(), job.operation());
+        this.horizons = new HorizonCache(job);
+        this.stagings = new Stagings(job, taskArguments, horizons);
+        this.work = new ShardWork(job, taskArguments, horizons);
+        this.guard = new StagingWatches(job);
+        this.metadata = new MetadataRestorer(job);
         this.preflight = new Preflight(job);
     }
 
@@ -68,30 +69,30 @@ public final class RewindRoute implements Route {
     }
 
     @Override
-    public void prepare(Crew crew) {
-        preflight.atStart(crew);
-        Duration start = job.site().clock().uptime();
-        rounds(crew).surveyAndStage(1, this::startTime);
-        rehearseIndexes(crew, 1);
-        if (crew.hasStarted(Task.SURVEY.in(2))
-                || job.site().clock().since(start).compareTo(SHORT_ROUND) > 0) {
-            rounds(crew).surveyAndStage(2, job.target()::now);
+    public void prepare(TaskDispatcher dispatcher) {
+        preflight.atStart(dispatcher);
+        Duration start = job.context().clock().uptime();
+        rounds(dispatcher).surveyAndStage(1, this::startTime);
+        rehearseIndexes(dispatcher, 1);
+        if (dispatcher.hasStarted(Task.SURVEY.in(2))
+                || job.context().clock().since(start).compareTo(SHORT_ROUND) > 0) {
+            rounds(dispatcher).surveyAndStage(2, job.target()::now);
         }
-        preflight.oncePrepared(crew);
+        preflight.oncePrepared(dispatcher);
     }
 
     @Override
-    public List<Swap> plan(Crew crew, ClusterTime blockedAt) {
-        rounds(crew).surveyAndStage(Task.FIRST_BLOCKED_ROUND, () -> blockedAt);
-        rehearseIndexes(crew, Task.FIRST_BLOCKED_ROUND);
-        new UndoPoint(blockedAt, scope, List.of()).save(job.site().control());
-        preflight.atLastMoment(crew);
-        return swaps(crew, Task.FIRST_BLOCKED_ROUND);
+    public List<Swap> plan(TaskDispatcher dispatcher, ClusterTime blockedAt) {
+        rounds(dispatcher).surveyAndStage(Task.FIRST_BLOCKED_ROUND, () -> blockedAt);
+        rehearseIndexes(dispatcher, Task.FIRST_BLOCKED_ROUND);
+        new UndoPoint(blockedAt, scope, List.of()).save(job.context().control());
+        preflight.atLastMoment(dispatcher);
+        return swaps(dispatcher, Task.FIRST_BLOCKED_ROUND);
     }
 
     @Override
-    public void requireStagingIntact(Crew crew) {
-        guard.requireIntact(crew, stagings.through(rounds(crew).current()));
+    public void requireStagingIntact(TaskDispatcher dispatcher) {
+        guard.requireIntact(dispatcher, stagings.through(rounds(dispatcher).current()));
     }
 
     @Override
@@ -100,61 +101,61 @@ public final class RewindRoute implements Route {
     }
 
     @Override
-    public void change(Crew crew, ClusterTime blockedAt) {
-        guard.keepUpDuring(crew, stagings.through(Task.FIRST_BLOCKED_ROUND), rounds(crew)::run);
-        repairStaging(crew);
-        furnishing.vacate(crew);
-        new Placeholders(job).put(crew, renamed(crew));
+    public void change(TaskDispatcher dispatcher, ClusterTime blockedAt) {
+        guard.keepUpDuring(dispatcher, stagings.through(Task.FIRST_BLOCKED_ROUND), rounds(dispatcher)::run);
+        repairStaging(dispatcher);
+        metadata.vacate(dispatcher);
+        new Placeholders(job).put(dispatcher, renamed(dispatcher));
     }
 
     @Override
-    public Optional<List<Swap>> replan(Crew crew) {
-        int last = rounds(crew).current();
-        if (renamed(crew).isEmpty()
+    public Optional<List<Swap>> replan(TaskDispatcher dispatcher) {
+        int last = rounds(dispatcher).current();
+        if (renamed(dispatcher).isEmpty()
                 && IntStream.rangeClosed(Task.FIRST_BLOCKED_ROUND + 1, last)
                         .mapToObj(Task.FILL::in)
-                        .noneMatch(crew::hasStarted)) {
+                        .noneMatch(dispatcher::hasStarted)) {
             return Optional.empty();
         }
-        return Optional.of(swaps(crew, last));
+        return Optional.of(swaps(dispatcher, last));
     }
 
     @Override
     public Set<Name> views() {
-        return job.blueprint().views().keySet();
+        return job.desired().views().keySet();
     }
 
     @Override
-    public void finish(Crew crew, ClusterTime blockedAt) {
-        furnishing.furnish(crew);
-        long documents = rounds(crew).documentsRewound();
-        int loaded = job.blueprint().collections().size() - kept(crew).size();
+    public void finish(TaskDispatcher dispatcher, ClusterTime blockedAt) {
+        metadata.furnish(dispatcher);
+        long documents = rounds(dispatcher).documentsRewound();
+        int loaded = job.desired().collections().size() - kept(dispatcher).size();
         remarks.clear();
         remarks.add("Rewound " + Units.count(documents, "document") + " in place"
                 + (loaded == 0 ? "." : ", and loaded " + Units.count(loaded, "collection") + " anew."));
-        remarks.addAll(furnishing.remarks());
+        remarks.addAll(metadata.remarks());
     }
 
     @Override
-    public void prove(Crew crew, ClusterTime blockedAt) {
+    public void prove(TaskDispatcher dispatcher, ClusterTime blockedAt) {
         if (blocksWrites()) {
-            ClusterTime provedAt = rounds(crew).provedAt();
+            ClusterTime provedAt = rounds(dispatcher).provedAt();
             new FinalCheck(job).run(provedAt);
         }
     }
 
     @Override
-    public Optional<String> laterWrite(Crew crew) {
+    public Optional<String> laterWrite(TaskDispatcher dispatcher) {
         Optional<String> sinceProof = blocksWrites()
-                ? Switch.laterWrite(job.target(), rounds(crew).provedAt(), Set.copyOf(kept(crew)))
+                ? Switch.laterWrite(job.target(), rounds(dispatcher).provedAt(), Set.copyOf(kept(dispatcher)))
                 : Optional.empty();
-        return sinceProof.or(rounds(crew)::unrepaired);
+        return sinceProof.or(rounds(dispatcher)::unrepaired);
     }
 
     @Override
-    public List<Name> unordered(Crew crew) {
-        return stagings.through(rounds(crew).current()).stream()
-                .flatMap(staging -> staging.unordered(crew).stream())
+    public List<Name> unordered(TaskDispatcher dispatcher) {
+        return stagings.through(rounds(dispatcher).current()).stream()
+                .flatMap(staging -> staging.unordered(dispatcher).stream())
                 .toList();
     }
 
@@ -164,8 +165,8 @@ public final class RewindRoute implements Route {
     }
 
     @Override
-    public void work(Shift shift) {
-        work.run(shift);
+    public void work(TaskRun taskRun) {
+        work.run(taskRun);
     }
 
     @Override
@@ -173,70 +174,77 @@ public final class RewindRoute implements Route {
         work.close();
     }
 
-    private void rehearseIndexes(Crew crew, int round) {
-        for (Kept collection : outlook.kept(new Order(rounds(crew).horizon(round), stagings.keptAfter(round)))) {
+    private void rehearseIndexes(TaskDispatcher dispatcher, int round) {
+        for (CollectionPair collection :
+                horizons.kept(new Order(rounds(dispatcher).horizon(round), stagings.keptAfter(round)))) {
             collection.shards().stream()
-                    .map(shard -> collection.indexChanges(shard).missing())
+                    .map(shard -> IndexChanges.of(collection, shard).missing())
                     .filter(missing -> !missing.isEmpty())
-                    .forEach(missing -> preflight.rehearse(collection.wanted(), missing));
+                    .forEach(missing -> preflight.rehearse(job.desired().collection(collection.wantedName()), missing));
         }
     }
 
     /** A rewrite can take long, and it is too late to fail cleanly. A client that does it again has to be stopped first. */
-    private void repairStaging(Crew crew) {
+    private void repairStaging(TaskDispatcher dispatcher) {
         try {
-            requireStagingIntact(crew);
+            requireStagingIntact(dispatcher);
         } catch (Failure changed) {
-            if (stagings.haveBeenRedone(rounds(crew).current())) {
+            if (stagings.haveBeenRedone(rounds(dispatcher).current())) {
                 throw changed;
             }
-            job.hold().post("staging again, as " + changed.getMessage());
-            rounds(crew).stageAgain();
+            job.heldLease().post("staging again, as " + changed.getMessage());
+            rounds(dispatcher).stageAgain();
         }
     }
 
-    private List<Swap> swaps(Crew crew, int round) {
+    private List<Swap> swaps(TaskDispatcher dispatcher, int round) {
         Map<Name, UUID> live = job.target().collections(scope::touches);
         Map<Name, UUID> others = new HashMap<>(Maps.filterKeys(live, name -> name.ordinary() && scope.covers(name)));
         List<Swap> swaps = new ArrayList<>();
         List<Swap.Staged> incoming = new ArrayList<>();
-        for (Kept collection : outlook.kept(new Order(rounds(crew).horizon(round), stagings.keptAfter(round)))) {
+        for (CollectionPair collection :
+                horizons.kept(new Order(rounds(dispatcher).horizon(round), stagings.keptAfter(round)))) {
             if (!others.remove(collection.name(), collection.uuid())) {
                 throw new Failure("something else dropped or renamed " + collection.name() + " just now");
             }
             if (collection.isRenamed()) {
-                incoming.add(new Swap.Staged(collection.wanted().name(), collection.name(), collection.uuid()));
+                incoming.add(new Swap.Staged(collection.wantedName(), collection.name(), collection.uuid()));
             } else {
                 swaps.add(Swap.keep(collection.name(), collection.uuid()));
             }
         }
-        incoming.addAll(built(crew, round, live));
+        incoming.addAll(built(dispatcher, round, live));
         swaps.addAll(Swap.replacing(others, incoming));
         return swaps;
     }
 
-    private List<Swap.Staged> built(Crew crew, int round, Map<Name, UUID> live) {
+    private List<Swap.Staged> built(TaskDispatcher dispatcher, int round, Map<Name, UUID> live) {
         return stagings.through(round).stream()
-                .flatMap(staging -> staging.built(crew, live).stream())
+                .flatMap(staging -> staging.built(dispatcher, live).stream())
                 .toList();
     }
 
     /** The log was asked to hurry to this time when the restore began. */
     private ClusterTime startTime() {
-        return job.site().control().operations().running().map(Operation::cut).orElseGet(job.target()::now);
+        return job.context()
+                .control()
+                .operations()
+                .running()
+                .map(Operation::cut)
+                .orElseGet(job.target()::now);
     }
 
-    private List<Kept> renamed(Crew crew) {
-        return outlook.kept(new Order(rounds(crew).provedAt(), kept(crew))).stream()
-                .filter(Kept::isRenamed)
+    private List<CollectionPair> renamed(TaskDispatcher dispatcher) {
+        return horizons.kept(new Order(rounds(dispatcher).provedAt(), kept(dispatcher))).stream()
+                .filter(CollectionPair::isRenamed)
                 .toList();
     }
 
-    private List<UUID> kept(Crew crew) {
-        return stagings.keptAfter(rounds(crew).current());
+    private List<UUID> kept(TaskDispatcher dispatcher) {
+        return stagings.keptAfter(rounds(dispatcher).current());
     }
 
-    private Rounds rounds(Crew crew) {
-        return new Rounds(job, crew, orders, outlook, stagings);
+    private Rounds rounds(TaskDispatcher dispatcher) {
+        return new Rounds(job, dispatcher, taskArguments, horizons, stagings);
     }
 }

@@ -6,7 +6,9 @@ import cutline.archive.Group;
 import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
-import cutline.restore.plan.Blueprint;
+import cutline.diff.ClusterAtHorizon;
+import cutline.past.ClusterAt;
+import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Request;
 import cutline.run.RunReader;
 
@@ -15,7 +17,7 @@ public final class Rewindable {
     private Rewindable() {}
 
     /** The cluster as far as its log reaches. Refuses, with the reason, what only a load can do. */
-    public static Present check(Request request, Archive source, Blueprint blueprint) {
+    public static ClusterAtHorizon check(Request request, Archive source, DesiredState desired) {
         if (request.from() != null) {
             throw cannot("--from reads a store that does not log this cluster");
         }
@@ -29,14 +31,21 @@ public final class Rewindable {
                 throw cannot("it would rely on the log of times that are withdrawn for " + withdrawn.scope());
             }
         }
-        Present present = Present.at(view.window().spans().getLast().to(), view, new RunReader(view.store()));
-        present.requireWholeLog(blueprint.past());
-        for (String shard : blueprint.placement().targets()) {
+        ClusterAtHorizon present =
+                ClusterAtHorizon.at(view.window().spans().getLast().to(), view, new RunReader(view.store()));
+        requireWholeLog(present, desired.past());
+        for (String shard : desired.placement().targets()) {
             if (present.cluster().groups().stream().noneMatch(group -> isLogged(view, group, shard))) {
                 throw cannot("shard " + shard + " has no image and log yet");
             }
         }
         return present;
+    }
+
+    static void requireWholeLog(ClusterAtHorizon present, ClusterAt past) {
+        present.groupWithGapSince(past).ifPresent(group -> {
+            throw cannot("the log of " + group.name() + " has a gap since then");
+        });
     }
 
     static Refused cannot(String reason) {

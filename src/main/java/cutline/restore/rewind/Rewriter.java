@@ -5,14 +5,19 @@ import com.google.common.collect.Maps;
 import cutline.base.Clock;
 import cutline.base.InFlight;
 import cutline.base.Parallel;
-import cutline.restore.load.Throttle;
-import cutline.restore.rewind.Finding.Remedy;
-import cutline.restore.steps.Shift;
-import cutline.restore.target.Assignment;
-import cutline.restore.target.CommandFence;
-import cutline.restore.target.Endpoint;
-import cutline.restore.target.IndexBuilds;
-import cutline.restore.target.Indexes;
+import cutline.diff.Batcher;
+import cutline.diff.CollectionPair;
+import cutline.diff.Repair;
+import cutline.diff.Repair.Remedy;
+import cutline.diff.ShardDiff;
+import cutline.mongo.Endpoint;
+import cutline.restore.fence.CommandFence;
+import cutline.restore.fence.TransactionFence;
+import cutline.restore.protocol.TaskRun;
+import cutline.restore.route.RestoreContext;
+import cutline.restore.schema.IndexBuilds;
+import cutline.restore.schema.Indexes;
+import cutline.restore.staging.Throttle;
 import cutline.run.Key;
 import cutline.run.LargeDocuments;
 import java.time.Duration;
@@ -34,9 +39,9 @@ final class Rewriter {
     private static final String LATE_BUILD = "a stalled agent may still send a command to build one of its indexes";
     private static final Duration SAVE_EVERY = Duration.ofSeconds(1);
 
-    private final Assignment job;
-    private final Shift shift;
-    private final Survey survey;
+    private final RestoreContext job;
+    private final TaskRun taskRun;
+    private final ShardDiff survey;
     private final Endpoint group;
     private final Clock clock;
     private final Transactions transactions;
@@ -45,7 +50,7 @@ final class Rewriter {
     private final Reloads reloads;
     private final CommandFence commands;
     private final List<UUID> collections;
-    private final Map<UUID, Kept> damaged;
+    private final Map<UUID, CollectionPair> damaged;
     private final Set<UUID> hasRivals;
     private Duration lastSaved;
     private final long visitsNeeded;
@@ -64,35 +69,36 @@ final class Rewriter {
         }
     }
 
-    Rewriter(Assignment job, Shift shift, Survey survey, Fence fence, List<UUID> collections) {
+    Rewriter(RestoreContext job, TaskRun taskRun, ShardDiff survey, TransactionFence fence, List<UUID> collections) {
         this.job = job;
-        this.shift = shift;
+        this.taskRun = taskRun;
         this.survey = survey;
         this.group = fence.group();
-        this.clock = job.site().clock();
-        this.transactions = new Transactions(fence, job.hosts().fence(), job.hold());
+        this.clock = job.context().clock();
+        this.transactions = new Transactions(fence, job.hosts().fence(), job.heldLease());
         this.replacements = new Replacements(transactions);
         this.throttle = new Throttle(job, group, "rewriting documents");
-        this.reloads = new Reloads(shift);
+        this.reloads = new Reloads(taskRun);
         this.commands = job.hosts().fence();
         this.collections = collections;
         this.damaged = survey.damage().collections().stream()
                 .filter(Set.copyOf(collections)::contains)
                 .collect(Collectors.toMap(Function.identity(), survey::collection));
-        this.hasRivals =
-                Set.copyOf(Maps.filterValues(damaged, Kept::hasRivalValues).keySet());
+        this.hasRivals = Set.copyOf(
+                Maps.filterValues(damaged, CollectionPair::hasRivalValues).keySet());
         this.lastSaved = clock.uptime();
         this.visitsNeeded = survey.damage().documents() * (hasRivals.isEmpty() ? 1 : 2);
     }
 
     void run() {
-        Optional<Position> saved = shift.saved(Position.class);
-        saved.ifPresent(_ -> job.hold().post("continuing the rewind of " + job.shard() + " from saved progress"));
+        Optional<Position> saved = taskRun.saved(Position.class);
+        saved.ifPresent(_ -> job.heldLease().post("continuing the rewind of " + job.shard() + " from saved progress"));
         Position from = saved.orElse(new Position(Pass.CLEAR, null));
         shutOutEarlierCommands();
         damaged.values().forEach(collection -> reloads.attempt(collection, () -> dropSurplusIndexes(collection)));
-        job.hold().note("rewriting documents");
-        LargeDocuments.runInTurnIf(survey.foundLargeDocuments(), job.hold()::progressed, () -> rewriteDocuments(from));
+        job.heldLease().note("rewriting documents");
+        LargeDocuments.runInTurnIf(
+                survey.foundLargeDocuments(), job.heldLease()::progressed, () -> rewriteDocuments(from));
         Parallel.forEach(
                 INDEX_BUILDS_AT_ONCE,
                 damaged.values(),
@@ -103,21 +109,21 @@ final class Rewriter {
         if (from.pass() == Pass.CLEAR && !hasRivals.isEmpty()) {
             run(Pass.CLEAR, from);
             // Clearing again, once documents are back, would remove them.
-            shift.save(new Position(Pass.PUT, null));
+            taskRun.save(new Position(Pass.PUT, null));
         }
         visits = visitsNeeded - survey.damage().documents();
         run(Pass.PUT, from);
     }
 
     private void run(Pass pass, Position from) {
-        try (InFlight<Key> inFlight = new InFlight<>(Fence.LANES, key -> reached(pass, key))) {
-            Batcher<Finding> batches = new Batcher<>(
+        try (InFlight<Key> inFlight = new InFlight<>(TransactionFence.LANES, key -> reached(pass, key))) {
+            Batcher<Repair> batches = new Batcher<>(
                     BATCH_DOCUMENTS,
                     BATCH_BYTES,
                     batch -> inFlight.add(admit(pass, batch), batch.getLast().key()));
-            survey.visitWrong(finding -> {
+            survey.visitWrong(repair -> {
                 reportProgress();
-                Finding due = from.covers(pass, finding.key()) ? null : dueIn(pass, finding);
+                Repair due = from.covers(pass, repair.key()) ? null : dueIn(pass, repair);
                 if (due != null) {
                     batches.add(due.key(), due, due.body().length);
                 }
@@ -130,51 +136,52 @@ final class Rewriter {
     /** By documents and not by their bytes: deleting one takes about as long as replacing one. */
     private void reportProgress() {
         double done = Math.min(1, (double) ++visits / visitsNeeded);
-        job.hold().report((long) (done * survey.wrongBytes()), survey.wrongBytes());
+        job.heldLease().report((long) (done * survey.wrongBytes()), survey.wrongBytes());
     }
 
     /** Under a collation, deleting an unwanted id in the second pass could remove a wanted one that equals it. */
-    private @Nullable Finding dueIn(Pass pass, Finding finding) {
-        Kept collection = damaged.get(finding.key().collection());
+    private @Nullable Repair dueIn(Pass pass, Repair repair) {
+        CollectionPair collection = damaged.get(repair.key().collection());
         if (collection == null) {
             return null;
         }
         // A replacement carries its id twice, which the largest documents leave no room for.
-        boolean replaceable = finding.remedy() == Remedy.REPLACE
+        boolean replaceable = repair.remedy() == Remedy.REPLACE
                 && collection.takesReplacements()
-                && finding.body().length <= BATCH_BYTES;
+                && repair.body().length <= BATCH_BYTES;
         if (!hasRivals.contains(collection.uuid())) {
-            return pass == Pass.CLEAR ? null : replaceable ? finding : finding.renewed();
+            return pass == Pass.CLEAR ? null : replaceable ? repair : repair.renewed();
         }
         if (pass == Pass.CLEAR) {
-            return replaceable ? finding : finding.cleared();
+            return replaceable ? repair : repair.cleared();
         }
-        return finding.wanted() && !(replaceable && replacements.cover(finding.key())) ? finding.renewed() : null;
+        return repair.wanted() && !(replaceable && replacements.cover(repair.key())) ? repair.renewed() : null;
     }
 
-    private Runnable admit(Pass pass, List<Finding> batch) {
-        Kept collection = survey.collection(batch.getFirst().key().collection());
-        List<byte[]> bodies = Lists.transform(batch, Finding::body);
-        job.hold().addBytesRead(bodies.stream().mapToLong(body -> body.length).sum());
+    private Runnable admit(Pass pass, List<Repair> batch) {
+        CollectionPair collection = survey.collection(batch.getFirst().key().collection());
+        List<byte[]> bodies = Lists.transform(batch, Repair::body);
+        job.heldLease()
+                .addBytesRead(bodies.stream().mapToLong(body -> body.length).sum());
         BooleanSupplier replacing = replacements.of(collection, batch);
         return throttle.admit(
                 bodies,
                 () -> reloads.attempt(collection, () -> {
                     if (!replacing.getAsBoolean()) {
                         transactions.renew(
-                                collection, pass == Pass.CLEAR ? Lists.transform(batch, Finding::cleared) : batch);
+                                collection, pass == Pass.CLEAR ? Lists.transform(batch, Repair::cleared) : batch);
                     }
                 }));
     }
 
     private void reached(Pass pass, Key key) {
         if (clock.since(lastSaved).compareTo(SAVE_EVERY) >= 0) {
-            shift.checkpoint(new Position(pass, key.floor().bytes()));
+            taskRun.checkpoint(new Position(pass, key.floor().bytes()));
             lastSaved = clock.uptime();
         }
     }
 
-    /** The {@link Fence} covers only documents. An earlier restore's holder counts too, so undamaged collections do. */
+    /** The {@link TransactionFence} covers only documents. An earlier restore's holder counts too, so undamaged collections do. */
     private void shutOutEarlierCommands() {
         CommandFence.revoke(group);
         for (UUID reachable : IndexBuilds.unanswered(group, commands)) {
@@ -184,17 +191,18 @@ final class Rewriter {
         }
     }
 
-    private void dropSurplusIndexes(Kept collection) {
-        indexes(collection).drop(commands, collection.indexChanges(job.shard()).surplus());
+    private void dropSurplusIndexes(CollectionPair collection) {
+        indexes(collection)
+                .drop(commands, IndexChanges.of(collection, job.shard()).surplus());
     }
 
     /** Hiding comes last, as the server keeps one index visible that can serve the shard key. */
-    private void restoreIndexes(Kept collection) {
-        IndexChanges changes = collection.indexChanges(job.shard());
+    private void restoreIndexes(CollectionPair collection) {
+        IndexChanges changes = IndexChanges.of(collection, job.shard());
         Indexes indexes = indexes(collection);
         indexes.hide(commands, changes.toUnhide(), false);
         if (!changes.missing().isEmpty()) {
-            job.hold().note("building indexes");
+            job.heldLease().note("building indexes");
             if (!new IndexBuilds(indexes, commands).build(changes.missing(), "rewind")) {
                 reloads.add(collection, LATE_BUILD);
                 return;
@@ -203,7 +211,7 @@ final class Rewriter {
         indexes.hide(commands, changes.toHide(), true);
     }
 
-    private Indexes indexes(Kept collection) {
+    private Indexes indexes(CollectionPair collection) {
         return new Indexes(group, collection.name(), collection.uuid());
     }
 }

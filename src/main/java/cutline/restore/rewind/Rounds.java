@@ -2,15 +2,17 @@ package cutline.restore.rewind;
 
 import cutline.base.ClusterTime;
 import cutline.base.Units;
+import cutline.diff.CollectionPair;
+import cutline.diff.Damage;
+import cutline.mongo.Rejected;
 import cutline.past.CollectionAt;
-import cutline.restore.steps.Crew;
-import cutline.restore.steps.Orders;
-import cutline.restore.steps.Orders.Order;
-import cutline.restore.steps.PastTheBlock;
-import cutline.restore.target.Assignment;
-import cutline.restore.target.Expiry;
-import cutline.restore.target.Rejected;
-import cutline.restore.target.TtlChanges;
+import cutline.restore.protocol.PastTheBlock;
+import cutline.restore.protocol.TaskArguments;
+import cutline.restore.protocol.TaskArguments.Order;
+import cutline.restore.protocol.TaskDispatcher;
+import cutline.restore.route.RestoreContext;
+import cutline.restore.schema.TtlRules;
+import cutline.restore.ttl.TtlChanges;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -25,7 +27,12 @@ import java.util.stream.IntStream;
  * The leader's loop over live data: rewrite what the last survey found, and survey again, until nothing is wrong. A
  * collection that turns out on the way not to be rewindable is loaded, so that the rewind can always go forward.
  */
-record Rounds(Assignment job, Crew crew, Orders orders, Outlook outlook, Stagings stagings) {
+record Rounds(
+        RestoreContext job,
+        TaskDispatcher dispatcher,
+        TaskArguments taskArguments,
+        HorizonCache horizons,
+        Stagings stagings) {
     private static final int LAST_ROUND = Task.FIRST_BLOCKED_ROUND + 5;
 
     private static final String LOAD_AFTER = "load after round ";
@@ -38,7 +45,7 @@ record Rounds(Assignment job, Crew crew, Orders orders, Outlook outlook, Staging
             if (round > Task.FIRST_BLOCKED_ROUND && surveyAndStage(round, job.target()::now)) {
                 continue;
             }
-            if (orders.find(LOAD_AFTER + round).isPresent()) {
+            if (taskArguments.find(LOAD_AFTER + round).isPresent()) {
                 continue;
             }
             Order rewrite = new Order(horizon(round), stagings.keptAfter(round));
@@ -53,9 +60,9 @@ record Rounds(Assignment job, Crew crew, Orders orders, Outlook outlook, Staging
                 }
                 throw new PastTheBlock(damage.documents() + " documents still differ after every round of rewriting");
             }
-            if (crew.hasStarted(Task.REWRITE.in(round)) || quietenOrLoad(round, rewrite, damage, rewritten)) {
-                orders.fix(Task.REWRITE.in(round), () -> rewrite);
-                crew.run(Task.REWRITE.in(round));
+            if (dispatcher.hasStarted(Task.REWRITE.in(round)) || quietenOrLoad(round, rewrite, damage, rewritten)) {
+                taskArguments.fix(Task.REWRITE.in(round), () -> rewrite);
+                dispatcher.run(Task.REWRITE.in(round));
             }
         }
     }
@@ -63,18 +70,18 @@ record Rounds(Assignment job, Crew crew, Orders orders, Outlook outlook, Staging
     /** Surveys what can be kept at a new horizon, and stages whatever else is not staged yet. True if there was any. */
     boolean surveyAndStage(int round, Supplier<ClusterTime> horizon) {
         Set<UUID> open = new HashSet<>(stagings.keptAfter(round - 1));
-        Order survey = orders.fix(Task.SURVEY.in(round), () -> new Order(horizon.get(), List.copyOf(open)));
+        Order survey = taskArguments.fix(Task.SURVEY.in(round), () -> new Order(horizon.get(), List.copyOf(open)));
         // The leader looks first, so that the shards need not read each other's catalogs.
-        outlook.kept(survey).forEach(collection -> open.remove(collection.uuid()));
-        crew.run(Task.SURVEY.in(round));
+        horizons.kept(survey).forEach(collection -> open.remove(collection.uuid()));
+        dispatcher.run(Task.SURVEY.in(round));
         open.addAll(damage(round).unfit());
-        orders.find(LOAD_AFTER + (round - 1)).ifPresent(more -> open.addAll(more.collections()));
+        taskArguments.find(LOAD_AFTER + (round - 1)).ifPresent(more -> open.addAll(more.collections()));
         if (open.isEmpty()) {
             return false;
         }
-        orders.fix(Task.FILL.in(round), () -> new Order(survey.horizon(), List.copyOf(open)));
-        stagings.discardEarlierCopies(round, crew);
-        stagings.in(round).orElseThrow().build(crew);
+        taskArguments.fix(Task.FILL.in(round), () -> new Order(survey.horizon(), List.copyOf(open)));
+        stagings.discardEarlierCopies(round, dispatcher);
+        stagings.in(round).orElseThrow().build(dispatcher);
         return true;
     }
 
@@ -85,7 +92,7 @@ record Rounds(Assignment job, Crew crew, Orders orders, Outlook outlook, Staging
                 .flatMap(staging -> staging.collections().stream())
                 .map(collection -> collection.source().uuid())
                 .toList();
-        orders.fix(LOAD_AFTER + round, () -> new Order(horizon(round), staged));
+        taskArguments.fix(LOAD_AFTER + round, () -> new Order(horizon(round), staged));
         run();
     }
 
@@ -108,25 +115,25 @@ record Rounds(Assignment job, Crew crew, Orders orders, Outlook outlook, Staging
     }
 
     ClusterTime horizon(int round) {
-        return orders.require(Task.SURVEY.in(round)).horizon();
+        return taskArguments.require(Task.SURVEY.in(round)).horizon();
     }
 
     /** The latest round, once writes are blocked. */
     int current() {
         int round = Task.FIRST_BLOCKED_ROUND;
-        while (crew.hasStarted(Task.SURVEY.in(round + 1))) {
+        while (dispatcher.hasStarted(Task.SURVEY.in(round + 1))) {
             round++;
         }
         return round;
     }
 
     private Damage damage(int round) {
-        return Damage.total(crew.saved(Task.SURVEY.in(round), Damage.class));
+        return Damage.total(dispatcher.saved(Task.SURVEY.in(round), Damage.class));
     }
 
     private OptionalInt firstRewrittenBefore(int round) {
         return IntStream.range(0, round)
-                .filter(earlier -> crew.hasStarted(Task.REWRITE.in(earlier)))
+                .filter(earlier -> dispatcher.hasStarted(Task.REWRITE.in(earlier)))
                 .findFirst();
     }
 
@@ -134,14 +141,14 @@ record Rounds(Assignment job, Crew crew, Orders orders, Outlook outlook, Staging
     private boolean isStillWrittenTo(Damage damage, int round) {
         long roundSeconds = horizon(round).seconds() - horizon(round - 1).seconds() + 1;
         Duration watch = Duration.ofSeconds(Math.min(2 * roundSeconds, LONGEST_WATCH_SECONDS));
-        Duration start = job.site().clock().uptime();
+        Duration start = job.context().clock().uptime();
         while (job.target()
                 .writeSince(horizon(round), Set.copyOf(damage.collections()))
                 .isEmpty()) {
-            if (job.site().clock().since(start).compareTo(watch) > 0) {
+            if (job.context().clock().since(start).compareTo(watch) > 0) {
                 return false;
             }
-            job.hold().pause(LOOK_EVERY);
+            job.heldLease().pause(LOOK_EVERY);
         }
         return true;
     }
@@ -149,18 +156,18 @@ record Rounds(Assignment job, Crew crew, Orders orders, Outlook outlook, Staging
     /** If the server refuses to hold the damaged collections still, the next round loads them. */
     private boolean quietenOrLoad(int round, Order order, Damage damage, boolean rewritten) {
         if (rewritten) {
-            job.hold()
+            job.heldLease()
                     .post(damage.documents() + " documents changed during the rewind; going round again, with user"
                             + " writes blocked");
-            crew.blockWrites();
+            dispatcher.blockWrites();
         }
         try {
             return quieten(order, damage);
         } catch (Rejected rejected) {
             // Once they are loaded, the refusal can only be about an undamaged collection.
             List<UUID> loaded = damage.collections().isEmpty() ? order.collections() : damage.collections();
-            orders.fix(LOAD_AFTER + round, () -> new Order(order.horizon(), loaded));
-            job.hold()
+            taskArguments.fix(LOAD_AFTER + round, () -> new Order(order.horizon(), loaded));
+            job.heldLease()
                     .post("loading " + Units.count(loaded.size(), "collection") + " instead: " + rejected.getMessage());
             return false;
         }
@@ -171,13 +178,16 @@ record Rounds(Assignment job, Crew crew, Orders orders, Outlook outlook, Staging
      * loaded. False if the survey was out of date by then.
      */
     private boolean quieten(Order order, Damage damage) {
-        crew.check();
-        List<Kept> kept = outlook.kept(order);
+        dispatcher.check();
+        List<CollectionPair> kept = horizons.kept(order);
         new TtlChanges(job.hosts(), job.hosts().fence())
-                .hold(kept.stream().filter(this::mustHoldExpiry).map(Kept::now).toList());
+                .hold(kept.stream()
+                        .filter(this::mustHoldExpiry)
+                        .map(CollectionPair::now)
+                        .toList());
         Set<UUID> damaged = Set.copyOf(damage.collections());
-        boolean shardsChanged = outlook.present(order.horizon())
-                .shardsChangedSince(job.blueprint().past().time());
+        boolean shardsChanged = horizons.present(order.horizon())
+                .shardsChangedSince(job.desired().past().time());
         return new Migrations(job.hosts())
                 .stop(kept.stream()
                         .filter(collection ->
@@ -186,11 +196,11 @@ record Rounds(Assignment job, Crew crew, Orders orders, Outlook outlook, Staging
     }
 
     /** The write block pauses expiry by itself. Furnishing sets only the rules that a collection had. */
-    private boolean mustHoldExpiry(Kept collection) {
+    private boolean mustHoldExpiry(CollectionPair collection) {
         return !job.request().scope().whole() || (expiresWhole(collection.now()) && !expiresWhole(collection.then()));
     }
 
     private static boolean expiresWhole(CollectionAt collection) {
-        return collection.options().isNumber(Expiry.SECONDS);
+        return collection.options().isNumber(TtlRules.SECONDS);
     }
 }

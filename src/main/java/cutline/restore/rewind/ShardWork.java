@@ -1,40 +1,43 @@
 package cutline.restore.rewind;
 
 import com.google.common.collect.Sets;
-import cutline.restore.load.Staging;
-import cutline.restore.steps.Orders;
-import cutline.restore.steps.Orders.Order;
-import cutline.restore.steps.Shift;
-import cutline.restore.target.Assignment;
-import cutline.restore.target.Endpoint;
+import cutline.diff.BodyFile;
+import cutline.diff.ShardDiff;
+import cutline.mongo.Endpoint;
+import cutline.restore.fence.TransactionFence;
+import cutline.restore.protocol.TaskArguments;
+import cutline.restore.protocol.TaskArguments.Order;
+import cutline.restore.protocol.TaskRun;
+import cutline.restore.route.RestoreContext;
+import cutline.restore.staging.Staging;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** One holder's part of a rewind's tasks. It keeps its last survey, which only saves time: a successor makes its own. */
 final class ShardWork implements AutoCloseable {
-    private final Assignment job;
-    private final Orders orders;
-    private final Outlook outlook;
-    private final Shelf shelf = new Shelf();
-    private @Nullable Survey latest;
+    private final RestoreContext job;
+    private final TaskArguments taskArguments;
+    private final HorizonCache horizons;
+    private final BodyFile bodyFile = new BodyFile();
+    private @Nullable ShardDiff latest;
 
-    ShardWork(Assignment job, Orders orders, Outlook outlook) {
+    ShardWork(RestoreContext job, TaskArguments taskArguments, HorizonCache horizons) {
         this.job = job;
-        this.orders = orders;
-        this.outlook = outlook;
+        this.taskArguments = taskArguments;
+        this.horizons = horizons;
     }
 
-    void run(Shift shift) {
-        Task task = Task.kindOf(shift.task());
-        if (task != Task.FILL && !job.blueprint().placement().targets().contains(job.shard())) {
+    void run(TaskRun taskRun) {
+        Task task = Task.kindOf(taskRun.task());
+        if (task != Task.FILL && !job.desired().placement().targets().contains(job.shard())) {
             return;
         }
-        Order order = orders.require(shift.task());
+        Order order = taskArguments.require(taskRun.task());
         switch (task) {
-            case FILL -> new Staging(job, shift.task(), outlook.planned(order)).fill(shift);
-            case SURVEY -> shift.save(survey(order).damage().withUnfit(givenUp(shift, order)));
-            case REWRITE -> rewrite(shift, order);
+            case FILL -> new Staging(job, taskRun.task(), horizons.planned(order)).fill(taskRun);
+            case SURVEY -> taskRun.save(survey(order).damage().withUnfit(givenUp(taskRun, order)));
+            case REWRITE -> rewrite(taskRun, order);
         }
     }
 
@@ -43,29 +46,35 @@ final class ShardWork implements AutoCloseable {
         if (latest != null) {
             latest.close();
         }
-        shelf.close();
+        bodyFile.close();
     }
 
-    private static Set<UUID> givenUp(Shift shift, Order order) {
-        return Sets.intersection(Set.copyOf(new Reloads(shift).all()), Set.copyOf(order.collections()));
+    private static Set<UUID> givenUp(TaskRun taskRun, Order order) {
+        return Sets.intersection(Set.copyOf(new Reloads(taskRun).all()), Set.copyOf(order.collections()));
     }
 
     /** The seal is set even if nothing is wrong here, to shut out the workers of a restore that failed. */
-    private void rewrite(Shift shift, Order order) {
-        Endpoint group = new Endpoint(job.site().place().primary(), job.hold()::progressed);
-        Fence fence = new Fence(group, order.horizon(), job.hold().token());
+    private void rewrite(TaskRun taskRun, Order order) {
+        Endpoint group = new Endpoint(job.context().place().primary(), job.heldLease()::progressed);
+        TransactionFence fence =
+                new TransactionFence(group, order.horizon(), job.heldLease().token());
         fence.seal();
-        Survey survey = latest != null && latest.horizon().equals(order.horizon()) ? latest : survey(order);
-        new Rewriter(job, shift, survey, fence, order.collections()).run();
+        ShardDiff survey = latest != null && latest.horizon().equals(order.horizon()) ? latest : survey(order);
+        new Rewriter(job, taskRun, survey, fence, order.collections()).run();
     }
 
-    private Survey survey(Order order) {
-        job.hold().note("comparing with the log");
-        Survey survey = new Survey(
-                job.blueprint().past(), outlook.present(order.horizon()), job.shard(), outlook.kept(order), shelf);
-        try (Survey earlier = latest) {
+    private ShardDiff survey(Order order) {
+        job.heldLease().note("comparing with the log");
+        ShardDiff survey = new ShardDiff(
+                job.desired().past(),
+                horizons.present(order.horizon()),
+                job.shard(),
+                horizons.kept(order),
+                collection -> !IndexChanges.of(collection, job.shard()).isEmpty(),
+                bodyFile);
+        try (ShardDiff earlier = latest) {
             latest = survey;
-            return job.hold().waiting(() -> {
+            return job.heldLease().waiting(() -> {
                 survey.run(earlier);
                 return survey;
             });

@@ -1,13 +1,13 @@
 package cutline.restore.rewind;
 
 import com.google.common.collect.Lists;
-import cutline.restore.load.Staging;
-import cutline.restore.plan.Name;
+import cutline.past.Name;
 import cutline.restore.plan.Planned;
-import cutline.restore.steps.Crew;
-import cutline.restore.steps.Ending;
-import cutline.restore.steps.Orders;
-import cutline.restore.target.Assignment;
+import cutline.restore.protocol.RestoreFinisher;
+import cutline.restore.protocol.TaskArguments;
+import cutline.restore.protocol.TaskDispatcher;
+import cutline.restore.route.RestoreContext;
+import cutline.restore.staging.Staging;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -18,10 +18,10 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Which collections each round of a rewind has given up on, and loads instead. */
-record Stagings(Assignment job, Orders orders, Outlook outlook) {
+record Stagings(RestoreContext job, TaskArguments taskArguments, HorizonCache horizons) {
     Optional<Staging> in(int round) {
         String task = Task.FILL.in(round);
-        return orders.find(task).map(order -> new Staging(job, task, outlook.planned(order)));
+        return taskArguments.find(task).map(order -> new Staging(job, task, horizons.planned(order)));
     }
 
     /** Those that count. A later round stages all of an earlier one's collections again, or none. */
@@ -41,12 +41,12 @@ record Stagings(Assignment job, Orders orders, Outlook outlook) {
     }
 
     /** Drops the copies that earlier rounds made of what {@code round} stages. */
-    void discardEarlierCopies(int round, Crew crew) {
-        if (!crew.hasStarted(Task.FILL.in(round)) && haveBeenRedone(round)) {
+    void discardEarlierCopies(int round, TaskDispatcher dispatcher) {
+        if (!dispatcher.hasStarted(Task.FILL.in(round)) && haveBeenRedone(round)) {
             Set<Name> copies = in(round).orElseThrow().collections().stream()
                     .map(collection -> collection.staging(job.operation()).visible())
                     .collect(Collectors.toSet());
-            Ending.discardWhileLeading(job.target(), name -> copies.contains(name.visible()), crew);
+            RestoreFinisher.discardWhileLeading(job.target(), name -> copies.contains(name.visible()), dispatcher);
         }
     }
 
@@ -61,7 +61,7 @@ record Stagings(Assignment job, Orders orders, Outlook outlook) {
     List<UUID> keptAfter(int round) {
         Set<Name> staged = new HashSet<>();
         through(round).forEach(staging -> staging.collections().forEach(planned -> staged.add(planned.name())));
-        return job.blueprint().collections().stream()
+        return job.desired().collections().stream()
                 .filter(collection -> !staged.contains(collection.name()))
                 .map(collection -> collection.source().uuid())
                 .toList();

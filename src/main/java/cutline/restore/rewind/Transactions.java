@@ -7,15 +7,18 @@ import com.mongodb.MongoException;
 import com.mongodb.client.ClientSession;
 import cutline.bson.Fields;
 import cutline.bson.Ids;
-import cutline.job.Hold;
+import cutline.diff.CollectionPair;
+import cutline.diff.Repair;
+import cutline.diff.Repair.Remedy;
+import cutline.job.HeldLease;
+import cutline.mongo.Endpoint;
 import cutline.mongo.ErrorCodes;
+import cutline.mongo.Rejected;
 import cutline.mongo.Server;
-import cutline.restore.rewind.Finding.Remedy;
-import cutline.restore.target.CommandFence;
-import cutline.restore.target.Endpoint;
-import cutline.restore.target.InsertOptions;
-import cutline.restore.target.Rejected;
-import cutline.restore.target.VerbatimInserts;
+import cutline.restore.fence.CommandFence;
+import cutline.restore.fence.TransactionFence;
+import cutline.restore.schema.InsertOptions;
+import cutline.restore.schema.VerbatimInserts;
 import dev.failsafe.Failsafe;
 import dev.failsafe.RetryPolicy;
 import java.time.Duration;
@@ -29,7 +32,7 @@ import java.util.stream.IntStream;
 import org.bson.BsonDocument;
 import org.bson.RawBsonDocument;
 
-/** Rewrites batches of documents on one shard, each in a transaction behind the {@link Fence}. A batch can be repeated. */
+/** Rewrites batches of documents on one shard, each in a transaction behind the {@link TransactionFence}. A batch can be repeated. */
 final class Transactions {
 
     /** Long enough for an election. A successor would have to survey the shard again first. */
@@ -40,22 +43,22 @@ final class Transactions {
             .withMaxDuration(Duration.ofSeconds(15))
             .build();
 
-    private final Fence fence;
+    private final TransactionFence fence;
     private final Endpoint group;
     private final VerbatimInserts verbatim;
-    private final Hold hold;
-    private final Queue<Integer> freeLanes =
-            new ConcurrentLinkedQueue<>(IntStream.range(0, Fence.LANES).boxed().toList());
+    private final HeldLease heldLease;
+    private final Queue<Integer> freeLanes = new ConcurrentLinkedQueue<>(
+            IntStream.range(0, TransactionFence.LANES).boxed().toList());
 
-    Transactions(Fence fence, CommandFence commands, Hold hold) {
+    Transactions(TransactionFence fence, CommandFence commands, HeldLease heldLease) {
         this.verbatim = new VerbatimInserts(commands, fence.group());
         this.fence = fence;
         this.group = fence.group();
-        this.hold = hold;
+        this.heldLease = heldLease;
     }
 
     /** Deletes the batch's ids, and inserts the wanted documents. */
-    void renew(Kept collection, List<Finding> batch) {
+    void renew(CollectionPair collection, List<Repair> batch) {
         try {
             commit(session -> {
                 renew(session, collection, batch);
@@ -67,7 +70,7 @@ final class Transactions {
                 Lists.partition(batch, Math.ceilDiv(batch.size(), 2)).forEach(half -> renew(collection, half));
             } else if (rejected.code() == ErrorCodes.DUPLICATE_KEY) {
                 // A client has taken a unique value since the survey. The next one finds both documents wrong.
-                hold.post("left a batch for the next round: " + rejected.getMessage());
+                heldLease.post("left a batch for the next round: " + rejected.getMessage());
             } else {
                 throw rejected;
             }
@@ -79,9 +82,9 @@ final class Transactions {
      * a top-level {@code $} field, changes a shard key or takes a unique value too soon. One that changes nothing will
      * not do either: it is not logged, so the next survey would still see the edits that it was to undo.
      */
-    boolean tryReplacing(Kept collection, List<Finding> batch) {
-        Map<Boolean, List<Finding>> replaceable =
-                batch.stream().collect(Collectors.partitioningBy(finding -> finding.remedy() == Remedy.REPLACE));
+    boolean tryReplacing(CollectionPair collection, List<Repair> batch) {
+        Map<Boolean, List<Repair>> replaceable =
+                batch.stream().collect(Collectors.partitioningBy(repair -> repair.remedy() == Remedy.REPLACE));
         try {
             boolean replaced = commit(session -> {
                 renew(session, collection, requireNonNull(replaceable.get(false)));
@@ -100,23 +103,24 @@ final class Transactions {
     }
 
     /** No transaction can write these, so they follow the one that deleted their ids. */
-    private void insertVerbatim(Kept collection, List<Finding> batch) {
+    private void insertVerbatim(CollectionPair collection, List<Repair> batch) {
         List<byte[]> documents = batch.stream()
-                .filter(finding -> finding.wanted() && VerbatimInserts.isNeededFor(finding.body()))
-                .map(Finding::body)
+                .filter(repair -> repair.wanted() && VerbatimInserts.isNeededFor(repair.body()))
+                .map(Repair::body)
                 .toList();
-        hold.waiting(() -> {
+        heldLease.waiting(() -> {
             verbatim.insert(collection.name(), documents);
             return documents;
         });
     }
 
-    /** Commits if {@code writes} returns true. At most {@link Fence#LANES} threads may be in here. */
+    /** Commits if {@code writes} returns true. At most {@link TransactionFence#LANES} threads may be in here. */
     private boolean commit(Predicate<ClientSession> writes) {
         int lane = freeLanes.remove();
         try {
             return Failsafe.with(RETRY)
-                    .get(() -> hold.waiting(() -> group.server().inSession(session -> commit(session, lane, writes))));
+                    .get(() -> heldLease.waiting(
+                            () -> group.server().inSession(session -> commit(session, lane, writes))));
         } finally {
             freeLanes.add(lane);
         }
@@ -135,23 +139,23 @@ final class Transactions {
         return true;
     }
 
-    private void renew(ClientSession session, Kept collection, List<Finding> batch) {
+    private void renew(ClientSession session, CollectionPair collection, List<Repair> batch) {
         String db = collection.name().db();
         if (!batch.isEmpty()) {
             group.writeIn(session, db, command("delete", collection, "deletes", deletes(collection, batch)));
         }
         List<RawBsonDocument> documents = batch.stream()
-                .filter(finding -> finding.wanted() && !VerbatimInserts.isNeededFor(finding.body()))
-                .map(finding -> new RawBsonDocument(finding.body()))
+                .filter(repair -> repair.wanted() && !VerbatimInserts.isNeededFor(repair.body()))
+                .map(repair -> new RawBsonDocument(repair.body()))
                 .toList();
         if (!documents.isEmpty()) {
             group.writeIn(session, db, storing("insert", collection, "documents", documents));
         }
     }
 
-    private boolean replace(ClientSession session, Kept collection, List<Finding> batch) {
+    private boolean replace(ClientSession session, CollectionPair collection, List<Repair> batch) {
         List<BsonDocument> updates = batch.stream()
-                .map(Finding::body)
+                .map(Repair::body)
                 .map(body -> Fields.of("q", new RawBsonDocument(Ids.only(body)), "u", new RawBsonDocument(body)))
                 .toList();
         BsonDocument update = storing("update", collection, "updates", updates);
@@ -162,21 +166,23 @@ final class Transactions {
         }
     }
 
-    private BsonDocument storing(String verb, Kept collection, String field, List<? extends BsonDocument> items) {
+    private BsonDocument storing(
+            String verb, CollectionPair collection, String field, List<? extends BsonDocument> items) {
         BsonDocument command = command(verb, collection, field, items);
         command.putAll(InsertOptions.asTheyWere(collection.then()));
         return command;
     }
 
     /** A clustered collection answers {@code $in} by scanning from the lowest id to the highest. */
-    private static List<BsonDocument> deletes(Kept collection, List<Finding> batch) {
-        List<byte[]> bodies = Lists.transform(batch, Finding::body);
+    private static List<BsonDocument> deletes(CollectionPair collection, List<Repair> batch) {
+        List<byte[]> bodies = Lists.transform(batch, Repair::body);
         return Lists.partition(bodies, collection.isClustered() ? 1 : bodies.size()).stream()
                 .map(some -> Fields.of("q", Fields.of("_id", Ids.among(some)), "limit", 0))
                 .toList();
     }
 
-    private BsonDocument command(String verb, Kept collection, String field, List<? extends BsonDocument> items) {
+    private BsonDocument command(
+            String verb, CollectionPair collection, String field, List<? extends BsonDocument> items) {
         return group.bypassing(
                 Fields.of(verb, collection.name().collection(), field, items, "collectionUUID", collection.uuid()));
     }

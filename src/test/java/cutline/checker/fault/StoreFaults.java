@@ -3,9 +3,9 @@ package cutline.checker.fault;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import cutline.lab.sandbox.LocalStore;
-import cutline.lab.server.Fault;
-import cutline.lab.server.FaultyStoreProxy.Rule;
-import cutline.lab.server.StoreCall;
+import cutline.store.server.Fault;
+import cutline.store.server.FaultyStoreProxy.Rule;
+import cutline.store.server.StoreCall;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;

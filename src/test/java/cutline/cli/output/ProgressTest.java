@@ -33,7 +33,7 @@ class ProgressTest {
     }
 
     private void copyForTenSeconds(boolean terminal) {
-        try (Progress progress = new Progress(new PrintWriter(err), terminal, clock)) {
+        try (ProgressLine progress = new ProgressLine(new PrintWriter(err), terminal, clock)) {
             for (int second = 0; second <= 10; second++) {
                 progress.update("copying", 10 * MB * second, 1000 * MB);
                 clock.sleep(Duration.ofSeconds(1));

@@ -16,11 +16,11 @@ import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalCluster;
 import cutline.mongo.Cluster;
 import cutline.mongo.OpenTransactions;
+import cutline.past.Name;
+import cutline.restore.audit.StagingWrites;
+import cutline.restore.fence.Hosts;
 import cutline.restore.files.AdoptionOrder.Destination;
-import cutline.restore.plan.Name;
-import cutline.restore.target.Catalog;
-import cutline.restore.target.Hosts;
-import cutline.restore.target.StagingWrites;
+import cutline.restore.schema.LiveCatalog;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -121,7 +121,7 @@ class StagingWatchIT {
     }
 
     private static Destination destination(Name name) {
-        UUID uuid = Catalog.uuid(hosts.leading(), name).orElseThrow();
+        UUID uuid = LiveCatalog.uuid(hosts.leading(), name).orElseThrow();
         return new Destination(name.toString(), name, uuid, Fields.of(), List.of());
     }
 

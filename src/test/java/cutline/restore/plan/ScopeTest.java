@@ -2,6 +2,7 @@ package cutline.restore.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import cutline.past.Name;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;

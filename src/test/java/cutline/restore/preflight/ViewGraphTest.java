@@ -3,7 +3,7 @@ package cutline.restore.preflight;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import cutline.restore.plan.Name;
+import cutline.past.Name;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,0 +1,154 @@
+package cutline.agent;
+
+import com.google.common.collect.Comparators;
+import cutline.backup.Reimage;
+import cutline.backup.Ticks;
+import cutline.base.Units;
+import cutline.control.ControlSnapshot;
+import cutline.control.Lease;
+import cutline.control.Row;
+import cutline.control.Rows;
+import cutline.control.Settings;
+import cutline.control.StoreApproval;
+import cutline.job.AgentContext;
+import cutline.restore.Restores;
+import cutline.store.StoreAddress;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The periodic work that needs no lease, because any number of agents may do it at once. */
+final class PeriodicTasks implements AutoCloseable {
+    /** Enough that the chores which wait for a dead store leave threads for the heartbeat and the write block. */
+    private static final int THREADS = 8;
+
+    private static final Duration OFTEN = Duration.ofMillis(500);
+    private static final Duration SOMETIMES = Duration.ofSeconds(5);
+    private static final Duration RARELY = Duration.ofHours(1);
+
+    private final AgentContext context;
+    private final RecurringFailures lapses;
+    private final JobScheduler jobScheduler;
+    private final StateFolder state;
+    private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(
+            THREADS, Thread.ofPlatform().daemon().name("chore-", 0).factory());
+    private @Nullable StoreAddress remembered;
+
+    PeriodicTasks(AgentContext context, RecurringFailures lapses, JobScheduler jobScheduler, StateFolder state) {
+        this.context = context;
+        this.lapses = lapses;
+        this.jobScheduler = jobScheduler;
+        this.state = state;
+    }
+
+    void start(ControlReader reader, ShardMembership shardMembership, Readiness readiness, Heartbeat heartbeat) {
+        Reimage reimage = new Reimage(context.group(), context.control(), context.clock());
+        every(OFTEN, "send its heartbeat", () -> {
+            if (!shardMembership.isDisplaced()) {
+                heartbeat.sendIfDue();
+            }
+        });
+        every(OFTEN, "check itself", readiness::proveIfDue);
+        every(OFTEN, "look up its shard", shardMembership::checkIfDue);
+        every(OFTEN, "use its state folder", this::rememberStore);
+        every(SOMETIMES, "watch the running backup", new MajorityProbe(context, reader, state)::look);
+        every(SOMETIMES, "delete ended leases", this::deleteEndedLeases);
+        every(SOMETIMES, "start a new image", () -> reimage(reimage));
+        if (context.group().leads()) {
+            Ticks ticks = new Ticks(context.control(), context.member().host());
+            every(OFTEN, "start scheduled backups", () -> tick(ticks));
+            Restores restores = new Restores(context.cluster(), context.archives(), context.clock());
+            StoreApproval approval = context.cluster().storeApproval();
+            every(SOMETIMES, "record which store is approved", () -> approval.beginWith(this::savedStore));
+            every(SOMETIMES, "shorten the retention", this::shortenRetentionIfDue);
+            every(SOMETIMES, "tidy up after a restore", restores::repair);
+            every(SOMETIMES.multipliedBy(4), "forget pauses of TTL expiry", restores::tidyExpiryPauses);
+            every(RARELY, "free what restores kept", restores::unpinEnded);
+            every(RARELY, "forget old router proofs", context.cluster()::forgetOldProofs);
+            every(RARELY, "forget old results", context.control().operations()::forgetOldResults);
+        }
+    }
+
+    @Override
+    public void close() {
+        timer.shutdownNow();
+    }
+
+    private void rememberStore() {
+        context.controlSnapshot()
+                .get()
+                .store()
+                .filter(store -> !store.equals(remembered))
+                .ifPresent(store -> {
+                    state.remember(context.group(), store);
+                    remembered = store;
+                });
+    }
+
+    private Optional<StoreAddress> savedStore() {
+        return context.control().settings().value(Rows.ONLY).map(Settings::store);
+    }
+
+    private void shortenRetentionIfDue() {
+        Row<Settings> row = context.controlSnapshot().get().settings();
+        if (row == null) {
+            return;
+        }
+        Settings due = row.value().asOf(row.readAt());
+        if (!due.equals(row.value())
+                && context.control().settings().replace(row, due).isPresent()) {
+            context.control()
+                    .cappedTables()
+                    .post("settings", context.member().host(), "history is now kept for " + Units.span(due.retain()));
+        }
+    }
+
+    private void tick(Ticks ticks) {
+        ControlSnapshot controlSnapshot = context.controlSnapshot().get();
+        controlSnapshot.store().ifPresent(store -> ticks.startIfDue(controlSnapshot, context.archive(store)));
+    }
+
+    private void reimage(Reimage reimage) {
+        ControlSnapshot controlSnapshot = context.controlSnapshot().get();
+        if (controlSnapshot.operation() == null && jobScheduler.holds(Lease.LOG)) {
+            controlSnapshot.store().map(context::archive).ifPresent(reimage::startIfNeeded);
+        }
+    }
+
+    private void deleteEndedLeases() {
+        ControlSnapshot controlSnapshot = context.controlSnapshot().get();
+        String running = controlSnapshot.operation() == null
+                ? ""
+                : controlSnapshot.operation().id();
+        controlSnapshot.leases().stream()
+                .filter(row -> !row.value().isStanding() && !row.value().job().equals(running))
+                .filter(row -> row.age().compareTo(SOMETIMES) > 0)
+                .forEach(context.control().leases()::delete);
+    }
+
+    /** For one that has just been done. */
+    void later(Duration period, String task, Runnable chore) {
+        schedule(period, period, task, chore);
+    }
+
+    void often(String task, Runnable chore) {
+        every(OFTEN, task, chore);
+    }
+
+    /** {@code task} completes the words "cannot ...". */
+    private void every(Duration period, String task, Runnable chore) {
+        schedule(Duration.ZERO, period, task, chore);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The task catches its own errors.
+    private void schedule(Duration delay, Duration period, String task, Runnable chore) {
+        Runnable once = () -> {
+            Duration next = lapses.attempt(task, chore) ? period : Comparators.min(period, SOMETIMES);
+            schedule(next, period, task, chore);
+        };
+        timer.schedule(once, delay.toMillis(), TimeUnit.MILLISECONDS);
+    }
+}

@@ -1,0 +1,114 @@
+package cutline.agent;
+
+import cutline.archive.Archive;
+import cutline.archive.Group;
+import cutline.backup.BackupJob;
+import cutline.backup.BackupRequest;
+import cutline.backup.MongoSource;
+import cutline.base.NewerRelease;
+import cutline.compaction.CompactionJob;
+import cutline.control.ControlSnapshot;
+import cutline.control.Lease;
+import cutline.control.LiveAgents;
+import cutline.control.Operation;
+import cutline.control.Settings;
+import cutline.job.AgentContext;
+import cutline.job.Job;
+import cutline.log.LogJob;
+import cutline.restore.RestoreJob;
+import cutline.restore.plan.Request;
+import cutline.store.StoreAddress;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The jobs that a group should be running, given what the control tables say. */
+public record RequiredJobs(AgentContext context, BooleanSupplier inCluster) {
+    /** What the heartbeat advertises. A command checks it before it starts an operation. */
+    static final List<String> SUPPORTED = Stream.concat(
+                    Stream.of("backup"), Arrays.stream(Request.Method.values()).map(RequiredJobs::feature))
+            .toList();
+
+    /**
+     * @param store a standing job starts afresh when this changes
+     */
+    public record Duty(String job, @Nullable StoreAddress store, Needs needs) {}
+
+    public enum Needs {
+        /** It must move to a peer when the agent's member is unfit. */
+        FIT_MEMBER,
+        /** It sends the primary every document and reads them back, which beside the primary crosses no network. */
+        NEARBY_PRIMARY,
+        NOTHING
+    }
+
+    Map<Duty, Supplier<Job>> on(ControlSnapshot controlSnapshot) {
+        Map<Duty, Supplier<Job>> requiredJobs = new HashMap<>();
+        Settings settings = controlSnapshot.settings() == null
+                ? null
+                : controlSnapshot.settings().value();
+        if (settings != null && settings.keepLog()) {
+            requiredJobs.put(
+                    new Duty(Lease.LOG, settings.store(), Needs.FIT_MEMBER),
+                    () -> new LogJob(context, archive(settings), inCluster));
+            requiredJobs.put(
+                    new Duty(Lease.COMPACTION, settings.store(), Needs.NOTHING),
+                    () -> new CompactionJob(context, settings));
+        }
+        Operation operation = controlSnapshot.operation();
+        if (operation == null || !inCluster.getAsBoolean() || !understands(operation)) {
+            return requiredJobs;
+        }
+        if (operation.kind() == Operation.Kind.BACKUP && settings != null) {
+            requiredJobs.put(
+                    new Duty(operation.id(), null, Needs.FIT_MEMBER), () -> backup(operation, archive(settings)));
+        }
+        if (operation.kind() == Operation.Kind.RESTORE) {
+            Needs needs = context.group().role() == Group.Role.CONFIG ? Needs.NOTHING : Needs.NEARBY_PRIMARY;
+            requiredJobs.put(new Duty(operation.id(), null, needs), () -> new RestoreJob(context, operation));
+        }
+        return requiredJobs;
+    }
+
+    /** Throws {@link NewerRelease} for an operation that this release cannot do. */
+    public static void requireUnderstood(Operation operation) {
+        Class<? extends Record> request =
+                operation.kind() == Operation.Kind.BACKUP ? BackupRequest.class : Request.class;
+        operation.requestAs(request);
+    }
+
+    /** Every member has a part in it, with no lease. */
+    static Optional<String> restoreByFiles(ControlSnapshot controlSnapshot) {
+        return Optional.ofNullable(controlSnapshot.operation())
+                .filter(operation -> operation.kind() == Operation.Kind.RESTORE && understands(operation))
+                .filter(operation -> operation.requestAs(Request.class).method() == Request.Method.FILES)
+                .map(Operation::id);
+    }
+
+    private static String feature(Request.Method method) {
+        return LiveAgents.restoreBy(method.name());
+    }
+
+    private static boolean understands(Operation operation) {
+        try {
+            requireUnderstood(operation);
+            return true;
+        } catch (NewerRelease leftToNewerAgents) {
+            return false;
+        }
+    }
+
+    private Job backup(Operation operation, Archive archive) {
+        return new BackupJob(operation, new MongoSource(context, archive), context.control(), archive, context.clock());
+    }
+
+    private Archive archive(Settings settings) {
+        return context.archive(settings.store());
+    }
+}

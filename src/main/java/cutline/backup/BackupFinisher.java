@@ -1,0 +1,41 @@
+package cutline.backup;
+
+import cutline.archive.Archive;
+import cutline.archive.Base;
+import cutline.archive.Group;
+import cutline.archive.Outcome;
+import cutline.control.Control;
+import cutline.control.Operation;
+import cutline.control.Result;
+import cutline.image.ImageCopy;
+import java.util.List;
+
+/** Ends a backup: the outcome, then the chains, then the lock. Anyone may do it, and anyone may finish it. */
+public record BackupFinisher(Control control, Archive archive) {
+    /** Returns the result that stands, which follows an earlier outcome if there was one. */
+    public Result end(Outcome proposed) {
+        Outcome outcome = archive.decide(proposed);
+        archive.store().each(groupsThatMayCopy(outcome), group -> {
+            ImageCopy.chain(archive, outcome.id(), group).close();
+            return group;
+        });
+        return control.operations().finish(resultOf(outcome));
+    }
+
+    public static Result resultOf(Outcome outcome) {
+        return new Result(
+                outcome.id(),
+                Operation.Kind.BACKUP,
+                outcome.isDone(),
+                outcome.time(),
+                outcome.reason(),
+                outcome.bytesRead(),
+                outcome.bytesStored());
+    }
+
+    private List<String> groupsThatMayCopy(Outcome outcome) {
+        return outcome.isDone()
+                ? outcome.bases().stream().map(Base::group).toList()
+                : archive.ledger().read().groups().stream().map(Group::id).toList();
+    }
+}

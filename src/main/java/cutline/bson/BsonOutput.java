@@ -1,0 +1,91 @@
+package cutline.bson;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/** A growing byte array, with the few writes that keys and patched documents need. */
+public final class BsonOutput {
+    private static final VarHandle BIG_ENDIAN =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+    private byte[] bytes;
+    private int size;
+
+    public BsonOutput(int capacity) {
+        bytes = new byte[capacity];
+    }
+
+    public int size() {
+        return size;
+    }
+
+    /** The array that holds the first {@link #size} bytes, until the next write. */
+    public byte[] array() {
+        return bytes;
+    }
+
+    public void clear() {
+        size = 0;
+    }
+
+    public void put(int oneByte) {
+        reserve(1);
+        bytes[size++] = (byte) oneByte;
+    }
+
+    public void put(byte[] source, int from, int to) {
+        reserve(to - from);
+        System.arraycopy(source, from, bytes, size, to - from);
+        size += to - from;
+    }
+
+    public void putBigEndian(long value, int width) {
+        if (size + Long.BYTES <= bytes.length) {
+            BIG_ENDIAN.set(bytes, size, value << (Long.SIZE - width * Byte.SIZE));
+            size += width;
+            return;
+        }
+        for (int i = width - 1; i >= 0; i--) {
+            put((int) (value >>> (i * Byte.SIZE)));
+        }
+    }
+
+    public void putLittleEndian(long value, int width) {
+        for (int i = 0; i < width; i++) {
+            put((int) (value >>> (i * Byte.SIZE)));
+        }
+    }
+
+    /** Leaves room for a length, and returns the position to give to {@link #endDocument}. */
+    public int startDocument() {
+        putLittleEndian(0, Integer.BYTES);
+        return size - Integer.BYTES;
+    }
+
+    public void endDocument(int start) {
+        put(0);
+        int end = size;
+        size = start;
+        putLittleEndian(end - start, Integer.BYTES);
+        size = end;
+    }
+
+    /** Reverses the order in which everything written since {@code start} sorts. */
+    public void invertFrom(int start) {
+        for (int i = start; i < size; i++) {
+            bytes[i] = (byte) ~bytes[i];
+        }
+    }
+
+    public byte[] toBytes() {
+        return size == bytes.length ? bytes : Arrays.copyOf(bytes, size);
+    }
+
+    private void reserve(int more) {
+        if (size + more > bytes.length) {
+            bytes = Arrays.copyOf(bytes, Math.max(size + more, size + size / 2));
+        }
+    }
+}

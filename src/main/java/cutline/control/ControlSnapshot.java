@@ -1,0 +1,20 @@
+package cutline.control;
+
+import cutline.store.StoreAddress;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** What one read tells an agent: the settings, the running operation and its own group's leases. */
+public record ControlSnapshot(
+        @Nullable Row<Settings> settings, @Nullable Operation operation, List<Row<Lease>> leases) {
+    public static final ControlSnapshot EMPTY = new ControlSnapshot(null, null, List.of());
+
+    public Optional<StoreAddress> store() {
+        return Optional.ofNullable(settings).map(row -> row.value().store());
+    }
+
+    public Optional<Row<Lease>> lease(String job) {
+        return leases.stream().filter(row -> row.value().job().equals(job)).findAny();
+    }
+}

@@ -1,0 +1,69 @@
+package cutline.diff;
+
+import cutline.run.LocalFile;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds the documents that a worker has looked up, so that each is written once however many surveys pass it on.
+ * Threads may share it.
+ */
+public final class BodyFile implements AutoCloseable {
+    private static final int BUFFER_BYTES = 64 << 10;
+
+    private final ByteArrayOutputStream unwritten = new ByteArrayOutputStream();
+    private @Nullable LocalFile file;
+
+    record Place(long offset, int length, int checksum) {}
+
+    synchronized Place put(byte[] bytes) {
+        Place place = new Place(file().size() + unwritten.size(), bytes.length, checksum(bytes));
+        if (unwritten.size() + bytes.length > BUFFER_BYTES) {
+            flush();
+        }
+        if (bytes.length > BUFFER_BYTES) {
+            file().append(bytes);
+        } else {
+            unwritten.writeBytes(bytes);
+        }
+        return place;
+    }
+
+    synchronized byte[] get(Place place) {
+        if (place.offset() >= file().size()) {
+            flush();
+        }
+        byte[] bytes = file().read(place.offset(), place.length());
+        if (checksum(bytes) != place.checksum()) {
+            throw LocalFile.failed(new IOException("it does not hold what was written"));
+        }
+        return bytes;
+    }
+
+    @Override
+    public synchronized void close() {
+        if (file != null) {
+            file.close();
+        }
+    }
+
+    private void flush() {
+        file().append(unwritten.toByteArray());
+        unwritten.reset();
+    }
+
+    private LocalFile file() {
+        if (file == null) {
+            file = new LocalFile();
+        }
+        return file;
+    }
+
+    private static int checksum(byte[] bytes) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes);
+        return (int) crc.getValue();
+    }
+}

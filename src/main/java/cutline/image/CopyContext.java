@@ -1,0 +1,88 @@
+package cutline.image;
+
+import cutline.job.HeldLease;
+import cutline.mongo.Server;
+import cutline.run.RunBytes;
+import cutline.run.RunReader;
+import java.util.List;
+import java.util.concurrent.locks.ReentrantLock;
+import org.bson.BsonDocument;
+import org.bson.BsonValue;
+
+/** What the workers of one holder's turn share. */
+final class CopyContext {
+    final Scanner scanner;
+    final CopyRateLimit pace;
+    final HeldLease heldLease;
+    final Committed committed;
+    final RunReader reader;
+    private final Committer committer;
+    private final List<BsonValue> incarnation;
+    private final ReentrantLock bulkyWork = new ReentrantLock(true);
+    private final long bytesAtStart;
+    private volatile long bytesTotal;
+
+    CopyContext(Scanner scanner, CopyRateLimit pace, Committer committer, RunReader reader) {
+        this.scanner = scanner;
+        this.pace = pace;
+        this.heldLease = scanner.retries().heldLease();
+        this.committer = committer;
+        this.committed = committer.committed();
+        this.reader = reader;
+        this.bytesAtStart = committed.rawBytes();
+        this.incarnation = incarnation();
+    }
+
+    Server server() {
+        return scanner.snapshots().server();
+    }
+
+    void expect(long bytes) {
+        bytesTotal = bytes;
+        report();
+    }
+
+    long storedThisTurn() {
+        return committed.rawBytes() - bytesAtStart;
+    }
+
+    void commit(List<RunBytes> runs, List<RemainingIdRange> ranges) {
+        committer.commit(new Chunk(committer.upload(runs), scanner.snapshots().newest(), ranges));
+        report();
+    }
+
+    /** Huge documents are copied many times over on their way into a run, so the heap has room for one at a time. */
+    void alone(Runnable work) {
+        bulkyWork.lock();
+        try {
+            work.run();
+        } finally {
+            bulkyWork.unlock();
+        }
+    }
+
+    boolean isAlone() {
+        return bulkyWork.isHeldByCurrentThread();
+    }
+
+    /**
+     * Call before claiming that a scan in storage order saw everything. Replaying the oplog after a restart or a
+     * rollback, or syncing anew, can give documents other record ids.
+     */
+    void requireSameRecordIds() {
+        if (!incarnation().equals(incarnation)) {
+            throw new IllegalStateException("the member restarted or rolled back during the copy");
+        }
+    }
+
+    private List<BsonValue> incarnation() {
+        BsonDocument repl =
+                server().run(Server.ADMIN, Server.command("serverStatus")).getDocument("repl");
+        return List.of(repl.getDocument("topologyVersion").getObjectId("processId"), repl.getInt32("rbid"));
+    }
+
+    private void report() {
+        long done = committed.rawBytes();
+        heldLease.report(done, Math.max(done, bytesTotal));
+    }
+}

@@ -1,0 +1,86 @@
+package cutline.image;
+
+import cutline.base.Budget;
+import cutline.base.Clock;
+import cutline.job.HeldLease;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** How hard a copy works its member: within the operator's limit, and gently while the member lags. */
+final class CopyRateLimit {
+    static final int MOST_WORKERS = 6;
+    static final int MOST_BATCH_BYTES = 1 << 20;
+    static final long LAGGING_BYTES_PER_SECOND = 20_000_000;
+    static final int MOST_RUN_BYTES = 8 << 20;
+    private static final int LEAST_RUN_BYTES = 256 << 10;
+    private static final int LEAST_BATCH_BYTES = 16 << 10;
+    /** The driver rounds its buffers up to a power of two. */
+    private static final int USUAL_BATCH_BYTES = MOST_BATCH_BYTES - MOST_BATCH_BYTES / 16;
+
+    private static final long BYTES_PER_WORKER_SECOND = 40_000_000;
+    private static final int BATCHES_PER_SECOND = 10;
+    private static final Duration TOLERATED_LAG = Duration.ofSeconds(3);
+    private static final Duration BETWEEN_LAG_CHECKS = Duration.ofSeconds(1);
+    /** Time lost to an upload or a slow read can be made up, but only this much of it. */
+    private static final Duration CATCH_UP = Duration.ofMillis(500);
+
+    private final long limit;
+    private final Clock clock;
+    private final Supplier<Duration> lag;
+    private Duration paidUntil;
+    private Duration lagChecked;
+    private boolean lagging;
+
+    /** A limit of 0 is none. */
+    CopyRateLimit(long bytesPerSecond, Clock clock, Supplier<Duration> lag) {
+        this.limit = bytesPerSecond == 0 ? Long.MAX_VALUE : bytesPerSecond;
+        this.clock = clock;
+        this.lag = lag;
+        this.paidUntil = clock.uptime();
+        this.lagChecked = paidUntil;
+    }
+
+    /** Each keeps about one core busy, in the agent or in the member, and half the cores are left to the member. */
+    int workers() {
+        int cores = Math.clamp(Budget.ofProcess().processors() / 2, 2, MOST_WORKERS);
+        return Math.clamp(Math.ceilDiv(limit, BYTES_PER_WORKER_SECOND), 1, cores);
+    }
+
+    boolean isLimited() {
+        return limit != Long.MAX_VALUE;
+    }
+
+    int batchBytes() {
+        return Math.clamp(limit / BATCHES_PER_SECOND, LEAST_BATCH_BYTES, USUAL_BATCH_BYTES);
+    }
+
+    /** A slow copy still saves its progress every second. */
+    int runBytes() {
+        return Math.clamp(limit, LEAST_RUN_BYTES, MOST_RUN_BYTES);
+    }
+
+    /** Counts bytes that have been read, and waits until they are paid for. */
+    void spend(long bytes, HeldLease heldLease) {
+        heldLease.addBytesRead(bytes);
+        Duration owed = charge(bytes);
+        if (owed.isPositive()) {
+            heldLease.pause(owed);
+        }
+    }
+
+    /** How long to wait after reading {@code bytes}. */
+    synchronized Duration charge(long bytes) {
+        if (clock.since(lagChecked).compareTo(BETWEEN_LAG_CHECKS) >= 0) {
+            lagging = lag.get().compareTo(TOLERATED_LAG) > 0;
+            lagChecked = clock.uptime();
+        }
+        long rate = lagging ? Math.min(limit, LAGGING_BYTES_PER_SECOND) : limit;
+        Duration now = clock.uptime();
+        if (paidUntil.compareTo(now.minus(CATCH_UP)) < 0) {
+            paidUntil = now.minus(CATCH_UP);
+        }
+        paidUntil = paidUntil.plusNanos(TimeUnit.SECONDS.toNanos(bytes) / rate);
+        return paidUntil.minus(now);
+    }
+}

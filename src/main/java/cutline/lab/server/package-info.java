@@ -1,5 +1,0 @@
-/** An S3 server that keeps objects as files in a local folder. */
-@NullMarked
-package cutline.lab.server;
-
-import org.jspecify.annotations.NullMarked;

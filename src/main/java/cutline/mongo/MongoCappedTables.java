@@ -1,0 +1,100 @@
+package cutline.mongo;
+
+import com.mongodb.MongoCommandException;
+import com.mongodb.MongoException;
+import com.mongodb.WriteConcern;
+import com.mongodb.client.MongoCollection;
+import com.mongodb.client.MongoDatabase;
+import com.mongodb.client.model.CreateCollectionOptions;
+import cutline.base.ClusterTime;
+import cutline.control.CappedTables;
+import cutline.control.Event;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.bson.BsonDocument;
+import org.bson.BsonString;
+import org.bson.BsonTimestamp;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The capped collections {@code admin.cutline.commands} and {@code admin.cutline.events}. */
+public final class MongoCappedTables implements CappedTables {
+    static final String COMMANDS = "cutline.commands";
+    private static final String EVENTS = "cutline.events";
+    private static final long COMMANDS_BYTES = 16 << 10;
+    private static final long EVENTS_BYTES = 8 << 20;
+    private static final Duration LIMIT = Duration.ofSeconds(2);
+    private static final Logger LOG = LoggerFactory.getLogger(MongoCappedTables.class);
+
+    private final Server server;
+    private final Set<String> created = ConcurrentHashMap.newKeySet();
+
+    public MongoCappedTables(Server server) {
+        this.server = server;
+    }
+
+    @Override
+    public void ring(String reason) {
+        append(COMMANDS, COMMANDS_BYTES, new BsonDocument("reason", new BsonString(reason)));
+    }
+
+    @Override
+    public void post(String job, String source, String message) {
+        LOG.info("{}: {}", job, message);
+        // The server fills in an empty timestamp.
+        append(
+                EVENTS,
+                EVENTS_BYTES,
+                new BsonDocument("at", new BsonTimestamp())
+                        .append("job", new BsonString(job))
+                        .append("source", new BsonString(source))
+                        .append("message", new BsonString(message)));
+    }
+
+    @Override
+    public List<Event> events() {
+        return collection(EVENTS)
+                .find()
+                .map(event -> new Event(
+                        ClusterTime.of(event.getTimestamp("at")).instant(),
+                        event.getString("job").getValue(),
+                        event.getString("source").getValue(),
+                        event.getString("message").getValue()))
+                .into(new ArrayList<>());
+    }
+
+    private void append(String name, long capBytes, BsonDocument document) {
+        try {
+            if (!created.contains(name)) {
+                create(name, capBytes);
+                created.add(name);
+            }
+            collection(name).withWriteConcern(WriteConcern.W1).insertOne(document);
+        } catch (MongoException e) {
+            LOG.debug("could not write to {}", name, e);
+        }
+    }
+
+    private void create(String name, long capBytes) {
+        try {
+            admin().createCollection(
+                            name, new CreateCollectionOptions().capped(true).sizeInBytes(capBytes));
+        } catch (MongoCommandException e) {
+            if (e.getErrorCode() != ErrorCodes.NAMESPACE_EXISTS) {
+                throw e;
+            }
+        }
+    }
+
+    private MongoCollection<BsonDocument> collection(String name) {
+        return admin().getCollection(name, BsonDocument.class);
+    }
+
+    private MongoDatabase admin() {
+        return server.client().getDatabase(Server.ADMIN).withTimeout(LIMIT.toMillis(), TimeUnit.MILLISECONDS);
+    }
+}

@@ -1,0 +1,50 @@
+package cutline.mongo;
+
+import cutline.bson.Fields;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.bson.BsonDocument;
+
+/** Ends transactions that would hold a restore up until the server timed them out, a minute later. */
+public final class Sessions {
+    private Sessions() {}
+
+    /** Aborts the transactions whose {@code $currentOp} entry matches. A prepared one is left to its coordinator. */
+    public static void abortTransactions(Endpoint group, BsonDocument match) {
+        BsonDocument unprepared = Fields.of(
+                "transaction.parameters.autocommit",
+                false,
+                "transaction.timePreparedMicros",
+                Fields.of("$exists", false));
+        end(group, operations(group, Fields.of("$and", List.of(unprepared, match))));
+    }
+
+    /** The transactions that have been prepared for longer than {@code span}. */
+    public static List<BsonDocument> preparedFor(Endpoint router, Duration span) {
+        long micros = TimeUnit.MICROSECONDS.convert(span);
+        return operations(router, Fields.of("transaction.timePreparedMicros", Fields.of("$gte", micros)));
+    }
+
+    /** The entries of {@code $currentOp} that match, those of idle transactions included. */
+    public static List<BsonDocument> operations(Endpoint group, BsonDocument match) {
+        List<BsonDocument> pipeline = List.of(
+                Fields.of("$currentOp", Fields.of("allUsers", true, "idleSessions", true)), Fields.of("$match", match));
+        return group.all(Server.ADMIN, Fields.of("aggregate", 1, "pipeline", pipeline, "cursor", Fields.of()));
+    }
+
+    public static void end(Endpoint group, List<BsonDocument> operations) {
+        List<BsonDocument> sessions = operations.stream()
+                .filter(operation -> operation.isDocument("lsid"))
+                .map(operation -> Fields.of("lsid", owner(operation.getDocument("lsid"))))
+                .toList();
+        // An empty list of patterns would end every session.
+        if (!sessions.isEmpty()) {
+            group.run(Server.ADMIN, Fields.of("killAllSessionsByPattern", sessions));
+        }
+    }
+
+    private static BsonDocument owner(BsonDocument lsid) {
+        return Fields.of("id", lsid.getBinary("id"), "uid", lsid.getBinary("uid"));
+    }
+}

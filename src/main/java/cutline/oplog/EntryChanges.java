@@ -1,0 +1,172 @@
+package cutline.oplog;
+
+import com.google.common.base.Preconditions;
+import cutline.base.ClusterTime;
+import cutline.bson.Field;
+import cutline.bson.RawDocument;
+import cutline.bson.SortKey;
+import cutline.fold.CatalogEdit;
+import cutline.fold.CatalogEntry;
+import cutline.run.Key;
+import cutline.run.Version;
+import cutline.run.Version.Kind;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.bson.BsonBoolean;
+import org.bson.BsonDocument;
+import org.bson.BsonValue;
+
+/**
+ * Turns the operations that take effect at one time into versions, numbered in order. A shape that it does not know
+ * throws {@link IllegalArgumentException}.
+ */
+final class EntryChanges {
+    private static final byte[] NO_BODY = {};
+    private static final int DIFF_FORMAT = 2;
+    private static final String TRIPWIRE = "admin." + Namespaces.TRIPWIRE_PREFIX;
+
+    /** These change neither documents nor finished indexes. A dropped database's collections are logged one by one. */
+    private static final Set<String> WITHOUT_EFFECT = Set.of(
+            "startIndexBuild",
+            "abortIndexBuild",
+            "dropDatabase",
+            "dbCheck",
+            "createDatabaseMetadata",
+            "dropDatabaseMetadata",
+            "setMultikeyMetadata");
+
+    private final ClusterTime time;
+    private final Consumer<Version> out;
+    private long ordinal;
+
+    EntryChanges(ClusterTime time, Consumer<Version> out) {
+        this.time = time;
+        this.out = out;
+    }
+
+    void add(Entry entry) {
+        switch (entry.op()) {
+            case "n" -> {}
+            case "c" -> addCommand(entry);
+            case "i", "u", "d" -> {
+                if (Namespaces.isBackedUp(entry.namespace())) {
+                    addWrite(entry);
+                } else if (entry.op().equals("u") && entry.namespace().startsWith(TRIPWIRE)) {
+                    addFills(entry.object());
+                }
+            }
+            default -> throw new IllegalArgumentException("unknown op '" + entry.op() + "' on " + entry.namespace());
+        }
+    }
+
+    /** The arm of a restore by files lists the collections that it filled, whose documents are in no oplog entry. */
+    private void addFills(RawDocument update) {
+        Field diff = update.find("diff");
+        Field inserted = diff == null ? null : diff.document().find("i");
+        Field fills = inserted == null ? null : inserted.document().find(Namespaces.FILLS_FIELD);
+        if (fills == null) {
+            return;
+        }
+        for (Field each : fills.document()) {
+            BsonDocument fill = each.document().decode();
+            Preconditions.checkArgument(
+                    fill.isBinary("collection") && fill.getFirstKey().equals(CatalogEdit.FILL), "an unknown fill");
+            Key entry = Key.ofCatalogEntry(fill.getBinary("collection").asUuid());
+            emit(entry, Kind.DDL, each.document().copy());
+        }
+    }
+
+    private void addWrite(Entry entry) {
+        RawDocument object = entry.object();
+        Key key = Key.of(entry.collection(), SortKey.ofId(entry.op().equals("u") ? entry.target() : object));
+        if (entry.op().equals("i")) {
+            emit(key, Kind.INSERT, object.copy());
+        } else if (entry.op().equals("d")) {
+            emit(key, Kind.DELETE, NO_BODY);
+        } else if (object.find("_id") != null) {
+            emit(key, Kind.REPLACE, object.copy());
+        } else {
+            Preconditions.checkArgument(object.require("$v").longValue() == DIFF_FORMAT, "an unknown update format");
+            emit(key, Kind.DIFF, object.require("diff").document().copy());
+        }
+    }
+
+    private void addCommand(Entry entry) {
+        Field first = entry.object().first();
+        String name = first.name();
+        if (name.equals("applyOps")) {
+            entry.checkBatchKind();
+            for (Field operation : first.document()) {
+                add(new Entry(operation.document()));
+            }
+        } else if (name.equals("renameCollection")) {
+            addRename(entry, entry.object().decode());
+        } else if (!WITHOUT_EFFECT.contains(name)) {
+            addCollectionCommand(entry, entry.object().decode());
+        }
+    }
+
+    private void addCollectionCommand(Entry entry, BsonDocument command) {
+        String name = command.getFirstKey();
+        Preconditions.checkArgument(command.isString(name), "unknown command %s on %s", name, entry.namespace());
+        String db = entry.namespace().substring(0, entry.namespace().indexOf('.'));
+        String collection = command.getString(name).getValue();
+        boolean ofView = !entry.namesCollection() && (name.equals("collMod") || command.containsKey("viewOn"));
+        if (ofView || !Namespaces.isBackedUp(db, collection)) {
+            return; // A change to a view is also logged as a write to system.views.
+        }
+        switch (name) {
+            case "create" -> addCreate(db, collection, entry.collection(), command);
+            case "drop" -> addDrop(entry.collection());
+            default -> {
+                Preconditions.checkArgument(
+                        CatalogEdit.understands(command),
+                        "unknown command %s on %s.%s",
+                        command.keySet(),
+                        db,
+                        collection);
+                addEdit(entry);
+            }
+        }
+    }
+
+    private void addCreate(String db, String collection, UUID uuid, BsonDocument options) {
+        options.remove("create");
+        BsonValue idIndex = options.remove("idIndex");
+        List<BsonDocument> indexes = idIndex == null ? List.of() : List.of(idIndex.asDocument());
+        CatalogEntry created = new CatalogEntry(db, collection, uuid, options, indexes);
+        emit(created.key(), Kind.INSERT, created.toBytes());
+    }
+
+    private void addRename(Entry entry, BsonDocument command) {
+        String from = command.getString("renameCollection").getValue();
+        String to = command.getString("to").getValue();
+        if (!Namespaces.isBackedUp(to)) {
+            if (Namespaces.isBackedUp(from)) {
+                addDrop(entry.collection());
+            }
+            return;
+        }
+        Preconditions.checkArgument(Namespaces.isBackedUp(from), "%s, which is not backed up, became %s", from, to);
+        BsonValue replaced = command.get("dropTarget", BsonBoolean.FALSE);
+        if (!replaced.equals(BsonBoolean.FALSE)) {
+            Preconditions.checkArgument(replaced.isBinary(), "the collection that %s replaced has no UUID", from);
+            addDrop(replaced.asBinary().asUuid());
+        }
+        addEdit(entry);
+    }
+
+    private void addDrop(UUID collection) {
+        emit(Key.ofCatalogEntry(collection), Kind.DELETE, NO_BODY);
+    }
+
+    private void addEdit(Entry entry) {
+        emit(Key.ofCatalogEntry(entry.collection()), Kind.DDL, entry.object().copy());
+    }
+
+    private void emit(Key key, Kind kind, byte[] body) {
+        out.accept(new Version(key, time, ordinal++, kind, body));
+    }
+}

@@ -1,0 +1,64 @@
+package cutline.past;
+
+import cutline.archive.Group;
+import cutline.base.ClusterTime;
+import cutline.past.CollectionAt.Part;
+import cutline.past.CollectionAt.Sharding;
+import java.util.List;
+import java.util.Objects;
+import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What it takes every group's catalog to find out about one time. A reader that is given it needs only the leading group,
+ * for the chunks, and the groups whose documents it wants. It holds only {@link ClusterAt#soundCollections}.
+ */
+public record CatalogSummary(
+        ClusterTime time, List<Group> groups, List<DatabaseAt> databases, List<Entry> collections, List<ViewAt> views) {
+    /**
+     * A {@link CollectionAt} without what grows with its chunks or shards.
+     *
+     * @param config its document in {@code config.collections}, if it has a shard key
+     */
+    public record Entry(
+            String db,
+            String name,
+            BsonDocument options,
+            List<BsonDocument> indexes,
+            @Nullable List<String> unevenIndexes,
+            @Nullable BsonDocument config,
+            Part first) {
+        static Entry of(CollectionAt collection) {
+            Sharding sharding = collection.sharding();
+            return new Entry(
+                    collection.db(),
+                    collection.name(),
+                    collection.options(),
+                    collection.indexes(),
+                    collection.unevenIndexes(),
+                    sharding == null ? null : sharding.config(),
+                    collection.parts().getFirst());
+        }
+
+        CollectionAt expand(Routing routing) {
+            List<String> uneven = Objects.requireNonNullElse(unevenIndexes, List.of());
+            if (config == null) {
+                return new CollectionAt(db, name, options, indexes, uneven, null, List.of(first));
+            }
+            Sharding sharding = new Sharding(config, routing.chunks(config), routing.zones(config));
+            List<Part> parts = sharding.chunks().shards().stream()
+                    .map(shard -> new Part(shard, first.uuid()))
+                    .toList();
+            return new CollectionAt(db, name, options, indexes, uneven, sharding, parts);
+        }
+    }
+
+    public static CatalogSummary of(ClusterAt cluster) {
+        return new CatalogSummary(
+                cluster.time(),
+                cluster.groups(),
+                cluster.databases(),
+                cluster.soundCollections().stream().map(Entry::of).toList(),
+                cluster.views());
+    }
+}

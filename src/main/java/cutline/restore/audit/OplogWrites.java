@@ -1,0 +1,123 @@
+package cutline.restore.audit;
+
+import cutline.base.ClusterTime;
+import cutline.bson.Fields;
+import cutline.mongo.Endpoint;
+import cutline.oplog.Namespaces;
+import cutline.restore.schema.TtlRules;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.bson.BsonDocument;
+import org.bson.BsonRegularExpression;
+
+/** Looks in a group's oplog for writes that should not be there. */
+public final class OplogWrites {
+    private static final List<String> INDEX_COMMANDS =
+            List.of("createIndexes", "startIndexBuild", "commitIndexBuild", "dropIndexes");
+
+    private static final BsonDocument NAMES = Fields.of("ts", 1, "ns", 1, "o.applyOps.ns", 1);
+
+    /** A stale holder sets a cap once more, and the server logs that although nothing changes. */
+    private static final BsonDocument SAME_CAP = BsonDocument.parse("""
+            {'o.cappedSize': {$exists: true}, $expr: {$and: [
+                {$eq: ['$o.cappedSize', '$o2.collectionOptions_old.size']},
+                {$eq: [{$ifNull: ['$o.cappedMax', '$o2.collectionOptions_old.max']}, '$o2.collectionOptions_old.max']},
+                {$setIsSubset: [
+                    {$map: {input: {$objectToArray: '$o'}, in: '$$this.k'}}, ['collMod', 'cappedSize', 'cappedMax']]}]}}""");
+
+    private OplogWrites() {}
+
+    /** Describes the first write to the documents or indexes of {@code collections}, migrations aside. */
+    public static Optional<String> first(OplogSince oplog, Set<UUID> collections) {
+        return firstOf(oplog, writeTo(collections), indexChangeOn(collections));
+    }
+
+    public static Optional<String> firstOfIndexes(OplogSince oplog, Set<UUID> collections) {
+        return describe(oplog.find(indexChangeOn(collections), NAMES, 1));
+    }
+
+    /** It proves nothing if it finds nothing, as the oplog may have lost {@code time}. */
+    public static Optional<String> firstOfApplications(Endpoint primary, ClusterTime time) {
+        return describe(primary.all(
+                OplogSince.LOCAL,
+                Fields.of("find", OplogSince.OPLOG, "filter", ofApplications(time), "projection", NAMES, "limit", 1)));
+    }
+
+    /** Matches the writes after {@code time} to any collection that is neither the server's nor Cutline's own. */
+    static BsonDocument ofApplications(ClusterTime time) {
+        BsonDocument filter = Fields.of("ts", Fields.of("$gt", time.bson()));
+        filter.putAll(ClientWrites.entriesWith(ClientWrites.toApplications()));
+        return filter;
+    }
+
+    private static BsonDocument indexChangeOn(Set<UUID> collections) {
+        List<BsonDocument> ofIndexes = INDEX_COMMANDS.stream()
+                .map(command -> Fields.of("o." + command, Fields.of("$exists", true)))
+                .toList();
+        return commandOn(collections, ofIndexes, builtLast());
+    }
+
+    /** Describes the first change of any kind that {@code collections} had before they were renamed into place. */
+    public static Optional<String> firstInStaging(OplogSince oplog, Set<UUID> collections) {
+        BsonRegularExpression staging = new BsonRegularExpression(Pattern.quote(Namespaces.STAGING_PREFIX));
+        List<BsonDocument> naming = Stream.concat(
+                        INDEX_COMMANDS.stream().map(command -> "o." + command),
+                        Stream.of("o.collMod", "o.to", "o2.shardCollection", "o2.refineCollectionShardKey"))
+                .map(field -> Fields.of(field, staging))
+                .toList();
+        BsonDocument command = ClientWrites.to(collections, List.of(ClientWrites.COMMAND, "n"));
+        command.putAll(Fields.of("$or", naming, "$nor", List.of(SAME_CAP)));
+        return firstOf(oplog, writeTo(collections).append("ns", staging), command);
+    }
+
+    /** The commands that {@link #first} passes over, because the restore sends their like: it is for the caller to judge them. */
+    public static List<BsonDocument> optionChanges(OplogSince oplog, Set<UUID> collections) {
+        List<BsonDocument> kinds = new ArrayList<>(builtLast());
+        kinds.add(Fields.of("o.collMod", Fields.of("$exists", true)));
+        BsonDocument filter = commandOn(collections, kinds, List.of(SAME_CAP));
+        return oplog.find(filter, Fields.of("ts", 1, "ui", 1, "o", 1), 0);
+    }
+
+    private static BsonDocument writeTo(Set<UUID> collections) {
+        return ClientWrites.to(collections, ClientWrites.OF_DOCUMENTS);
+    }
+
+    private static BsonDocument commandOn(Set<UUID> collections, List<BsonDocument> anyOf, List<BsonDocument> noneOf) {
+        BsonDocument command = ClientWrites.to(collections, List.of(ClientWrites.COMMAND));
+        command.putAll(Fields.of("$or", anyOf, "$nor", noneOf));
+        return command;
+    }
+
+    private static Optional<String> firstOf(OplogSince oplog, BsonDocument write, BsonDocument command) {
+        BsonDocument filter = Fields.of("$or", List.of(ClientWrites.entriesWith(write), command));
+        return describe(oplog.find(filter, NAMES, 1));
+    }
+
+    private static Optional<String> describe(List<BsonDocument> entries) {
+        return entries.stream()
+                .findFirst()
+                .map(entry -> "a write to " + namespace(entry) + " at " + OplogSince.timeOf(entry));
+    }
+
+    /** The one kind of index that the restore itself builds during the switch; see {@link TtlRules#isBuiltLast}. */
+    private static List<BsonDocument> builtLast() {
+        BsonRegularExpression buckets = new BsonRegularExpression("^" + Pattern.quote(Namespaces.BUCKETS_PREFIX));
+        BsonDocument present = Fields.of("$exists", true);
+        return List.of(
+                Fields.of("o.createIndexes", buckets, "o." + TtlRules.SECONDS, present),
+                Fields.of("o.createIndexes", buckets, "o.spec." + TtlRules.SECONDS, present),
+                Fields.of("o.startIndexBuild", buckets, "o.indexes." + TtlRules.SECONDS, present),
+                Fields.of("o.commitIndexBuild", buckets, "o.indexes." + TtlRules.SECONDS, present));
+    }
+
+    private static String namespace(BsonDocument entry) {
+        BsonDocument body = entry.getDocument("o", new BsonDocument());
+        return Fields.text(
+                body.isArray("applyOps") ? body.getArray("applyOps").get(0).asDocument() : entry, "ns");
+    }
+}

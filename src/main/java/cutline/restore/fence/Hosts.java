@@ -1,0 +1,179 @@
+package cutline.restore.fence;
+
+import com.google.common.base.Suppliers;
+import cutline.base.Failure;
+import cutline.base.Parallel;
+import cutline.bson.Fields;
+import cutline.bson.RawDocument;
+import cutline.control.Control;
+import cutline.mongo.Cluster;
+import cutline.mongo.Endpoint;
+import cutline.mongo.MemberStatus;
+import cutline.mongo.Server;
+import cutline.mongo.Shard;
+import cutline.past.ChunkTable;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.bson.BsonDocument;
+import org.bson.BsonTimestamp;
+
+/** The target's servers. A plain replica set's primary stands for all of them. Threads may share it. */
+public final class Hosts {
+    /** How many commands on different collections go out side by side. */
+    public static final int SIDE_BY_SIDE = 16;
+
+    private final Cluster cluster;
+    private final Runnable pulse;
+    private final CommandFence fence;
+    private final Endpoint leading;
+    private final Supplier<Endpoint> leadingPrimary;
+    private final Supplier<Endpoint> router;
+    private final Supplier<List<Shard>> shards;
+    private final Map<String, Endpoint> primaries = new ConcurrentHashMap<>();
+
+    /** See {@link Cluster#router} for {@code routerHints}, and {@link Endpoint} for {@code pulse}. */
+    public Hosts(Cluster cluster, List<String> routerHints, Runnable pulse) {
+        this(cluster, routerHints, pulse, () -> {});
+    }
+
+    /** For a holder, which can be replaced. See {@link CommandFence} for {@code stillCurrent}. */
+    public Hosts(Cluster cluster, List<String> routerHints, Runnable pulse, Runnable stillCurrent) {
+        this.fence = new CommandFence(stillCurrent);
+        this.cluster = cluster;
+        this.pulse = pulse;
+        this.leading = new Endpoint(cluster.config(), pulse);
+        this.leadingPrimary = Suppliers.memoize(() -> Cluster.isRouter(
+                        leading.run(Server.ADMIN, Server.command("hello")))
+                ? new Endpoint(
+                        cluster.connector().primary(cluster.leadingSeeds().toString()), pulse)
+                : leading);
+        this.router = Suppliers.memoize(() -> new Endpoint(cluster.router(routerHints), pulse, this::hasElectedWithin));
+        this.shards = Suppliers.memoize(cluster::shards);
+    }
+
+    private boolean hasElectedWithin(Duration span) {
+        if (!isSharded()) {
+            return false;
+        }
+        List<Endpoint> groups = Stream.concat(Stream.of(leadingPrimary()), dataGroups().stream())
+                .toList();
+        return Parallel.map(groups.size(), groups, group -> group.wasElectedWithin(span))
+                .contains(true);
+    }
+
+    public CommandFence fence() {
+        return fence;
+    }
+
+    public Control control() {
+        return cluster.control();
+    }
+
+    public boolean isSharded() {
+        return cluster.isSharded();
+    }
+
+    public Endpoint router() {
+        return router.get();
+    }
+
+    /** Holds the {@code admin} and {@code config} databases. */
+    public Endpoint leading() {
+        return leading;
+    }
+
+    /** The same, but never by way of a router, which a command may have been given. */
+    public Endpoint leadingPrimary() {
+        return leadingPrimary.get();
+    }
+
+    public List<Shard> shards() {
+        return shards.get();
+    }
+
+    public Endpoint shard(String name) {
+        if (!isSharded()) {
+            return leading;
+        }
+        Shard shard = shards().stream()
+                .filter(candidate -> candidate.name().equals(name))
+                .findAny()
+                .orElseThrow(() -> new Failure("shard " + name + " has been removed from the target"));
+        return primaries.computeIfAbsent(name, _ -> new Endpoint(cluster.provenPrimaryOf(shard), pulse));
+    }
+
+    /** The primary of every group that can hold user data. */
+    public List<Endpoint> dataGroups() {
+        return isSharded() ? shards().stream().map(shard -> shard(shard.name())).toList() : List.of(leading);
+    }
+
+    /** The other members that hold data, in the group of {@code primary}. */
+    public List<Endpoint> peersOf(Endpoint primary) {
+        return MemberStatus.parse(primary.run(Server.ADMIN, Server.command("replSetGetStatus"))).peers().stream()
+                .map(this::direct)
+                .toList();
+    }
+
+    /** One process, whatever it is. */
+    public Endpoint direct(String host) {
+        return new Endpoint(cluster.connector().direct(host), pulse);
+    }
+
+    public List<Endpoint> allGroups() {
+        return Stream.concat(Stream.of(leading), dataGroups().stream())
+                .distinct()
+                .toList();
+    }
+
+    /** The group that holds a database's views and unsharded collections. */
+    public Endpoint homeOf(String db) {
+        if (!isSharded()) {
+            return leading;
+        }
+        return shard(primaryShard(db).orElseThrow(() -> new Failure("something else dropped the database " + db)));
+    }
+
+    public Optional<String> primaryShard(String db) {
+        return config("databases", Fields.of("_id", db)).stream()
+                .map(database -> Fields.text(database, "primary"))
+                .findAny();
+    }
+
+    /** Empty if they do not cover every key, as when they changed during the read. */
+    public Optional<ChunkTable> chunks(UUID collection) {
+        BsonDocument find = Fields.of("find", "chunks", "filter", Fields.of("uuid", collection));
+        return Endpoint.retrying(() -> {
+            ChunkTable.Builder chunks = new ChunkTable.Builder();
+            leading.scan(Server.CONFIG, find, chunk -> chunks.add(RawDocument.of(chunk)));
+            return chunks.build();
+        });
+    }
+
+    /** As {@link ChunkTable#version}, at the cost of reading one chunk. Zero if there is none. */
+    public BsonTimestamp chunkVersion(UUID collection) {
+        BsonDocument newest = Fields.of(
+                "find",
+                "chunks",
+                "filter",
+                Fields.of("uuid", collection),
+                "sort",
+                Fields.of("lastmod", -1),
+                "limit",
+                1);
+        return leading.all(Server.CONFIG, newest).stream()
+                .map(chunk -> chunk.getTimestamp("lastmod"))
+                .findAny()
+                .orElse(new BsonTimestamp());
+    }
+
+    /** Empty for a plain replica set. */
+    public List<BsonDocument> config(String table, BsonDocument filter) {
+        return isSharded() ? leading.find(Server.CONFIG, table, filter) : List.of();
+    }
+}

@@ -1,0 +1,216 @@
+package cutline.restore.preview;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import cutline.control.AgentInfo;
+import cutline.control.LiveAgents;
+import cutline.diff.CollectionPair;
+import cutline.fold.CatalogEntry;
+import cutline.fold.Definitions;
+import cutline.past.CollectionAt;
+import cutline.past.CollectionAt.Part;
+import cutline.past.CollectionAt.Sharding;
+import cutline.past.Name;
+import cutline.restore.files.FilesReadiness;
+import cutline.restore.plan.DesiredState;
+import cutline.restore.plan.Planned;
+import cutline.restore.plan.Request;
+import cutline.restore.preview.Forecast.Action;
+import cutline.restore.preview.Forecast.Line;
+import cutline.restore.rewind.IndexChanges;
+import cutline.restore.schema.LiveCatalog;
+import cutline.restore.schema.TtlRules;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.bson.BsonDocument;
+
+/** Puts one route's {@link Forecast} together, a collection at a time. */
+final class ForecastBuilder {
+    private final DesiredState desired;
+    private final Sizes sizes;
+    private final LiveCatalog live;
+    private final Workload workload = new Workload();
+    private final List<Line> lines = new ArrayList<>();
+    private final Set<Name> accountedFor = new HashSet<>();
+    private final Set<String> written = new TreeSet<>();
+    private final List<String> restarted = new ArrayList<>();
+    private int untouched;
+
+    ForecastBuilder(DesiredState desired, Sizes sizes, LiveCatalog live) {
+        this.desired = desired;
+        this.sizes = sizes;
+        this.live = live;
+    }
+
+    void load(Planned collection, String why) {
+        Amount total = Amount.NONE;
+        for (Part part : collection.source().parts()) {
+            workload.load(desired.placement().targetOf(part.shard()), sizes.of(part));
+            total = total.plus(sizes.of(part));
+        }
+        workload.stage(collection.isSharded());
+        account(collection.name());
+        lines.add(new Line(collection.name().visible(), Action.LOAD, total.documents(), total.bytes(), why));
+    }
+
+    /** {@code serverBuilt} has the reason for each index that is not written. */
+    void write(Planned collection, Set<String> owners, Map<String, String> serverBuilt) {
+        Amount total = Amount.NONE;
+        for (Part part : collection.source().parts()) {
+            String shard = collection.isSharded()
+                    ? desired.placement().targetOf(part.shard())
+                    : Iterables.getOnlyElement(owners);
+            workload.write(shard, sizes.of(part), serverBuilt.size());
+            total = total.plus(sizes.of(part));
+        }
+        workload.stage(collection.isSharded());
+        account(collection.name());
+        written.addAll(owners);
+        String detail = serverBuilt.entrySet().stream()
+                .map(index -> "the server builds " + index.getKey() + " (" + index.getValue() + ")")
+                .collect(Collectors.joining(", "));
+        lines.add(new Line(collection.name().visible(), Action.WRITE, total.documents(), total.bytes(), detail));
+    }
+
+    /** After every {@link #write}. */
+    void restartMembers(LiveAgents agents) {
+        boolean together = live.collections().keySet().stream().noneMatch(Name::ordinary)
+                && desired.scope().whole();
+        for (String shard : written) {
+            List<AgentInfo> members = FilesReadiness.onShard(agents, shard).all();
+            workload.restart(shard, together ? 1 : members.size());
+            members.forEach(member -> restarted.add(member.host()));
+        }
+    }
+
+    void rewind(CollectionPair collection, Map<String, ChangeCount> changes) {
+        Amount total = Amount.NONE;
+        Set<String> details = new LinkedHashSet<>();
+        for (Part part : collection.now().parts()) {
+            long documents = Objects.requireNonNull(changes.get(part.shard()))
+                    .documents()
+                    .count(part.uuid());
+            Amount amount = sizes.ofDocuments(part, documents);
+            workload.rewrite(part.shard(), amount, sizes.of(part));
+            total = total.plus(amount);
+            details.addAll(indexWork(IndexChanges.of(collection, part.shard()), part));
+        }
+        if (collection.isRenamed()) {
+            workload.swap(desired.collection(collection.wantedName()).isSharded());
+            details.add("rename back from " + collection.name());
+            lines.add(new Line(collection.name(), Action.RENAME, 0, 0, "back to " + collection.wantedName()));
+        }
+        details.addAll(settingsWork(collection.then(), collection.now()));
+        account(collection.name());
+        if (total.documents() == 0 && details.isEmpty()) {
+            untouched++;
+        } else {
+            Name name = collection.wantedName().visible();
+            lines.add(new Line(name, Action.REWIND, total.documents(), total.bytes(), String.join(", ", details)));
+        }
+    }
+
+    void requireTemporaryDisk(LiveAgents agents) {
+        workload.requireTemporaryDisk(agents);
+    }
+
+    void readLog(String shard, long bytes) {
+        workload.decode(shard, bytes);
+    }
+
+    /** {@code contended} is whether clients are writing to what would be rewound. */
+    Forecast finish(Request.Method method, boolean contended) {
+        live.collections().keySet().stream()
+                .filter(name -> name.ordinary() && isSurplus(name))
+                .toList()
+                .forEach(name -> {
+                    workload.swap(false);
+                    account(name);
+                    lines.add(new Line(name.visible(), Action.DROP, 0, 0, "it did not exist then"));
+                });
+        addViews();
+        addScripts();
+        lines.sort(Comparator.comparing(Line::name));
+        Duration blocked = desired.scope().whole() || contended ? workload.live() : null;
+        return new Forecast(method, "", lines, untouched, restarted, workload.diskBytes(), workload.total(), blocked);
+    }
+
+    private List<String> indexWork(IndexChanges changes, Part part) {
+        List<String> work = new ArrayList<>();
+        changes.surplus().forEach(index -> work.add("drop index " + index));
+        changes.missing().forEach(spec -> work.add("build index " + CatalogEntry.indexName(spec)));
+        changes.toggled().forEach((index, hidden) -> work.add((hidden ? "hide" : "unhide") + " index " + index));
+        if (!changes.missing().isEmpty()) {
+            workload.buildIndexes(part.shard(), sizes.of(part));
+        }
+        return work;
+    }
+
+    /** What a rewind sets after the documents and indexes. */
+    private static List<String> settingsWork(CollectionAt then, CollectionAt now) {
+        List<String> work = new ArrayList<>();
+        if (!expiryTimes(then).equals(expiryTimes(now))) {
+            work.add("set expiry times");
+        }
+        Sharding wanted = then.sharding();
+        Sharding present = now.sharding();
+        if (wanted != null && present != null) {
+            if (!Set.copyOf(wanted.zones()).equals(Set.copyOf(present.zones()))) {
+                work.add("set zone ranges");
+            }
+            if (!settings(wanted).equals(settings(present))) {
+                work.add("set balancer settings");
+            }
+        }
+        return work;
+    }
+
+    /** Without what a rename changes. */
+    private static Map<String, ?> settings(Sharding sharding) {
+        return Maps.filterKeys(sharding.config(), field -> !field.matches("_id|lastmod.*|timestamp"));
+    }
+
+    private static Set<String> expiryTimes(CollectionAt collection) {
+        return TtlRules.rulesOf(collection).stream()
+                .map(rule -> rule.index() + " " + rule.seconds())
+                .collect(Collectors.toSet());
+    }
+
+    private void addScripts() {
+        desired.scripts().keySet().forEach(name -> lines.add(new Line(name, Action.REPLACE, 0, 0, "stored scripts")));
+        live.collections().keySet().stream()
+                .filter(name -> name.collection().equals(DesiredState.SCRIPTS))
+                .filter(name -> isSurplus(name) && !desired.scripts().containsKey(name))
+                .forEach(name -> lines.add(new Line(name, Action.DROP, 0, 0, "stored scripts")));
+    }
+
+    private void addViews() {
+        desired.views().forEach((name, view) -> {
+            BsonDocument present = live.views().get(name);
+            if (present == null || !Definitions.sameView(view.options(), present)) {
+                lines.add(new Line(name, present == null ? Action.CREATE : Action.REDEFINE, 0, 0, "a view"));
+            }
+        });
+        live.views().keySet().stream()
+                .filter(name -> isSurplus(name) && !desired.views().containsKey(name))
+                .forEach(name -> lines.add(new Line(name, Action.DROP, 0, 0, "a view that did not exist then")));
+    }
+
+    private boolean isSurplus(Name name) {
+        return desired.scope().covers(name) && !accountedFor.contains(name);
+    }
+
+    private void account(Name name) {
+        accountedFor.add(name);
+        accountedFor.add(name.visible());
+    }
+}

@@ -1,0 +1,276 @@
+package cutline.restore.protocol;
+
+import com.google.common.base.Suppliers;
+import cutline.base.ClusterTime;
+import cutline.base.Failure;
+import cutline.base.Refused;
+import cutline.base.Units;
+import cutline.control.Control;
+import cutline.job.HeldLease;
+import cutline.restore.plan.Placement;
+import cutline.restore.plan.Request;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Takes a restore through its {@link Phase}s. It keeps nothing in memory that its successor could not read back. */
+public final class Leader {
+    private final Control control;
+    private final HeldLease heldLease;
+    private final Target target;
+    private final TargetArchive history;
+    private final Leadership leadership;
+    private final Route route;
+    private final TaskDispatcher dispatcher;
+    private final OtherClients clients;
+    private final Supplier<TargetArchive> writableHistory;
+
+    private Leader(HeldLease heldLease, Target target, TargetArchive history, Leadership leadership, Route route) {
+        this.control = history.control();
+        this.heldLease = heldLease;
+        this.target = target;
+        this.history = history;
+        this.leadership = leadership;
+        this.route = route;
+        this.dispatcher = new TaskDispatcher(control, heldLease, history.clock(), leadership, route, this::blockLate);
+        this.clients = new OtherClients(target, heldLease, history.clock());
+        this.writableHistory = Suppliers.memoize(() -> history.provenWritable(state(), target.now(), heldLease));
+    }
+
+    /**
+     * Returns once the restore has ended. If it throws {@link Failure}, call {@link RestoreFinisher#fail}.
+     *
+     * @param check runs only for the restore's first leader: it pins what will be read, and may refuse
+     */
+    public static void run(
+            HeldLease heldLease,
+            Request request,
+            Target target,
+            TargetArchive history,
+            Function<@Nullable Dirty, Placement> check,
+            Function<State, Route> routes) {
+        String operation = heldLease.lease().job();
+        RestoreFinisher ending = new RestoreFinisher(target, history);
+        Leadership leadership = Leadership.take(history.control(), operation, heldLease.token(), previous -> {
+            if (heldLease.token() == 1
+                    ? new Verdicts(history.control()).hasWaitedTooLong(operation)
+                    : isUnattended(heldLease)) {
+                throw new Refused(Verdicts.NOT_BEGUN);
+            }
+            if (previous != null && previous.phase() == Phase.DECIDED) {
+                // Its write block would pass for the operator's.
+                ending.complete(previous.operation());
+            }
+            Placement placement = check.apply(previous == null ? null : previous.dirty());
+            return State.begin(operation, request, placement, previous);
+        });
+        heldLease.activate();
+        if (hasExpired(leadership.state(), heldLease)) {
+            leadership.advance(state ->
+                    state.failed("it expired, as no agent led it for " + Units.span(heldLease.unheldFor()), false));
+        }
+        if (!leadership.state().phase().isDecided()) {
+            new Leader(heldLease, target, history, leadership, routes.apply(leadership.state())).decide();
+        }
+        State decided = leadership.state();
+        if (decided.phase() == Phase.DECIDED && decided.hasFailedCopy()) {
+            new Leader(heldLease, target, history, leadership, routes.apply(decided)).removeCopy(ending);
+        }
+        ending.complete(operation);
+    }
+
+    /** Clients have gone on writing, and nobody expects it any more. Past the point of no return it has to be finished. */
+    private static boolean hasExpired(State state, HeldLease heldLease) {
+        return isUnattended(heldLease)
+                && !state.phase().changesLiveData()
+                && !state.phase().isDecided();
+    }
+
+    private static boolean isUnattended(HeldLease heldLease) {
+        return heldLease.unheldFor().compareTo(TaskDispatcher.UNATTENDED) > 0;
+    }
+
+    private void decide() {
+        try {
+            target.revokeCommands();
+            while (!state().phase().isDecided()) {
+                switch (state().phase()) {
+                    case PREPARING -> prepare();
+                    case BLOCKING -> blockAndFreeze();
+                    case CHANGING -> change();
+                    default -> switchOver();
+                }
+                heldLease.advanced();
+            }
+        } catch (PastTheBlock failure) {
+            String reason = failure.getMessage() + "; " + PastTheBlock.advice(target);
+            leadership.advance(state -> state.failed(reason, false));
+        } catch (Failure failure) {
+            leadership.advance(state -> state.failed(String.valueOf(failure.getMessage()), failure instanceof Refused));
+        }
+    }
+
+    private void removeCopy(RestoreFinisher ending) {
+        try {
+            ending.dropWhatItMade(state());
+            route.removeCopy(dispatcher);
+        } catch (Failure failure) {
+            heldLease.post("could not remove all of the copy: " + failure.getMessage());
+        }
+    }
+
+    private void prepare() {
+        if (state().dirty() != null) {
+            // While a failed restore's staging exists, a late rename could still put it in place.
+            RestoreFinisher.discardLeftovers(target, state().operation(), dispatcher);
+        }
+        route.prepare(dispatcher);
+        TargetArchive writable = writableHistory.get();
+        // Only what comes after this is left to search while writes are blocked.
+        route.requireStagingIntact(dispatcher);
+        if (wantsUndo() && route.blocksWrites()) {
+            // A log that is behind catches up now, and not while writes are blocked.
+            writable.awaitRestorable(state().operation(), history.justLoggedOr(target.now()), heldLease);
+        }
+        if (state().canLeaveMixture()) {
+            clients.awaitPreparedTransactions();
+        }
+        Dirty inherited = state().dirty();
+        boolean leftBlocked = inherited != null && inherited.blocked();
+        boolean asked = route.blocksWrites() || leftBlocked;
+        State.Block block = new State.Block(asked && !leftBlocked && blockedByOperator(), asked, target.now(), null);
+        leadership.advance(state -> state.with(block).in(Phase.BLOCKING));
+    }
+
+    private boolean blockedByOperator() {
+        return new WriteBlock(control, target).isOperators();
+    }
+
+    private void blockAndFreeze() {
+        TargetArchive writable = writableHistory.get();
+        State.Block block = state().block();
+        boolean writerExpected = route.blocksWrites() && clients.mayPassTheBlock(block.since());
+        if (block.asked()) {
+            announce("blocking user writes");
+            new WriteBlock(control, target).apply();
+        }
+        if (block.at() == null) {
+            State.Block timed = new State.Block(block.byOperator(), block.asked(), block.since(), target.now());
+            leadership.advance(state -> state.with(timed));
+        }
+
+        boolean undoable = wantsUndo() && writable.awaitRestorable(state().operation(), blockedAt(), heldLease);
+        List<Swap> swaps = route.plan(dispatcher, blockedAt());
+        if (route.blocksWrites()) {
+            clients.requireNoWriter(blockedAt(), writerExpected);
+        }
+        if (state().canLeaveMixture()) {
+            writable.beginDirtySpan(state().operation(), blockedAt());
+        }
+        State.Frozen frozen = freeze(state().isCopy() ? Swap.onlyAdding(swaps) : swaps, undoable);
+        leadership.advance(state -> state.changing(frozen));
+    }
+
+    private void blockLate() {
+        if (!state().block().asked()) {
+            clients.awaitPreparedTransactions();
+            State.Block block = new State.Block(blockedByOperator(), true, target.now(), blockedAt());
+            leadership.advance(state -> state.with(block)
+                    .changing(Objects.requireNonNull(state.frozen()))
+                    .in(state.phase()));
+        }
+        announce("blocking user writes");
+        new WriteBlock(control, target).apply();
+    }
+
+    private void change() {
+        announce("changing live data");
+        Dirty dirty = state().dirty();
+        if (dirty != null) {
+            // A leader of release 0.1.0 leaves the span until now.
+            history.beginDirtySpan(dirty.operation(), blockedAt());
+            history.markDirty(dirty);
+        }
+        State.Frozen frozen = Objects.requireNonNull(state().frozen());
+        Optional<List<Swap>> replanned = durably(() -> {
+            route.change(dispatcher, blockedAt());
+            return route.replan(dispatcher);
+        });
+        State.Frozen plan =
+                replanned.map(swaps -> freeze(swaps, frozen.undoable())).orElse(frozen);
+        ClusterTime since = replanned.isEmpty() && route.mayWrapOplog() ? stagingIntactAt() : plan.at();
+        leadership.advance(state -> state.changing(plan).switching(since));
+    }
+
+    private State.Frozen freeze(List<Swap> swaps, boolean undoable) {
+        int pages = new FrozenPlans(control).save(state(), swaps);
+        return new State.Frozen(heldLease.token(), pages, stagingIntactAt(), undoable);
+    }
+
+    /** The switch must find in the oplogs all that came after this time. */
+    private ClusterTime stagingIntactAt() {
+        ClusterTime now = target.now();
+        route.requireStagingIntact(dispatcher);
+        return now;
+    }
+
+    private void switchOver() {
+        announce("switching");
+        State.Frozen frozen = Objects.requireNonNull(state().frozen());
+        List<Swap> plan = new FrozenPlans(control).load(state(), frozen);
+        Switch swaps = new Switch(target, state().request().scope(), plan, route.views());
+        SwitchStep step = new SwitchStep(target, route, dispatcher, leadership, blockedAt());
+        SwitchStep.Proved proved = durably(() -> step.run(swaps, frozen));
+        String inexact = step.shortfall(proved);
+        ClusterTime cleanAt = proved.cleanAt();
+        leadership.advance(
+                state -> state.switched(cleanAt, Remarks.onSuccess(state, cleanAt, route.remarks()), inexact));
+    }
+
+    /**
+     * A step skips what it finds done, and that may be a change which no majority holds yet. So its result, good or bad,
+     * counts only once the primaries that it looked at have made everything durable.
+     */
+    private <T> T durably(Supplier<T> step) {
+        while (true) {
+            List<String> terms = target.terms();
+            try {
+                T result = step.get();
+                if (isDurable(terms)) {
+                    return result;
+                }
+            } catch (Failure failure) {
+                if (isDurable(terms)) {
+                    throw failure;
+                }
+            }
+            leadership.check();
+        }
+    }
+
+    private boolean isDurable(List<String> terms) {
+        target.awaitMajority();
+        return target.terms().equals(terms);
+    }
+
+    /** A mixed state is not worth going back to. */
+    private boolean wantsUndo() {
+        return state().request().undoable() && state().dirty() == null;
+    }
+
+    private void announce(String step) {
+        heldLease.note(step);
+        heldLease.post(step);
+    }
+
+    private ClusterTime blockedAt() {
+        return Objects.requireNonNull(state().block().at());
+    }
+
+    private State state() {
+        return leadership.state();
+    }
+}

@@ -1,0 +1,70 @@
+package cutline.restore.protocol;
+
+import cutline.base.Clock;
+import cutline.base.ClusterTime;
+import cutline.base.Refused;
+import cutline.job.HeldLease;
+import cutline.job.PollBackoff;
+import java.time.Duration;
+import java.util.Optional;
+
+/** Finds, while a restore can still end cleanly, what other clients are doing that would spoil it or hold it up. */
+record OtherClients(Target target, HeldLease heldLease, Clock clock) {
+    private static final Duration PREPARED_PATIENCE = Duration.ofMinutes(2);
+    private static final Duration QUIET = Duration.ofMillis(2500);
+    private static final Duration LOOK_EVERY = Duration.ofMillis(250);
+    private static final long LATELY_SECONDS = 5;
+
+    /** One write does no harm, as the restore replaces it. Several show a client that goes on. */
+    private static final int SIGHTINGS_TO_REFUSE = 3;
+
+    /**
+     * Waits for the transactions that are prepared now. Nothing but its coordinator can end one, and a request for the
+     * write block or for a rename would wait behind it, holding up other clients, and could not be taken back.
+     */
+    void awaitPreparedTransactions() {
+        Duration start = clock.uptime();
+        PollBackoff patience = new PollBackoff(heldLease, clock);
+        while (true) {
+            Optional<String> shard = target.shardWithTransactionPreparedFor(clock.since(start));
+            if (shard.isEmpty()) {
+                return;
+            }
+            if (clock.since(start).compareTo(PREPARED_PATIENCE) > 0) {
+                throw new Refused("a transaction has been prepared on " + shard.get() + " for over "
+                        + PREPARED_PATIENCE.toSeconds() + " s; end any frozen member, or step down the primary of the"
+                        + " shard that coordinates it");
+            }
+            patience.pause("waiting for a prepared transaction on " + shard.get());
+        }
+    }
+
+    /** Ask before writes are blocked. */
+    boolean mayPassTheBlock(ClusterTime now) {
+        return target.privilegedClientWroteSince(ClusterTime.of(Math.max(0, now.seconds() - LATELY_SECONDS), 0));
+    }
+
+    /** Refuses if a client keeps writing past the block. It takes time only if one has, or is {@code expected} to. */
+    void requireNoWriter(ClusterTime blockedAt, boolean expected) {
+        Optional<String> write = target.clientWriteSince(blockedAt);
+        if (write.isEmpty() && !expected) {
+            return;
+        }
+        heldLease.note("watching for clients that pass the write block");
+        int sightings = write.isPresent() ? 1 : 0;
+        ClusterTime since = target.now();
+        Duration quietFrom = clock.uptime();
+        while (clock.since(quietFrom).compareTo(QUIET) < 0) {
+            heldLease.pause(LOOK_EVERY);
+            write = target.clientWriteSince(since);
+            if (write.isPresent()) {
+                if (++sightings == SIGHTINGS_TO_REFUSE) {
+                    throw new Refused("a client keeps writing past the write block (" + write.get() + "); "
+                            + PastTheBlock.advice(target));
+                }
+                since = target.now();
+                quietFrom = clock.uptime();
+            }
+        }
+    }
+}

@@ -1,0 +1,27 @@
+package cutline.restore.protocol;
+
+/** How far a restore has come. It only moves down this list. */
+public enum Phase {
+    /** Work beside the live data, while clients carry on. */
+    PREPARING,
+    /** Writes are blocked, if the route blocks them, and the plan is being frozen. */
+    BLOCKING,
+    /** Live data is changing. From here on the restore cannot be cancelled. */
+    CHANGING,
+    /** Staging collections are taking their real names. */
+    SWITCHING,
+    /** The outcome is decided, and what is left is to unblock and tidy. */
+    DECIDED,
+    /** What is left is to report the outcome. */
+    ENDED,
+    /** An agent has looked once more for anything that a replaced holder left behind. */
+    SWEPT;
+
+    public boolean changesLiveData() {
+        return this == CHANGING || this == SWITCHING;
+    }
+
+    public boolean isDecided() {
+        return compareTo(DECIDED) >= 0;
+    }
+}

@@ -1,0 +1,48 @@
+package cutline.restore.protocol;
+
+import cutline.base.ClusterTime;
+import cutline.restore.plan.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** What the operator is told of a restore that succeeded. */
+final class Remarks {
+    private Remarks() {}
+
+    static String onSuccess(State state, ClusterTime cleanAt, List<String> ofRoute) {
+        ClusterTime blockedAt = Objects.requireNonNull(state.block().at());
+        List<String> remarks = new ArrayList<>(ofRoute);
+        if (state.block().byOperator()) {
+            remarks.add("User writes were blocked before the restore, and still are.");
+        } else if (state.block().asked()) {
+            remarks.add("User writes were blocked for under "
+                    + (cleanAt.seconds() - state.block().since().seconds() + 2) + " s.");
+        }
+        remarks.add(
+                Objects.requireNonNull(state.frozen()).undoable()
+                        ? howToUndo(state.request(), blockedAt)
+                        : "The moment just before it was not confirmed as restorable.");
+        return String.join(" ", remarks);
+    }
+
+    /** Undoing a partial restore with a whole one would lose every other write since. */
+    private static String howToUndo(Request request, ClusterTime blockedAt) {
+        if (request.scope().as() != null && !request.users()) {
+            return "To undo it, drop " + request.scope() + ".";
+        }
+        List<String> options = new ArrayList<>();
+        if (!request.scope().whole()) {
+            options.add(request.scope().as() == null ? "the same --only" : "--only " + request.scope());
+        }
+        if (!request.ids().isEmpty()) {
+            options.add("--id");
+        }
+        if (request.users()) {
+            options.add("--users");
+        }
+        return "To undo it, restore to " + blockedAt
+                + (options.isEmpty() ? "" : " with " + String.join(" and ", options))
+                + (request.from() == null ? "." : ", without --from.");
+    }
+}

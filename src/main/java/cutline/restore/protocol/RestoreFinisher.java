@@ -1,0 +1,184 @@
+package cutline.restore.protocol;
+
+import com.google.common.collect.Maps;
+import com.mongodb.MongoException;
+import cutline.base.Failure;
+import cutline.control.Control;
+import cutline.control.Operation;
+import cutline.control.Row;
+import cutline.control.Rows;
+import cutline.past.Name;
+import cutline.restore.files.FilesRows;
+import cutline.restore.plan.Request;
+import cutline.store.StoreUnavailable;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Predicate;
+
+/** Acts on a restore's decided outcome. It needs no lease: the leader and any agent may all be at it at once. */
+public final class RestoreFinisher {
+    private static final Duration SWEEP_AFTER = Duration.ofSeconds(10);
+    private static final Duration REPORT_AFTER = Duration.ofMinutes(1);
+
+    private final Target target;
+    private final TargetArchive history;
+    private final Control control;
+    private final Verdicts verdicts;
+
+    public RestoreFinisher(Target target, TargetArchive history) {
+        this.target = target;
+        this.history = history;
+        this.control = history.control();
+        this.verdicts = new Verdicts(control);
+    }
+
+    /** For the leader with {@code token}. It does nothing if a newer one has taken over. */
+    public void fail(Operation operation, long token, String reason, boolean refused) {
+        verdicts.decide(operation, state -> state.token() <= token ? state.failed(reason, refused) : state);
+        complete(operation.id());
+    }
+
+    /** Mends what a holder that died or was replaced has left. The leading group's agents call it every few seconds. */
+    public void repair() {
+        Row<State> row = State.rows(control).get(Rows.ONLY).orElse(null);
+        if (row == null) {
+            return;
+        }
+        State state = row.value();
+        if (new WriteBlock(control, target).repair()) {
+            post(state, "corrected the write block, as a command for it was late or unanswered");
+        }
+        if (state.phase() == Phase.SWEPT) {
+            TargetArchive.mirror(control, state);
+        } else if (state.phase().isDecided() && row.age().compareTo(SWEEP_AFTER) > 0) {
+            complete(state.operation());
+            TargetArchive.settle(control, state);
+            target.revokeCommands();
+            dropWhatItMade(state);
+            release(state);
+            verdicts.advance(state, Phase.ENDED, Phase.SWEPT);
+        }
+    }
+
+    /** Acts on the decided outcome, and then reports it. */
+    public void complete(String operation) {
+        Row<State> row = verdicts.decided(operation).orElse(null);
+        if (row == null) {
+            return;
+        }
+        State state = row.value();
+        if (state.phase() == Phase.DECIDED) {
+            TargetArchive.settle(control, state);
+            if (state.block().asked()) {
+                applyBlock(row);
+            }
+            tidy(row);
+            verdicts.advance(state, Phase.DECIDED, Phase.ENDED);
+        }
+        verdicts.report(state, "");
+    }
+
+    /** Drops the restore's staging, and a failed copy. Staging goes first, so that a late rename finds nothing. */
+    void dropWhatItMade(State state) {
+        String prefix = Name.stagingPrefix(state.operation());
+        discard(target, name -> name.visible().collection().startsWith(prefix));
+        if (state.hasFailedCopy()) {
+            List<Swap> made = new FrozenPlans(control)
+                    .all(state.operation()).stream()
+                            .filter(swap -> swap.incoming() != null)
+                            .toList();
+            Switch.each(target, made, swap -> target.drop(swap.name(), Objects.requireNonNull(swap.incoming())));
+        }
+    }
+
+    /** The server needs every shard for this. If one stays away, the outcome is reported first and the agents keep trying. */
+    private void applyBlock(Row<State> row) {
+        try {
+            new WriteBlock(control, target).apply();
+        } catch (MongoException | Failure e) {
+            State state = row.value();
+            if (isOverdue(row)) {
+                String note = ". The write block is not lifted yet, and the agents keep trying: " + e.getMessage();
+                verdicts.report(state, state.wantsWritesBlocked() ? "" : note);
+            }
+            throw e;
+        }
+    }
+
+    /** What made the restore fail may also stop the tidying, and must not keep the lock from being freed. */
+    private void tidy(Row<State> row) {
+        State state = row.value();
+        try {
+            if (Objects.requireNonNull(state.verdict()).cleanAt() == null) {
+                target.revokeCommands();
+                dropWhatItMade(state);
+            } else {
+                target.resumeExpiry();
+            }
+            release(state);
+        } catch (MongoException | Failure e) {
+            if (e instanceof MongoException && !isOverdue(row)) {
+                throw e;
+            }
+            post(state, "will tidy up later: " + e.getMessage());
+        }
+    }
+
+    private static boolean isOverdue(Row<State> decided) {
+        return decided.age().compareTo(REPORT_AFTER) > 0;
+    }
+
+    private void release(State state) {
+        new FrozenPlans(control).discard(state.operation());
+        new TaskArguments(control, state.operation()).discard();
+        new SharedCatalogSummary(control, state.operation()).discard();
+        try {
+            history.publish(state);
+        } catch (Failure | StoreUnavailable e) {
+            post(state, "the store will be told later: " + e.getMessage());
+        }
+        if (state.request().method() == Request.Method.FILES) {
+            FilesRows.discard(control, state.operation());
+            target.dropTripwire(state.operation());
+        }
+    }
+
+    private void post(State state, String message) {
+        control.cappedTables().post(state.operation(), "agent", message);
+    }
+
+    /** Drops other restores' staging, and returns this one's. */
+    public static Set<Name> discardLeftovers(Target target, String operation, TaskDispatcher dispatcher) {
+        String own = Name.stagingPrefix(operation);
+        return discardWhileLeading(target, name -> !name.visible().collection().startsWith(own), dispatcher);
+    }
+
+    /** Each goes only if this leader still led after it was listed, so none is a later one's. Returns the others. */
+    public static Set<Name> discardWhileLeading(Target target, Predicate<Name> unwanted, TaskDispatcher dispatcher) {
+        return discard(target, name -> {
+            if (!unwanted.test(name)) {
+                return false;
+            }
+            dispatcher.check();
+            return true;
+        });
+    }
+
+    /** Drops the staging collections that pass {@code unwanted}, and whatever goes with them. Returns the others. */
+    private static Set<Name> discard(Target target, Predicate<Name> unwanted) {
+        Map<Name, UUID> staged = Maps.filterKeys(target.collections(db -> true), Name::inStaging);
+        List<Map.Entry<Name, UUID>> doomed = staged.entrySet().stream()
+                .filter(collection -> unwanted.test(collection.getKey()))
+                .toList();
+        Switch.each(target, doomed, collection -> target.drop(collection.getKey(), collection.getValue()));
+        target.clearStagingTraces(unwanted);
+        Set<Name> left = new HashSet<>(staged.keySet());
+        doomed.forEach(collection -> left.remove(collection.getKey()));
+        return left;
+    }
+}

@@ -1,0 +1,75 @@
+package cutline.restore.protocol;
+
+import cutline.base.ClusterTime;
+import cutline.past.Name;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * One way to bring the target to the time asked for. The leader calls the steps in the order given here. A successor
+ * repeats the step that was cut short, so each must be safe to repeat, also while a stale holder still runs it.
+ * Throwing {@link cutline.base.Failure} fails the restore.
+ */
+public interface Route {
+    /** Whether user writes are blocked from {@link #plan} until the outcome is recorded. */
+    boolean blocksWrites();
+
+    /** Clients are still writing. It may change nothing live. */
+    void prepare(TaskDispatcher dispatcher);
+
+    /**
+     * Says what becomes of every collection in the restore's scope; one that is not listed fails the proof. It may change
+     * nothing live. The target's own log, if it keeps one, is stored through {@code blockedAt}.
+     */
+    List<Swap> plan(TaskDispatcher dispatcher, ClusterTime blockedAt);
+
+    /** Fails if a client has changed, before the call, what is staged. The leader calls it after several of the steps. */
+    default void requireStagingIntact(TaskDispatcher dispatcher) {}
+
+    /** Whether {@link #change} can write so much that an oplog loses what came before. */
+    default boolean mayWrapOplog() {
+        return false;
+    }
+
+    /** Live changes that come before the swaps. The cluster is marked dirty. */
+    void change(TaskDispatcher dispatcher, ClusterTime blockedAt);
+
+    /** The plan that replaces the frozen one, if {@link #change} has had to stage more. */
+    default Optional<List<Swap>> replan(TaskDispatcher dispatcher) {
+        return Optional.empty();
+    }
+
+    /** The names that {@link #finish} gives to views. */
+    default Set<Name> views() {
+        return Set.of();
+    }
+
+    /** Live changes that come after the swaps. */
+    void finish(TaskDispatcher dispatcher, ClusterTime blockedAt);
+
+    /** The route's own proof. It runs after the moment for which success is claimed, so that it covers that moment. */
+    default void prove(TaskDispatcher dispatcher, ClusterTime blockedAt) {}
+
+    /** Part of the proof: describes a client's write on top of what {@link #change} restored. It denies success. */
+    default Optional<String> laterWrite(TaskDispatcher dispatcher) {
+        return Optional.empty();
+    }
+
+    /** After a copy has failed and its collections are dropped, removes what else {@link #finish} has made. */
+    default void removeCopy(TaskDispatcher dispatcher) {}
+
+    /** The collections that were loaded whole, but in an order that the store could not give. They deny it success. */
+    default List<Name> unordered(TaskDispatcher dispatcher) {
+        return List.of();
+    }
+
+    /** Sentences for the operator, once the restore has succeeded. */
+    List<String> remarks();
+
+    /** One group's part of a task that a step gave to the {@link TaskDispatcher}. Every group's holder runs it, the leader too. */
+    void work(TaskRun taskRun);
+
+    /** Frees what this holder keeps locally. */
+    default void close() {}
+}

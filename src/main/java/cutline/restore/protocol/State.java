@@ -1,0 +1,180 @@
+package cutline.restore.protocol;
+
+import cutline.base.ClusterTime;
+import cutline.control.Control;
+import cutline.control.Rows;
+import cutline.restore.plan.Placement;
+import cutline.restore.plan.Request;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest restore's progress. There is one such row and it is never deleted, so a single compare-and-set decides
+ * between a leader and its successor, and between {@code cancel} and the first live change.
+ *
+ * @param token of the only leader that may move it on
+ * @param tasks what has been given to the groups' holders so far, in order
+ * @param dirty outlasts the restore that set it
+ */
+public record State(
+        String operation,
+        Request request,
+        long token,
+        Phase phase,
+        Placement placement,
+        List<String> tasks,
+        Block block,
+        @Nullable Frozen frozen,
+        @Nullable Dirty dirty,
+        @Nullable Verdict verdict) {
+    /**
+     * @param byOperator writes were blocked already, and not by a restore
+     * @param asked this restore has asked for a block
+     * @param since when it asked; the server then waits for open transactions, while new writes already fail
+     * @param at the last moment before anything live changes
+     */
+    public record Block(
+            boolean byOperator,
+            boolean asked,
+            ClusterTime since,
+            @Nullable ClusterTime at) {
+        public static final Block NONE = new Block(false, false, ClusterTime.MIN, null);
+    }
+
+    /**
+     * Where {@link FrozenPlans} keeps the swaps.
+     *
+     * @param at every staging collection was as verified, and none had its live name yet
+     * @param undoable whether the state at {@link Block#at} can be restored
+     */
+    public record Frozen(long token, int pages, ClusterTime at, boolean undoable) {}
+
+    /**
+     * @param cleanAt from when the cluster was as asked; null if the restore did not get that far
+     * @param inexact how the cluster falls short of the time asked for, though the restore did all that it could
+     * @param cancelled true if {@code cancel} decided it
+     */
+    public record Verdict(
+            @Nullable ClusterTime cleanAt,
+            boolean refused,
+            String reason,
+            @Nullable String inexact,
+            @Nullable Boolean cancelled) {
+        boolean isCancelled() {
+            return Boolean.TRUE.equals(cancelled);
+        }
+
+        public boolean isSuccess() {
+            return cleanAt != null && inexact == null;
+        }
+
+        String describe() {
+            return inexact == null ? reason : inexact + ". " + reason;
+        }
+    }
+
+    public static Rows<State> rows(Control control) {
+        return new Rows<>(control.table(), "restore/state", State.class);
+    }
+
+    /** Takes over what {@code previous} left undone. */
+    public static State begin(String operation, Request request, Placement placement, @Nullable State previous) {
+        Dirty inherited = previous == null ? null : previous.dirty();
+        return new State(
+                operation, request, 0, Phase.PREPARING, placement, List.of(), Block.NONE, null, inherited, null);
+    }
+
+    public boolean wantsWritesBlocked() {
+        return block.byOperator() || (block.asked() && !phase.isDecided()) || (dirty != null && dirty.blocked());
+    }
+
+    State ledBy(long newToken) {
+        return new State(operation, request, newToken, phase, placement, tasks, block, frozen, dirty, verdict);
+    }
+
+    State in(Phase next) {
+        return new State(operation, request, token, next, placement, tasks, block, frozen, dirty, verdict);
+    }
+
+    State withTask(String task) {
+        List<String> more =
+                Stream.concat(tasks.stream(), Stream.of(task)).distinct().toList();
+        return new State(operation, request, token, phase, placement, more, block, frozen, dirty, verdict);
+    }
+
+    State with(Block newBlock) {
+        return new State(operation, request, token, phase, placement, tasks, newBlock, frozen, dirty, verdict);
+    }
+
+    /** Single documents change in one transaction, and a copy replaces nothing and can be taken away again. */
+    boolean canLeaveMixture() {
+        return request.method() != Request.Method.DOCUMENTS && !isCopy();
+    }
+
+    /** Whether it restores under a new name. */
+    boolean isCopy() {
+        return request.scope().as() != null;
+    }
+
+    /** Whether its holders may still send commands that change the cluster. */
+    public boolean isAtWork() {
+        return !phase.isDecided() || (phase == Phase.DECIDED && hasFailedCopy());
+    }
+
+    /** Whether it is a copy that failed when some of it may have had its name. */
+    boolean hasFailedCopy() {
+        return isCopy() && frozen != null && dirty == null && verdict != null && verdict.cleanAt() == null;
+    }
+
+    /** The step after which there is no way back. */
+    State changing(Frozen plan) {
+        Dirty mark = canLeaveMixture()
+                ? new Dirty(
+                        operation,
+                        request.scope(),
+                        block.asked() && !block.byOperator(),
+                        dirty == null ? List.of() : dirty.switchedTo())
+                : null;
+        return new State(operation, request, token, Phase.CHANGING, placement, tasks, block, plan, mark, verdict);
+    }
+
+    State switching(ClusterTime since) {
+        Frozen plan = Objects.requireNonNull(frozen);
+        Frozen timed = new Frozen(plan.token(), plan.pages(), since, plan.undoable());
+        return new State(operation, request, token, Phase.SWITCHING, placement, tasks, block, timed, dirty, verdict);
+    }
+
+    State switched(ClusterTime cleanAt, String remarks, @Nullable String inexact) {
+        Verdict done = new Verdict(cleanAt, false, remarks, inexact, null);
+        return new State(operation, request, token, Phase.DECIDED, placement, tasks, block, frozen, null, done);
+    }
+
+    /** The mixture that this restore left counts as the cluster's proper state from {@code cleanAt} on. */
+    State accepted(ClusterTime cleanAt) {
+        Block lifting =
+                new Block(block.byOperator(), Objects.requireNonNull(dirty).blocked(), block.since(), block.at());
+        return with(lifting).switched(cleanAt, "", "it failed, and the state that it left was accepted");
+    }
+
+    State failed(String cause, boolean refused) {
+        return failed(cause, refused, null);
+    }
+
+    State cancelled(String cause) {
+        return failed(cause, false, true);
+    }
+
+    /** The reason that is recorded also says what state the cluster is in. */
+    private State failed(String cause, boolean refused, @Nullable Boolean cancelled) {
+        String cluster = dirty == null
+                ? "No live data was changed"
+                : "The cluster is in a mixed state: " + dirty.describe()
+                        + ". Run the restore again, or keep this state with 'cutline accept-dirty'";
+        Verdict failure =
+                new Verdict(null, refused && !phase.changesLiveData(), cause + ". " + cluster, null, cancelled);
+        Dirty left = dirty != null && phase == Phase.SWITCHING ? dirty.switchingTo(request.time()) : dirty;
+        return new State(operation, request, token, Phase.DECIDED, placement, tasks, block, frozen, left, failure);
+    }
+}

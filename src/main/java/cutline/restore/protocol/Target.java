@@ -1,0 +1,89 @@
+package cutline.restore.protocol;
+
+import cutline.base.ClusterTime;
+import cutline.past.Name;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** What the leader's steps need of the cluster. A call that throws may or may not take effect, then or later. */
+public interface Target {
+    /**
+     * A request for the write block that has reached the leading group.
+     *
+     * @param lastChange the block's latest change since then, in that group's time; the earliest time if there was none
+     */
+    record Delivery(boolean ended, ClusterTime lastChange) {}
+
+    /** How many renames or drops to send side by side. With 1 the steps start no thread. */
+    int parallelism();
+
+    boolean writesBlocked();
+
+    /** The server has no fence for this. Only {@link WriteBlock} may call it. */
+    void blockWrites(boolean blocked, UUID request);
+
+    Optional<Delivery> delivery(UUID request);
+
+    /** A time after every change in the leading group. */
+    ClusterTime leadingTime();
+
+    /** Once it has returned, no fenced command that was sent before the call can take effect. */
+    void revokeCommands();
+
+    /** Lets documents expire again, where that waited for a restore's success. What it cannot do now, agents do later. */
+    void resumeExpiry();
+
+    /** A time after every write that any group has acknowledged. */
+    ClusterTime now();
+
+    /** One value for each group, which changes with every election there. */
+    List<String> terms();
+
+    /** Returns once a majority of each group holds all that its primary held at the call. */
+    void awaitMajority();
+
+    /** The collections, staging ones included, of the user databases that pass {@code databases}. */
+    Map<Name, UUID> collections(Predicate<String> databases);
+
+    /** Does nothing unless {@code from} is {@code incoming} and {@code to} is {@code outgoing}, or free if that is null. */
+    void rename(Name from, UUID incoming, Name to, @Nullable UUID outgoing);
+
+    /** Does nothing unless {@code name} is {@code uuid}. */
+    void drop(Name name, UUID uuid);
+
+    /** Describes a write to a document or an index of one of {@code collections} after {@code time}, if there was one. */
+    Optional<String> writeSince(ClusterTime time, Set<UUID> collections);
+
+    /** Like {@link #writeSince}, for indexes alone. */
+    Optional<String> indexChangeSince(ClusterTime time, Set<UUID> collections);
+
+    /** Describes a write after {@code time} to any document of an application, if the primaries' oplogs show one. */
+    Optional<String> clientWriteSince(ClusterTime time);
+
+    /** Whether the oplogs show a write after {@code time} by a user whom the write block does not stop. */
+    boolean privilegedClientWroteSince(ClusterTime time);
+
+    /** The likeliest clients to have passed the write block, each with its user and address. */
+    List<String> privilegedClients();
+
+    /** A shard that has had one transaction prepared, and not decided, for longer than {@code span}. */
+    Optional<String> shardWithTransactionPreparedFor(Duration span);
+
+    /** Makes every shard refuse the rewinds' workers whose round began before {@code time}. */
+    void shutOutWorkers(ClusterTime time);
+
+    /** Describes a change after {@code time} that one of {@code collections} had under its staging name, if there was one. */
+    Optional<String> stagingChangeSince(ClusterTime time, Set<UUID> collections);
+
+    /** Removes what is left of staging once its collections are gone, for the names that pass {@code staging}. */
+    void clearStagingTraces(Predicate<Name> staging);
+
+    /** Drops, on every group, the collection with which a restore by files stops a member that lacks them. */
+    void dropTripwire(String operation);
+}

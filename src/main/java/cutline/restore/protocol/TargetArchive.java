@@ -1,0 +1,178 @@
+package cutline.restore.protocol;
+
+import cutline.archive.Archive;
+import cutline.archive.ArchiveView;
+import cutline.archive.Coverage;
+import cutline.archive.Epoch;
+import cutline.archive.Window;
+import cutline.base.Clock;
+import cutline.base.ClusterTime;
+import cutline.base.Failure;
+import cutline.control.Control;
+import cutline.control.DirtyMark;
+import cutline.control.DirtySpans;
+import cutline.control.Operation;
+import cutline.control.Rows;
+import cutline.job.HeldLease;
+import cutline.job.PollBackoff;
+import cutline.store.StoreUnavailable;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+
+/** Keeps the target's own backups true across a restore. {@code archive} is empty if the target has no store. */
+public record TargetArchive(Control control, Optional<Archive> archive, Clock clock) {
+    private static final Duration LOG_PATIENCE = Duration.ofMinutes(2);
+    private static final long A_MOMENT_SECONDS = 4;
+
+    /** Waits until {@code time} can be restored. False if it never will be, because a log or image is missing or bad. */
+    boolean awaitRestorable(String operation, ClusterTime time, HeldLease heldLease) {
+        return awaitLogged(operation, time, heldLease)
+                .filter(view -> view.withdrawn().stream().noneMatch(withdrawn -> withdrawn.contains(time)))
+                .isPresent();
+    }
+
+    /** The last time that the logs were hurried to, if that was a moment before {@code now}: it shows them keeping up. */
+    ClusterTime justLoggedOr(ClusterTime now) {
+        return control.operations()
+                .running()
+                .map(Operation::cut)
+                .filter(cut -> now.seconds() - cut.seconds() <= A_MOMENT_SECONDS)
+                .orElse(now);
+    }
+
+    /** Waits for a view that covers {@code time}, dirty or not. Empty if none ever will. */
+    public Optional<ArchiveView> awaitLogged(String operation, ClusterTime time, HeldLease heldLease) {
+        if (archive.isEmpty()) {
+            return Optional.empty();
+        }
+        if (control.operations()
+                .running()
+                .map(Operation::cut)
+                .filter(cut -> !cut.isBefore(time))
+                .isEmpty()) {
+            control.operations().publishCut(operation, time);
+        }
+        Duration start = clock.uptime();
+        PollBackoff patience = new PollBackoff(heldLease, clock);
+        ArchiveView view = heldLease.waiting(archive.get()::viewWithDirtySpans);
+        while (true) {
+            if (view.window().contains(time)) {
+                return Optional.of(view);
+            }
+            if (!willCover(view.window(), time)) {
+                return Optional.empty();
+            }
+            if (clock.since(start).compareTo(LOG_PATIENCE) > 0) {
+                throw new Failure(
+                        "the log has not reached the present in " + LOG_PATIENCE.toSeconds()
+                                + " s, so the restore could not be undone; see 'cutline status', or pass --method load --no-undo");
+            }
+            patience.pause("waiting for the log to reach the present");
+            ArchiveView nearer = view.nearerTo(time);
+            heldLease.waiting(nearer::window);
+            view = nearer;
+        }
+    }
+
+    /**
+     * Keeps {@code now} from expiring, and so proves that the store takes writes. A restore from another store goes on
+     * without one that does not: the result then has no archive.
+     */
+    TargetArchive provenWritable(State state, ClusterTime now, HeldLease heldLease) {
+        try {
+            return heldLease.waiting(() -> {
+                archive.ifPresent(own -> own.ledger().pin(state.operation(), now));
+                return this;
+            });
+        } catch (StoreUnavailable | Failure e) {
+            if (state.request().from() == null) {
+                throw e;
+            }
+            heldLease.post(
+                    "going on without this cluster's own store, so the restore may not be undoable: " + e.getMessage());
+            return new TargetArchive(control, Optional.empty(), clock);
+        }
+    }
+
+    /** Takes every time after {@code after} out of the window. Only an operation's first call counts. */
+    void beginDirtySpan(String operation, ClusterTime after) {
+        DirtySpans spans = new DirtySpans(control);
+        if (!spans.has(operation)) {
+            archive.ifPresent(own -> own.ledger().beginDirty(operation, after));
+            spans.begin(operation, after);
+        }
+    }
+
+    void markDirty(Dirty dirty) {
+        control.dirtyMark().put(Rows.ONLY, new DirtyMark(dirty.operation(), dirty.describe()));
+    }
+
+    /** Records in the control tables which times {@code state}, whose outcome is decided, has left mixed. */
+    static void settle(Control control, State state) {
+        ClusterTime cleanAt = Objects.requireNonNull(state.verdict()).cleanAt();
+        ClusterTime blockedAt = state.block().at();
+        if (cleanAt != null) {
+            new DirtySpans(control).end(cleanAt);
+        } else if (blockedAt != null && state.frozen() == null && state.canLeaveMixture()) {
+            new DirtySpans(control).abandon(state.operation(), blockedAt);
+        }
+        mirror(control, state);
+    }
+
+    /** Tells the store, after {@link #settle}. If that fails, the log's holder does it before it stores anything later. */
+    void publish(State state) {
+        ClusterTime cleanAt = Objects.requireNonNull(state.verdict()).cleanAt();
+        archive.ifPresent(own -> {
+            new DirtySpans(control).copyTo(own.ledger());
+            if (cleanAt != null) {
+                own.ledger().endDirty(cleanAt);
+            }
+            if (state.frozen() == null) {
+                own.ledger().unpinSources(state.operation());
+            }
+            own.ledger().unpin(state.operation());
+        });
+    }
+
+    /** Makes the mark that backups read agree with {@code state}, whose outcome is decided. */
+    static void mirror(Control control, State state) {
+        Dirty dirty = state.dirty();
+        Optional<DirtyMark> wanted =
+                Optional.ofNullable(dirty).map(mark -> new DirtyMark(mark.operation(), mark.describe()));
+        if (control.dirtyMark().value(Rows.ONLY).equals(wanted)) {
+            return;
+        }
+        if (wanted.isPresent()) {
+            control.dirtyMark().put(Rows.ONLY, wanted.get());
+        } else {
+            // The state is read again after the mark, so a mark that a later restore has set is left alone.
+            control.dirtyMark()
+                    .deleteIf(
+                            Rows.ONLY,
+                            mark -> State.rows(control)
+                                    .value(Rows.ONLY)
+                                    .filter(latest -> latest.dirty() == null)
+                                    .isPresent());
+        }
+    }
+
+    /** A leader that was paused can pin after its restore has ended, and that would stop retention for ever. */
+    public void unpinEnded() {
+        archive.ifPresent(own -> own.ledger().unpinEnded(control.operations()::hasEnded));
+    }
+
+    private static boolean willCover(Window window, ClusterTime time) {
+        List<Coverage> covering =
+                window.groups().stream().filter(group -> group.willCover(time)).toList();
+        return covering.stream()
+                .filter(group -> group.group().leads())
+                .map(leader -> leader.epochs().getLast())
+                .map(Epoch::shards)
+                .anyMatch(shards -> shards.stream()
+                        .filter(shard -> shard.holdsAt(time))
+                        .allMatch(shard -> covering.stream()
+                                .anyMatch(group -> group.group().shard().equals(shard.shard()))));
+    }
+}

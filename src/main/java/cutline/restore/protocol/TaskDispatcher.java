@@ -1,0 +1,171 @@
+package cutline.restore.protocol;
+
+import cutline.base.Clock;
+import cutline.base.Failure;
+import cutline.base.Records;
+import cutline.base.Refused;
+import cutline.base.Units;
+import cutline.control.Control;
+import cutline.control.Lease;
+import cutline.control.Leases;
+import cutline.control.Row;
+import cutline.job.HeldLease;
+import cutline.job.PollBackoff;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+
+/** The holders of all the target's groups, as the leader directs them. A task's name holds no dot. */
+public final class TaskDispatcher {
+    /** For how long a restore may be left with no agent at work in one of its groups. */
+    static final Duration UNATTENDED = Duration.ofMinutes(2);
+
+    private final Control control;
+    private final HeldLease heldLease;
+    private final Clock clock;
+    private final Leadership leadership;
+    private final Route route;
+    private final Runnable blockWrites;
+
+    TaskDispatcher(
+            Control control,
+            HeldLease heldLease,
+            Clock clock,
+            Leadership leadership,
+            Route route,
+            Runnable blockWrites) {
+        this.control = control;
+        this.heldLease = heldLease;
+        this.clock = clock;
+        this.leadership = leadership;
+        this.route = route;
+        this.blockWrites = blockWrites;
+    }
+
+    /** Has every group do {@code task}, and waits for them. A group does a task once, however often it is asked. */
+    public void run(String task) {
+        start(task);
+        awaitDone(task);
+    }
+
+    /** Whether this leader or an earlier one has given out {@code task}. */
+    public boolean hasStarted(String task) {
+        return leadership.state().tasks().contains(task);
+    }
+
+    /** Gives out {@code task}, and does the leading group's own part of it. */
+    public void start(String task) {
+        if (!hasStarted(task)) {
+            leadership.advance(state -> state.withTask(task));
+            heldLease.advanced();
+        }
+        new TaskRun(heldLease, task).serve(route);
+    }
+
+    public void awaitDone(String task) {
+        await(task, (_, report) -> report.done().contains(task));
+    }
+
+    /** Waits until what each group has saved for {@code task} passes {@code enough}. */
+    public <T extends Record> void await(String task, Class<T> type, Predicate<T> enough) {
+        await(
+                task,
+                (_, report) -> report.saved().containsKey(task)
+                        && enough.test(Records.fromDocument(report.saved().get(task), type)));
+    }
+
+    /** What the groups have saved for {@code task}. No target shard is left out: silence must not pass for good news. */
+    public <T extends Record> List<T> saved(String task, Class<T> type) {
+        List<String> targets = leadership.state().placement().targets();
+        Map<String, Report> reports = await(task, (shard, report) -> {
+            boolean missing = targets.contains(shard) && !report.saved().containsKey(task);
+            if (missing && report.done().contains(task)) {
+                throw new Failure(shard + " finished '" + task + "', but its report is lost");
+            }
+            return !missing;
+        });
+        return reports.values().stream()
+                .map(report -> report.saved().get(task))
+                .filter(Objects::nonNull)
+                .map(saved -> Records.fromDocument(saved, type))
+                .toList();
+    }
+
+    public State state() {
+        return leadership.state();
+    }
+
+    /** For a route that finds part-way that it needs the block. It lasts until the outcome is recorded. */
+    public void blockWrites() {
+        blockWrites.run();
+    }
+
+    /** Throws unless this leader still leads. It narrows the window for a command that the server cannot fence. */
+    public void check() {
+        leadership.check();
+    }
+
+    private Map<String, Report> await(String task, BiPredicate<String, Report> enough) {
+        PollBackoff patience = new PollBackoff(heldLease, clock);
+        Map<String, Duration> lastHeld = new HashMap<>();
+        long bytesBefore = Long.MAX_VALUE;
+        while (true) {
+            List<Row<Lease>> leases = control.leases().of(leadership.state().operation());
+            Map<String, Report> reports = reports(leases);
+            reports.forEach(TaskDispatcher::raiseFailure);
+            List<String> behind = reports.keySet().stream()
+                    .filter(shard -> !enough.test(shard, Objects.requireNonNull(reports.get(shard))))
+                    .toList();
+            if (behind.isEmpty()) {
+                return reports;
+            }
+            requireAttended(behind, leases, lastHeld);
+            long bytes = leases.stream()
+                    .mapToLong(row -> row.value().progress().bytesDone())
+                    .sum();
+            if (bytes > bytesBefore) {
+                heldLease.advanced(); // While it waits, the shards' progress is the leader's.
+            }
+            bytesBefore = bytes;
+            patience.pause("waiting for " + Units.some(behind) + " to " + task);
+            leadership.check();
+        }
+    }
+
+    private void requireAttended(List<String> shards, List<Row<Lease>> leases, Map<String, Duration> lastHeld) {
+        leases.stream()
+                .filter(row -> !Leases.isFree(row))
+                .forEach(row -> lastHeld.put(row.value().group().shard(), clock.uptime()));
+        for (String shard : shards) {
+            Duration unheld = clock.since(lastHeld.computeIfAbsent(shard, _ -> clock.uptime()));
+            if (unheld.compareTo(UNATTENDED) > 0) {
+                throw new Failure("no agent of " + shard + " has worked on it for " + Units.span(UNATTENDED)
+                        + "; see 'cutline status'");
+            }
+        }
+    }
+
+    private Map<String, Report> reports(List<Row<Lease>> leases) {
+        Map<String, Report> reports = new TreeMap<>();
+        leadership.state().placement().targets().forEach(shard -> reports.put(shard, Report.NOTHING));
+        for (Row<Lease> row : leases) {
+            Lease lease = row.value();
+            if (lease.group().leads() || reports.containsKey(lease.group().shard())) {
+                reports.put(lease.group().shard(), lease.saved(Report.class).orElse(Report.NOTHING));
+            }
+        }
+        return reports;
+    }
+
+    private static void raiseFailure(String shard, Report report) {
+        if (report.failure() != null) {
+            String reason = "on " + shard + ", " + report.failure();
+            throw report.refused() ? new Refused(reason) : new Failure(reason);
+        }
+    }
+}

@@ -1,0 +1,42 @@
+package cutline.restore.protocol;
+
+import cutline.base.ClusterTime;
+import cutline.control.Control;
+import cutline.control.Row;
+import cutline.control.Rows;
+import cutline.restore.plan.Scope;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.bson.BsonDocument;
+
+/**
+ * The moment just before a partial restore. Naming something that did not exist at the time asked for is taken for a
+ * mistake, but not when going back to such a moment: there it removes what that restore brought.
+ *
+ * @param ids for a restore of single documents, those to name in order to undo it
+ */
+public record UndoPoint(ClusterTime time, Scope scope, List<BsonDocument> ids) {
+    private static final int MOST_KEPT = 200;
+
+    public static Optional<UndoPoint> at(Control control, ClusterTime time) {
+        return rows(control).value(time.toString());
+    }
+
+    public void save(Control control) {
+        if (scope.whole()) {
+            return;
+        }
+        Rows<UndoPoint> rows = rows(control);
+        rows.put(time.toString(), this);
+        rows.list().stream()
+                .sorted(Comparator.comparing((Row<UndoPoint> row) -> row.value().time())
+                        .reversed())
+                .skip(MOST_KEPT)
+                .forEach(rows.table()::delete);
+    }
+
+    private static Rows<UndoPoint> rows(Control control) {
+        return new Rows<>(control.table(), "restore/undo-point/", UndoPoint.class);
+    }
+}

@@ -1,0 +1,134 @@
+package cutline.restore.protocol;
+
+import cutline.base.Records;
+import cutline.base.Refused;
+import cutline.base.Units;
+import cutline.control.Control;
+import cutline.control.Operation;
+import cutline.control.Result;
+import cutline.control.Row;
+import cutline.control.Rows;
+import cutline.restore.plan.Placement;
+import cutline.restore.plan.Request;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides a restore's outcome other than through its leader, and reports outcomes. It needs only the control tables, so a
+ * command can use it with the operator's login. {@link RestoreFinisher} acts on what is decided.
+ */
+public record Verdicts(Control control) {
+    private static final Duration BEGINS_WITHIN = Duration.ofMinutes(1);
+
+    static final String NOT_BEGUN = "it expired, as no agent began it within " + Units.span(BEGINS_WITHIN);
+
+    /** False if the restore had ended in another way. It is refused once live data has begun to change. */
+    public boolean cancel(Operation operation, String reason) {
+        decide(operation, state -> {
+            if (state.phase().changesLiveData()) {
+                throw new Refused("restore " + operation.id() + " has begun to change live data, and stopping it now"
+                        + " would leave a mixture; let it finish, then restore to "
+                        + state.block().at() + " to undo it");
+            }
+            return state.cancelled(reason);
+        });
+        return decided(operation.id())
+                .map(row -> Objects.requireNonNull(row.value().verdict()).isCancelled())
+                .orElse(false);
+    }
+
+    /** Refuses a restore that no agent has taken up in time, as the first to come would. */
+    public void expireIfUnclaimed(Operation operation) {
+        if (hasWaitedTooLong(operation.id())
+                && control.leases().of(operation.id()).stream()
+                        .noneMatch(row -> row.value().group().leads())) {
+            decide(operation, state -> state.token() == 0 ? state.failed(NOT_BEGUN, true) : state);
+            reportUntidied(operation.id());
+        }
+    }
+
+    /** Reports a decided outcome and frees the lock, unless a write block has to be lifted first. Agents tidy up later. */
+    public void reportUntidied(String operation) {
+        decided(operation)
+                .map(Row::value)
+                .filter(state -> !state.block().asked())
+                .ifPresent(state -> {
+                    TargetArchive.settle(control, state);
+                    advance(state, Phase.DECIDED, Phase.ENDED);
+                    report(state, "");
+                });
+    }
+
+    boolean hasWaitedTooLong(String operation) {
+        return control.operations().untouchedFor(operation).compareTo(BEGINS_WITHIN) > 0;
+    }
+
+    /** {@code verdict} is given an undecided state, and may return it as it is. */
+    void decide(Operation operation, UnaryOperator<State> verdict) {
+        Rows<State> states = State.rows(control);
+        while (true) {
+            Optional<Row<State>> row = states.get(Rows.ONLY);
+            if (!control.operations().isRunning(operation.id())) {
+                return;
+            }
+            Optional<State> last = row.map(Row::value);
+            State state = last.filter(own -> own.operation().equals(operation.id()))
+                    .orElseGet(() -> neverLed(operation, last.orElse(null)));
+            State next = state.phase().isDecided() ? state : verdict.apply(state);
+            if (next.equals(state) || states.writeOver(row, Rows.ONLY, next).isPresent()) {
+                return;
+            }
+        }
+    }
+
+    /** An accepted mixture is decided anew without the lock, so its block may be unlifted yet. That passes to this restore. */
+    private static State neverLed(Operation operation, @Nullable State previous) {
+        Request request = Records.fromDocument(operation.request(), Request.class);
+        State state = State.begin(operation.id(), request, Placement.NONE, previous);
+        boolean owesLift = previous != null && previous.phase() == Phase.DECIDED && !previous.wantsWritesBlocked();
+        return owesLift ? state.with(Objects.requireNonNull(previous).block()) : state;
+    }
+
+    Optional<Row<State>> decided(String operation) {
+        return State.rows(control)
+                .get(Rows.ONLY)
+                .filter(row -> row.value().operation().equals(operation)
+                        && row.value().phase().isDecided());
+    }
+
+    /** Accepting a mixture changes the verdict and goes back a phase, so what was done for the earlier one does not count. */
+    void advance(State state, Phase from, Phase to) {
+        State.rows(control)
+                .update(
+                        Rows.ONLY,
+                        latest -> latest.operation().equals(state.operation())
+                                        && latest.phase() == from
+                                        && Objects.equals(latest.verdict(), state.verdict())
+                                ? latest.in(to)
+                                : latest);
+    }
+
+    /** Records the result, unless there is one, and frees the lock. {@code note} is added to the reason. */
+    void report(State state, String note) {
+        State.Verdict verdict = Objects.requireNonNull(state.verdict());
+        long bytesRead = control.leases().of(state.operation()).stream()
+                .mapToLong(row -> row.value().progress().bytesRead())
+                .sum();
+        Result result = control.operations()
+                .finish(new Result(
+                        state.operation(),
+                        Operation.Kind.RESTORE,
+                        verdict.isSuccess(),
+                        state.request().time(),
+                        verdict.describe() + note,
+                        bytesRead,
+                        0,
+                        verdict.refused()));
+        if (state.request().users()) {
+            control.operations().announce(result);
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package cutline.restore.protocol;
+
+import cutline.base.Clock;
+import cutline.base.Failure;
+import cutline.base.Refused;
+import cutline.control.Control;
+import cutline.control.Rows;
+import cutline.job.HeldLease;
+import cutline.job.PollBackoff;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** A shard's holder: it does the tasks that the leader gives out, in order, until the outcome is decided. */
+public final class Worker {
+    private Worker() {}
+
+    /** Leaves {@code failure} for the leader to act on. */
+    public static void fail(HeldLease heldLease, Failure failure) {
+        Report.update(
+                heldLease, report -> report.failing(String.valueOf(failure.getMessage()), failure instanceof Refused));
+    }
+
+    public static void run(Control control, HeldLease heldLease, Clock clock, Function<State, Route> routes) {
+        heldLease.activate();
+        String operation = heldLease.lease().job();
+        Route route = null;
+        int served = 0;
+        PollBackoff patience = new PollBackoff(heldLease, clock);
+        while (true) {
+            Optional<State> state = State.rows(control)
+                    .value(Rows.ONLY)
+                    .filter(latest -> latest.operation().equals(operation));
+            if (state.isEmpty()) {
+                Leadership.requireRunning(control, operation);
+            } else if (state.get().phase().isDecided()) {
+                return;
+            } else if (route == null) {
+                route = routes.apply(state.get());
+                continue;
+            } else if (served < state.get().tasks().size()) {
+                new TaskRun(heldLease, state.get().tasks().get(served++)).serve(route);
+                patience = new PollBackoff(heldLease, clock);
+                continue;
+            }
+            patience.pause(""); // Status shows what the leader is doing instead.
+        }
+    }
+}

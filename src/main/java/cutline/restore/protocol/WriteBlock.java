@@ -1,0 +1,191 @@
+package cutline.restore.protocol;
+
+import cutline.base.ClusterTime;
+import cutline.control.Control;
+import cutline.control.Row;
+import cutline.control.Rows;
+import cutline.restore.protocol.Target.Delivery;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.Stream;
+
+/**
+ * Sets and lifts a restore's write block, and leaves an operator's alone. The server cannot refuse a late request for the
+ * block, so each request is listed before it is sent. One that is answered in time leaves the list. For any other, its
+ * sender and the agents ask the server whether it has arrived and what it changed, and undo just that.
+ */
+public final class WriteBlock {
+    private static final Duration WATCHED_FOR = Duration.ofHours(1);
+
+    private final Rows<State> states;
+    private final Rows<Requests> rows;
+    private final Target target;
+
+    /** @param blocking false for a request to lift the block */
+    public record Sent(UUID id, boolean blocking) {}
+
+    /**
+     * @param open those that may be late
+     * @param liftedFor the latest restore whose block has been lifted
+     * @param settledAt no change of the block up to this time is left to undo
+     */
+    public record Requests(List<Sent> open, String liftedFor, ClusterTime settledAt) {
+        Requests with(List<Sent> nowOpen) {
+            return new Requests(nowOpen, liftedFor, settledAt);
+        }
+
+        Requests without(List<Sent> closed) {
+            return with(open.stream().filter(sent -> !closed.contains(sent)).toList());
+        }
+    }
+
+    /** The row is read first, so that its version vouches for the state. */
+    private record Seen(Row<Requests> row, State state) {
+        Requests requests() {
+            return row.value();
+        }
+
+        boolean needed() {
+            return state.wantsWritesBlocked()
+                    && !(state.block().byOperator() && state.phase().isDecided());
+        }
+
+        /** Whether the restore has ended, and has yet to lift a block that it set. */
+        boolean liftIsDue() {
+            return !needed()
+                    && state.block().asked()
+                    && !state.block().byOperator()
+                    && !requests().liftedFor().equals(state.operation());
+        }
+
+        boolean asksTheSameAs(Seen other) {
+            return needed() == other.needed()
+                    && state.operation().equals(other.state.operation())
+                    && requests().settledAt().equals(other.requests().settledAt());
+        }
+    }
+
+    WriteBlock(Control control, Target target) {
+        this.states = State.rows(control);
+        this.rows = new Rows<>(control.table(), "restore/write-block", Requests.class);
+        this.target = target;
+    }
+
+    /** Brings the block to what the {@link State} wants. */
+    void apply() {
+        for (Seen seen = look(); seen.needed() || seen.liftIsDue(); seen = look()) {
+            if (send(seen, seen.needed())) {
+                return;
+            }
+        }
+        repair();
+    }
+
+    /** For a block that the leading group has forgotten. */
+    void liftOnEveryShard() {
+        if (states.get(Rows.ONLY).isEmpty()) {
+            target.blockWrites(false, UUID.randomUUID());
+            return;
+        }
+        Seen seen = look();
+        if (!seen.needed()) {
+            send(seen, false);
+        }
+    }
+
+    /** Whether writes are blocked, and that is not the work of a late request. */
+    boolean isOperators() {
+        while (true) {
+            Seen seen = look();
+            if (!target.writesBlocked()
+                    || seen.requests().open().stream()
+                            .filter(Sent::blocking)
+                            .flatMap(sent -> target.delivery(sent.id()).stream())
+                            .anyMatch(delivery -> isNews(delivery, seen))) {
+                return false;
+            }
+            if (look().row().version().equals(seen.row().version())) {
+                return true;
+            }
+        }
+    }
+
+    /** True if it had to undo a late request. */
+    boolean repair() {
+        if (rows.value(Rows.ONLY).filter(requests -> !requests.open().isEmpty()).isEmpty()) {
+            return false;
+        }
+        Seen seen = look();
+        List<Sent> ended = new ArrayList<>();
+        List<Sent> effective = new ArrayList<>();
+        for (Sent sent : seen.requests().open()) {
+            Optional<Delivery> delivery = target.delivery(sent.id());
+            delivery.filter(Delivery::ended).ifPresent(_ -> ended.add(sent));
+            delivery.filter(arrived -> isNews(arrived, seen)).ifPresent(_ -> effective.add(sent));
+        }
+        boolean blocked = target.writesBlocked();
+        boolean wrong = isWrong(seen, blocked, effective);
+        if (wrong) {
+            if (send(seen, !blocked)) {
+                rows.update(Rows.ONLY, latest -> latest.without(ended));
+            }
+        } else if (seen.row().age().compareTo(WATCHED_FOR) > 0) {
+            rows.replace(seen.row(), seen.requests().with(List.of()));
+        } else if (!ended.isEmpty()) {
+            rows.replace(seen.row(), seen.requests().without(ended));
+        }
+        return wrong;
+    }
+
+    private static boolean isWrong(Seen seen, boolean blocked, List<Sent> effective) {
+        if (seen.needed()) {
+            return !blocked;
+        }
+        boolean blockedLate = effective.stream().anyMatch(Sent::blocking);
+        boolean liftedOperators = !blockedLate && !effective.isEmpty() && !seen.liftIsDue();
+        return blocked ? blockedLate : liftedOperators;
+    }
+
+    private static boolean isNews(Delivery delivery, Seen seen) {
+        return delivery.lastChange().isAfter(seen.requests().settledAt());
+    }
+
+    /** False if {@code seen} was out of date before the answer came. The request then stays on the list, if it was sent. */
+    private boolean send(Seen seen, boolean blocking) {
+        Sent sent = new Sent(UUID.randomUUID(), blocking);
+        List<Sent> open =
+                Stream.concat(seen.requests().open().stream(), Stream.of(sent)).toList();
+        if (rows.replace(seen.row(), seen.requests().with(open)).isEmpty()) {
+            return false;
+        }
+        target.blockWrites(blocking, sent.id());
+        // A block that no restore needs is the operator's, put back. That settles the past just as lifting does.
+        ClusterTime answered = seen.needed() ? seen.requests().settledAt() : target.leadingTime();
+        // A late request that came between the answer and that time would count as settled.
+        if (!seen.needed() && open.size() > 1 && target.writesBlocked() != blocking) {
+            return false;
+        }
+        for (Seen now = look(); now.asksTheSameAs(seen); now = look()) {
+            Requests rest = now.requests().without(List.of(sent));
+            String liftedFor = seen.liftIsDue() ? seen.state().operation() : rest.liftedFor();
+            if (rows.replace(now.row(), new Requests(rest.open(), liftedFor, answered))
+                    .isPresent()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private Seen look() {
+        while (true) {
+            Optional<Row<Requests>> row =
+                    rows.get(Rows.ONLY).or(() -> rows.insert(Rows.ONLY, new Requests(List.of(), "", ClusterTime.MIN)));
+            if (row.isPresent()) {
+                return new Seen(row.get(), states.value(Rows.ONLY).orElseThrow());
+            }
+        }
+    }
+}

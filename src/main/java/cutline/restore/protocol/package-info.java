@@ -1,0 +1,5 @@
+/** The order of a restore's steps, and how a successor takes them up. MongoDB is behind {@code Target} and {@code Route}. */
+@NullMarked
+package cutline.restore.protocol;
+
+import org.jspecify.annotations.NullMarked;

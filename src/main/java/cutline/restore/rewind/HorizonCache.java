@@ -1,0 +1,101 @@
+package cutline.restore.rewind;
+
+import com.google.common.collect.Lists;
+import cutline.archive.ArchiveView;
+import cutline.base.ClusterTime;
+import cutline.base.Failure;
+import cutline.diff.ClusterAtHorizon;
+import cutline.diff.CollectionPair;
+import cutline.past.ClusterAt;
+import cutline.past.CollectionAt;
+import cutline.restore.plan.Planned;
+import cutline.restore.protocol.SharedCatalogSummary;
+import cutline.restore.protocol.SharedCatalogSummary.Sketch;
+import cutline.restore.protocol.TaskArguments.Order;
+import cutline.restore.route.RestoreContext;
+import cutline.run.RunReader;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** One holder's view of the live cluster, horizon by horizon. */
+final class HorizonCache {
+    private final RestoreContext job;
+    private final RunReader reader;
+    private final SharedCatalogSummary outlines;
+    private @Nullable Sight latest;
+
+    private record Sight(ClusterAtHorizon present, List<CollectionPair> kept) {}
+
+    HorizonCache(RestoreContext job) {
+        this.job = job;
+        this.reader = new RunReader(job.source().store());
+        this.outlines = new SharedCatalogSummary(job.context().control(), job.operation());
+    }
+
+    /** Waits until the log reaches {@code horizon}. */
+    ClusterAtHorizon present(ClusterTime horizon) {
+        return sight(horizon).present();
+    }
+
+    /** Those of the order's collections that can still be rewound in place. */
+    List<CollectionPair> kept(Order order) {
+        Set<UUID> named = Set.copyOf(order.collections());
+        return sight(order.horizon()).kept().stream()
+                .filter(collection -> named.contains(collection.uuid()))
+                .toList();
+    }
+
+    List<Planned> planned(Order order) {
+        Set<UUID> named = Set.copyOf(order.collections());
+        return job.desired().collections().stream()
+                .filter(collection -> named.contains(collection.source().uuid()))
+                .toList();
+    }
+
+    private Sight sight(ClusterTime horizon) {
+        if (latest == null || !latest.present().horizon().equals(horizon)) {
+            latest = outlines.present(horizon)
+                    .map(sketch -> job.heldLease().waiting(() -> recall(sketch)))
+                    .orElseGet(() -> look(horizon));
+        }
+        return latest;
+    }
+
+    private Sight look(ClusterTime horizon) {
+        ArchiveView view = job.history()
+                .awaitLogged(job.operation(), horizon, job.heldLease())
+                .orElseThrow(() -> new Failure("a rewind needs every group's log up to now, and one has ended or has"
+                        + " no image yet; use --method load"));
+        return job.heldLease().waiting(() -> {
+            ClusterAtHorizon present = ClusterAtHorizon.at(horizon, view, reader);
+            Rewindable.requireWholeLog(present, job.desired().past());
+            List<CollectionPair> kept =
+                    new RewindPlanner(job.desired(), present, job.request().keepTtlPaused()).kept();
+            outlines.savePresent(present.cluster(), Lists.transform(kept, CollectionPair::uuid));
+            return new Sight(present, kept);
+        });
+    }
+
+    /** Whoever left {@code sketch} has seen every log reach its horizon. */
+    private Sight recall(Sketch sketch) {
+        ArchiveView view = job.history().archive().orElseThrow().viewOnDemand();
+        ClusterAt cluster = ClusterAt.of(view, sketch.outline(), reader);
+        cluster.readAhead(job.shard());
+        Map<UUID, CollectionAt> live = new HashMap<>();
+        cluster.collections().forEach(collection -> live.put(collection.uuid(), collection));
+        live.keySet().retainAll(Set.copyOf(sketch.kept()));
+        List<CollectionPair> kept = new ArrayList<>();
+        for (Planned wanted : job.desired().collections()) {
+            CollectionAt now = live.get(wanted.source().uuid());
+            if (now != null) {
+                kept.add(new CollectionPair(wanted.name(), wanted.source(), now, cluster));
+            }
+        }
+        return new Sight(new ClusterAtHorizon(view, reader, cluster), kept);
+    }
+}

@@ -1,0 +1,131 @@
+package cutline.restore.rewind;
+
+import com.google.common.collect.Maps;
+import cutline.bson.Fields;
+import cutline.diff.ClusterAtHorizon;
+import cutline.diff.CollectionPair;
+import cutline.past.CollectionAt;
+import cutline.past.CollectionAt.Sharding;
+import cutline.past.Name;
+import cutline.restore.plan.DesiredState;
+import cutline.restore.plan.Planned;
+import cutline.restore.schema.TtlRules;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.bson.BsonDocument;
+
+/** Tells from the two catalogs which collections can be rewound where they are, and why the others are loaded anew. */
+public final class RewindPlanner {
+    private final DesiredState desired;
+    private final boolean keepTtlPaused;
+    private final boolean shardsChanged;
+    private final Set<Name> wantedNames;
+    private final List<CollectionPair> kept = new ArrayList<>();
+    private final Map<Name, String> reloaded = new TreeMap<>();
+
+    public RewindPlanner(DesiredState desired, ClusterAtHorizon present, boolean keepTtlPaused) {
+        this.desired = desired;
+        this.keepTtlPaused = keepTtlPaused;
+        this.shardsChanged = present.shardsChangedSince(desired.past().time());
+        this.wantedNames = desired.collections().stream()
+                .map(collection -> collection.name().visible())
+                .collect(Collectors.toSet());
+        Map<UUID, CollectionAt> live = new HashMap<>();
+        present.cluster().soundCollections().forEach(collection -> live.put(collection.uuid(), collection));
+        for (Planned wanted : desired.collections()) {
+            CollectionAt now = live.get(wanted.source().uuid());
+            if (now == null) {
+                reloaded.put(wanted.name(), "it was dropped or replaced");
+            } else {
+                CollectionPair candidate = new CollectionPair(wanted.name(), wanted.source(), now, present.cluster());
+                obstacle(candidate).ifPresentOrElse(why -> reloaded.put(wanted.name(), why), () -> kept.add(candidate));
+            }
+        }
+    }
+
+    public List<CollectionPair> kept() {
+        return kept;
+    }
+
+    public Map<Name, String> reloaded() {
+        return reloaded;
+    }
+
+    private Optional<String> obstacle(CollectionPair collection) {
+        if (collection.isRenamed() && !canTakeItsNameBack(collection)) {
+            return Optional.of("it was renamed to " + collection.name());
+        }
+        if (!lastingOptions(collection.then()).equals(lastingOptions(collection.now()))) {
+            return Optional.of("its options changed");
+        }
+        if (!shardKey(collection.then()).equals(shardKey(collection.now()))) {
+            return Optional.of("its shard key changed");
+        }
+        if (collection.then().indexes().stream().anyMatch(spec -> TtlRules.isBuiltLast(collection.then(), spec))) {
+            return Optional.of("it is a time series with a TTL index, whose expiry cannot be held");
+        }
+        // No time is long enough for every date, and collMod cannot make a TTL index plain.
+        if (keepTtlPaused && TtlRules.hasTtlIndex(collection.then())) {
+            return Optional.of("its TTL index must stay paused");
+        }
+        // A late drop of the newer index would remove the rebuilt one, as the server knows both by one name.
+        return collection.shards().stream()
+                .flatMap(shard -> IndexChanges.of(collection, shard).redefined().stream())
+                .findFirst()
+                .map(index -> "its index " + index + " was redefined")
+                .or(() -> obstacleOfMoves(collection));
+    }
+
+    private Optional<String> obstacleOfMoves(CollectionPair collection) {
+        if (collection.then().movesTo(collection.now()).isEmpty()) {
+            // The write block does not stop the balancer, and after a late move the load would hold up writes.
+            return (shardsChanged || collection.hasCollation()) && mayBeMoved(collection)
+                    ? Optional.of("the balancer may move its ranges, and then it could not be rewound")
+                    : Optional.empty();
+        }
+        if (collection.now().sharding() == null) {
+            return Optional.of("it moved to another shard");
+        }
+        if (shardsChanged) {
+            return Optional.of("its ranges moved, and a shard joined or left");
+        }
+        // Ids from two shards could be equal under the collation, which keys do not show.
+        return collection.hasCollation() ? Optional.of("its ranges moved, and it has a collation") : Optional.empty();
+    }
+
+    private static boolean mayBeMoved(CollectionPair collection) {
+        Sharding sharding = collection.now().sharding();
+        return sharding != null
+                && Fields.flag(sharding.config(), "permitMigrations", true)
+                && !Fields.flag(sharding.config(), "noBalance", false)
+                && collection.present().isBalancing();
+    }
+
+    /** Renames run side by side, so none may wait for a name that another frees. */
+    private boolean canTakeItsNameBack(CollectionPair collection) {
+        Name name = collection.name();
+        return desired.scope().covers(name)
+                && name.db().equals(collection.wantedName().db())
+                && !name.holdsBuckets()
+                && !wantedNames.contains(name);
+    }
+
+    private static Map<String, ?> lastingOptions(CollectionAt collection) {
+        return Maps.transformEntries(
+                Maps.filterKeys(collection.options(), option -> !TtlRules.SECONDS.equals(option)),
+                (option, value) -> new BsonDocument(option, value).toJson());
+    }
+
+    /** As text, because the order of its fields counts. */
+    private static String shardKey(CollectionAt collection) {
+        Sharding sharding = collection.sharding();
+        return sharding == null ? "" : sharding.key().toJson() + sharding.unique();
+    }
+}

@@ -1,0 +1,127 @@
+package cutline.restore.route;
+
+import cutline.base.Parallel;
+import cutline.bson.Fields;
+import cutline.mongo.ErrorCodes;
+import cutline.mongo.Rejected;
+import cutline.mongo.Server;
+import cutline.past.CollectionAt;
+import cutline.past.CollectionAt.Sharding;
+import cutline.past.Name;
+import cutline.restore.fence.FencedEdit;
+import cutline.restore.fence.Hosts;
+import cutline.restore.plan.DesiredState;
+import cutline.restore.plan.Planned;
+import cutline.restore.protocol.TaskDispatcher;
+import cutline.restore.schema.Accounts;
+import cutline.restore.schema.Balancing;
+import cutline.restore.schema.Scripts;
+import cutline.restore.schema.Views;
+import cutline.restore.schema.ZoneLayout;
+import cutline.restore.schema.Zones;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.bson.BsonDocument;
+
+/** Everything in a blueprint other than documents and indexes. Each step looks at what is there, and can be repeated. */
+public final class MetadataRestorer {
+    private final RestoreContext job;
+    private final Hosts hosts;
+    private final DesiredState desired;
+
+    public MetadataRestorer(RestoreContext job) {
+        this.job = job;
+        this.hosts = job.hosts();
+        this.desired = job.desired();
+    }
+
+    /** Before the swaps: frees the names that views have taken since. */
+    public void vacate(TaskDispatcher dispatcher) {
+        views().removeSurplus();
+    }
+
+    /** After the swaps: views, stored scripts, zones, balancing, accounts if asked for, and last of all expiry. */
+    public void furnish(TaskDispatcher dispatcher) {
+        createDatabases();
+        views().define();
+        desired.scripts().forEach((name, source) -> new Scripts(hosts, desired, name).restore(source));
+        Map<Name, UUID> live = job.target().collections(desired.scope()::touches);
+        dispatcher.check(); // A listing from after the restore's end would name what clients have made since.
+        if (desired.scope().as() == null) {
+            dropUnusedSystemTables(live);
+        }
+        if (job.request().users()) {
+            new Accounts(hosts).restore(desired.past());
+        }
+        new Zones(hosts).addShards(new ZoneLayout(hosts).joins(desired));
+        Parallel.forEach(Hosts.SIDE_BY_SIDE, desired.collections(), collection -> {
+            UUID uuid = live.get(collection.name());
+            if (uuid != null && collection.isSharded()) {
+                restoreBalancing(collection, uuid);
+            }
+        });
+        new TtlSettlement(job).settle(live);
+    }
+
+    /** After a failed copy under a new name, once its collections are dropped: removes the views and scripts that it made. */
+    public void removeCopy() {
+        views().removeCopy();
+        desired.scripts().keySet().stream()
+                .filter(name ->
+                        !hosts.isSharded() || hosts.primaryShard(name.db()).isPresent())
+                .forEach(name -> new Scripts(hosts, desired, name).removeCopy());
+    }
+
+    /** A database that holds nothing is not listed, so this changes nothing that clients see. */
+    public void createDatabases() {
+        if (hosts.isSharded()) {
+            Parallel.forEach(Hosts.SIDE_BY_SIDE, desired.primaryShards().entrySet(), database -> {
+                if (hosts.primaryShard(database.getKey()).isEmpty()) {
+                    BsonDocument create =
+                            Fields.of("enableSharding", database.getKey(), "primaryShard", database.getValue());
+                    Rejected.unless(() -> hosts.router().change(Server.ADMIN, create), ErrorCodes.NAMESPACE_EXISTS);
+                }
+            });
+        }
+    }
+
+    public List<String> remarks() {
+        return new TtlSettlement(job).remarks();
+    }
+
+    private Views views() {
+        return new Views(hosts, desired, job.operation());
+    }
+
+    /** Even an empty one would keep a database that did not exist in the list of databases. */
+    private void dropUnusedSystemTables(Map<Name, UUID> live) {
+        Set<String> withViews = views().wantedNames().stream().map(Name::db).collect(Collectors.toSet());
+        live.forEach((name, uuid) -> {
+            boolean unused = name.collection().equals(Views.TABLE)
+                    ? !withViews.contains(name.db())
+                    : name.collection().equals(DesiredState.SCRIPTS)
+                            && !desired.scripts().containsKey(name);
+            if (unused && desired.scope().covers(name)) {
+                // Its UUID is not fence enough: should this restore fail, the next may fill the same table.
+                hosts.fence()
+                        .command(
+                                hosts.homeOf(name.db()),
+                                List.of(FencedEdit.command("drop", name, uuid, new BsonDocument())));
+            }
+        });
+    }
+
+    private void restoreBalancing(Planned collection, UUID uuid) {
+        Sharding wanted = sharding(collection.source());
+        new Zones(hosts).set(collection.name(), wanted.zones());
+        new Balancing(hosts).restore(collection.name(), uuid, wanted.config());
+    }
+
+    private static Sharding sharding(CollectionAt collection) {
+        return Objects.requireNonNull(collection.sharding());
+    }
+}

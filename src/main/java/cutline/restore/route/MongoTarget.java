@@ -1,0 +1,263 @@
+package cutline.restore.route;
+
+import com.mongodb.MongoException;
+import cutline.base.ClusterTime;
+import cutline.base.Failure;
+import cutline.base.Parallel;
+import cutline.bson.Fields;
+import cutline.mongo.Endpoint;
+import cutline.mongo.ErrorCodes;
+import cutline.mongo.NoOp;
+import cutline.mongo.Rejected;
+import cutline.mongo.Server;
+import cutline.mongo.Sessions;
+import cutline.past.Name;
+import cutline.restore.audit.OplogSince;
+import cutline.restore.audit.OplogWrites;
+import cutline.restore.audit.PrivilegedClients;
+import cutline.restore.fence.BlockRequests;
+import cutline.restore.fence.CommandFence;
+import cutline.restore.fence.FencedEdit;
+import cutline.restore.fence.Hosts;
+import cutline.restore.fence.TransactionDrainer;
+import cutline.restore.fence.TransactionFence;
+import cutline.restore.files.Tripwire;
+import cutline.restore.protocol.Target;
+import cutline.restore.schema.BuildAborter;
+import cutline.restore.schema.LiveCatalog;
+import cutline.restore.schema.Zones;
+import cutline.restore.ttl.TtlResumption;
+import dev.failsafe.Failsafe;
+import dev.failsafe.RetryPolicy;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
+
+/** The real {@link Target}. */
+public record MongoTarget(Hosts hosts) implements Target {
+    /** The server waits for every shard with no limit of its own. The request goes on there after this. */
+    private static final int BLOCK_LIMIT_MILLIS = 30_000;
+
+    private static final RetryPolicy<Object> AFTER_AN_EARLIER_REQUEST = RetryPolicy.builder()
+            .handleIf(thrown ->
+                    thrown instanceof MongoException e && e.getCode() == ErrorCodes.CONFLICTING_OPERATION_IN_PROGRESS)
+            .withDelay(Duration.ofMillis(200))
+            .withMaxAttempts(-1)
+            .withMaxDuration(Duration.ofSeconds(30))
+            .build();
+
+    @Override
+    public int parallelism() {
+        return Hosts.SIDE_BY_SIDE;
+    }
+
+    @Override
+    public boolean writesBlocked() {
+        return BlockRequests.isBlocked(hosts.leading());
+    }
+
+    @Override
+    public void blockWrites(boolean blocked, UUID request) {
+        // Also for lifting it: that has to wait for an earlier leader's request to set it.
+        try (TransactionDrainer _ = TransactionDrainer.start(hosts, blocked)) {
+            Failsafe.with(AFTER_AN_EARLIER_REQUEST)
+                    .get(() -> hosts.router()
+                            .sendInSession(
+                                    request,
+                                    Server.ADMIN,
+                                    Fields.of(
+                                            "setUserWriteBlockMode",
+                                            1,
+                                            "global",
+                                            blocked,
+                                            "maxTimeMS",
+                                            BLOCK_LIMIT_MILLIS)));
+        }
+    }
+
+    @Override
+    public Optional<Delivery> delivery(UUID request) {
+        return new BlockRequests(hosts).delivery(request);
+    }
+
+    @Override
+    public ClusterTime leadingTime() {
+        return hosts.leading().awaitMajority();
+    }
+
+    @Override
+    public void revokeCommands() {
+        Parallel.forEach(Hosts.SIDE_BY_SIDE, hosts.allGroups(), CommandFence::revoke);
+    }
+
+    @Override
+    public void resumeExpiry() {
+        try {
+            new TtlResumption(hosts).resumeDue();
+        } catch (MongoException e) {
+            throw new Failure("TTL expiry has not resumed yet: " + e.getMessage());
+        }
+    }
+
+    @Override
+    public ClusterTime now() {
+        return Collections.max(
+                Parallel.map(Hosts.SIDE_BY_SIDE, hosts.allGroups(), group -> NoOp.write(group.server())));
+    }
+
+    @Override
+    public List<String> terms() {
+        return Parallel.map(Hosts.SIDE_BY_SIDE, hosts.allGroups(), Endpoint::election);
+    }
+
+    @Override
+    public void awaitMajority() {
+        Parallel.forEach(Hosts.SIDE_BY_SIDE, hosts.allGroups(), Endpoint::awaitMajority);
+    }
+
+    @Override
+    public Map<Name, UUID> collections(Predicate<String> databases) {
+        return LiveCatalog.read(hosts, databases).collections();
+    }
+
+    @Override
+    public void rename(Name from, UUID incoming, Name to, @Nullable UUID outgoing) {
+        // The server will not rename over a name that has zone ranges.
+        new Zones(hosts).clear(to, () -> LiveCatalog.holds(hosts.router(), from, incoming));
+        BsonDocument rename = Fields.of("renameCollection", from, "to", to, "collectionUUID", incoming);
+        if (outgoing != null) {
+            rename.putAll(Fields.of("dropTarget", outgoing));
+        }
+        try (BuildAborter _ = BuildAborter.start(
+                hosts, outgoing == null ? Map.of(from, incoming) : Map.of(from, incoming, to, outgoing))) {
+            Rejected.unless(
+                    () -> ddlEndpoint(from, to).change(Server.ADMIN, rename),
+                    ErrorCodes.UUID_MISMATCH,
+                    ErrorCodes.NAMESPACE_NOT_FOUND,
+                    ErrorCodes.NAMESPACE_EXISTS);
+        }
+    }
+
+    @Override
+    public void drop(Name name, UUID uuid) {
+        // Sharded buckets can be dropped only by their view's name, and others take a UUID only under their own.
+        boolean byView = name.holdsBuckets()
+                && !hosts.config("collections", Fields.of("_id", name)).isEmpty();
+        BsonDocument drop = Fields.of("drop", (byView ? name.visible() : name).collection(), "collectionUUID", uuid);
+        if (!name.holdsBuckets()) {
+            dropIfPresent(name, drop);
+        } else if (!Rejected.unless(() -> dropIfPresent(name, drop), ErrorCodes.INVALID_OPTIONS)
+                && uuid.equals(collections(name.db()::equals).get(name))) {
+            // A 7.0 member takes a time series' UUID only in this form. Its view is removed with the others.
+            // The UUID is fence enough, and tidying up has no lease.
+            new CommandFence(() -> {})
+                    .command(
+                            hosts.homeOf(name.db()),
+                            List.of(FencedEdit.command("drop", name, uuid, new BsonDocument())));
+        }
+    }
+
+    private void dropIfPresent(Name name, BsonDocument drop) {
+        Rejected.unless(
+                () -> ddlEndpoint(name).change(name.db(), drop),
+                ErrorCodes.UUID_MISMATCH,
+                ErrorCodes.NAMESPACE_NOT_FOUND);
+    }
+
+    @Override
+    public Optional<String> writeSince(ClusterTime time, Set<UUID> collections) {
+        return searchOplogs(time, oplog -> OplogWrites.first(oplog, collections));
+    }
+
+    @Override
+    public Optional<String> indexChangeSince(ClusterTime time, Set<UUID> collections) {
+        return searchOplogs(time, oplog -> OplogWrites.firstOfIndexes(oplog, collections));
+    }
+
+    @Override
+    public Optional<String> clientWriteSince(ClusterTime time) {
+        return searchOplogs(time, oplog -> OplogWrites.firstOfApplications(oplog.primary(), time));
+    }
+
+    @Override
+    public boolean privilegedClientWroteSince(ClusterTime time) {
+        return new PrivilegedClients(hosts).haveWrittenSince(time);
+    }
+
+    @Override
+    public List<String> privilegedClients() {
+        return new PrivilegedClients(hosts).describe(now());
+    }
+
+    @Override
+    public Optional<String> shardWithTransactionPreparedFor(Duration span) {
+        return hosts.isSharded()
+                ? Sessions.preparedFor(hosts.router(), span).stream()
+                        .map(transaction -> Fields.text(transaction, "shard"))
+                        .findFirst()
+                : Optional.empty();
+    }
+
+    @Override
+    public void shutOutWorkers(ClusterTime time) {
+        Parallel.forEach(Hosts.SIDE_BY_SIDE, hosts.dataGroups(), group -> TransactionFence.shutOutBefore(group, time));
+    }
+
+    @Override
+    public Optional<String> stagingChangeSince(ClusterTime time, Set<UUID> collections) {
+        return searchOplogs(time, oplog -> OplogWrites.firstInStaging(oplog, collections));
+    }
+
+    @Override
+    public void clearStagingTraces(Predicate<Name> staging) {
+        for (Name view : LiveCatalog.read(hosts, db -> true).views().keySet()) {
+            if (view.inStaging() && staging.test(view)) {
+                Rejected.unless(
+                        () -> hosts.router().change(view.db(), Fields.of("drop", view.collection())),
+                        ErrorCodes.NAMESPACE_NOT_FOUND);
+            }
+        }
+        new Zones(hosts).removeStaging(staging);
+    }
+
+    @Override
+    public void dropTripwire(String operation) {
+        Name tripwire = Tripwire.name(operation);
+        BsonDocument drop = Fields.of("drop", tripwire.collection());
+        Parallel.forEach(
+                Hosts.SIDE_BY_SIDE,
+                hosts.dataGroups(),
+                group -> Rejected.unless(() -> group.configure(tripwire.db(), drop), ErrorCodes.NAMESPACE_NOT_FOUND));
+    }
+
+    private Optional<String> searchOplogs(ClusterTime since, Function<OplogSince, Optional<String>> search) {
+        return Parallel.map(
+                        Hosts.SIDE_BY_SIDE,
+                        hosts.dataGroups(),
+                        group -> search.apply(new OplogSince(hosts, group, since)))
+                .stream()
+                .flatMap(Optional::stream)
+                .findFirst();
+    }
+
+    /**
+     * A router has the whole cluster agree on each rename or drop, which takes ten times as long as the shard's own. That
+     * is not needed for a collection that only its shard knows of, while the write block keeps all other DDL out.
+     */
+    private Endpoint ddlEndpoint(Name... names) {
+        boolean local = hosts.isSharded()
+                && !names[0].holdsBuckets()
+                && hosts.config("collections", Fields.of("_id", Fields.of("$in", List.of(names))))
+                        .isEmpty()
+                && writesBlocked();
+        return local ? hosts.homeOf(names[0].db()) : hosts.router();
+    }
+}

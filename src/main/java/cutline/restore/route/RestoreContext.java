@@ -1,0 +1,37 @@
+package cutline.restore.route;
+
+import cutline.archive.ArchiveView;
+import cutline.job.AgentContext;
+import cutline.job.HeldLease;
+import cutline.restore.fence.Hosts;
+import cutline.restore.plan.DesiredState;
+import cutline.restore.plan.Request;
+import cutline.restore.protocol.Target;
+import cutline.restore.protocol.TargetArchive;
+
+/**
+ * What a route is given, on the leader and on every other holder.
+ *
+ * @param source the store that is restored from, as seen after it was pinned
+ */
+public record RestoreContext(
+        Request request,
+        ArchiveView source,
+        DesiredState desired,
+        Hosts hosts,
+        TargetArchive history,
+        AgentContext context,
+        HeldLease heldLease) {
+    public String operation() {
+        return heldLease.lease().job();
+    }
+
+    public Target target() {
+        return new MongoTarget(hosts);
+    }
+
+    /** The name of this holder's own group among the target's shards. */
+    public String shard() {
+        return context.group().shard();
+    }
+}

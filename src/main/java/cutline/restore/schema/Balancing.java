@@ -1,0 +1,60 @@
+package cutline.restore.schema;
+
+import com.google.common.collect.Maps;
+import cutline.bson.Fields;
+import cutline.mongo.Server;
+import cutline.past.Name;
+import cutline.restore.fence.FencedEdit;
+import cutline.restore.fence.Hosts;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import org.bson.BsonDocument;
+
+/**
+ * Whether and how a sharded collection's ranges may move. It edits {@code config.collections}, which is all that the
+ * router's commands for this do, after a round of cluster-wide coordination for each.
+ */
+public record Balancing(Hosts hosts) {
+    private static final String TABLE = "collections";
+    private static final String PERMIT = "permitMigrations";
+    private static final List<String> SETTINGS = List.of("noBalance", "maxChunkSizeBytes", "enableAutoMerge", PERMIT);
+
+    /** From now on the config group commits no migration of it, not even one that has begun. */
+    public void pin(Name staging) {
+        set(Fields.of("_id", staging), List.of(PERMIT), Fields.of(PERMIT, false));
+    }
+
+    /** The same for a live collection. */
+    public void pin(Name name, UUID uuid) {
+        set(Fields.of("_id", name, "uuid", uuid), List.of(PERMIT), Fields.of(PERMIT, false));
+    }
+
+    public boolean isPinned(Name staging) {
+        return !hosts.config(TABLE, Fields.of("_id", staging, PERMIT, false)).isEmpty();
+    }
+
+    /** {@code wanted} is the entry that the collection had at the time. */
+    public void restore(Name name, UUID uuid, BsonDocument wanted) {
+        set(Fields.of("_id", name, "uuid", uuid), SETTINGS, wanted);
+    }
+
+    private void set(BsonDocument identity, List<String> settings, BsonDocument wanted) {
+        for (BsonDocument present : hosts.config(TABLE, identity)) {
+            List<String> differing = settings.stream()
+                    .filter(setting -> !Objects.equals(wanted.get(setting), present.get(setting)))
+                    .toList();
+            if (!differing.isEmpty()) {
+                BsonDocument set = new BsonDocument();
+                set.putAll(Maps.filterKeys(wanted, differing::contains));
+                List<String> unset = differing.stream()
+                        .filter(setting -> !set.containsKey(setting))
+                        .toList();
+                hosts.fence()
+                        .write(
+                                hosts.leadingPrimary(),
+                                List.of(FencedEdit.update(new Name(Server.CONFIG, TABLE), present, set, unset)));
+            }
+        }
+    }
+}

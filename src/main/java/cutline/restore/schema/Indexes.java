@@ -1,0 +1,162 @@
+package cutline.restore.schema;
+
+import com.google.common.collect.Sets;
+import cutline.base.Failure;
+import cutline.bson.Fields;
+import cutline.fold.CatalogEntry;
+import cutline.fold.Definitions;
+import cutline.mongo.Creatable;
+import cutline.mongo.Endpoint;
+import cutline.mongo.ErrorCodes;
+import cutline.mongo.Rejected;
+import cutline.mongo.Server;
+import cutline.past.CollectionAt;
+import cutline.past.Name;
+import cutline.restore.fence.CommandFence;
+import cutline.restore.fence.FencedEdit;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.bson.BsonDocument;
+
+/** The secondary indexes of one collection on one group. Under a staging name, {@code uuid} fences every change. */
+public record Indexes(Endpoint group, Name name, UUID uuid) {
+    private static final String BUILDS_PARAMETER = "maxNumActiveUserIndexBuilds";
+    private static final int USUAL_BUILDS = 3;
+
+    /** Each build holds a connection. */
+    private static final int MOST_BUILDS = 16;
+
+    /** What to build for {@code source}. Documents do not expire by these; see {@link TtlRules}. */
+    public static List<BsonDocument> specsOf(CollectionAt source) {
+        return source.indexes().stream()
+                .filter(spec -> isSecondary(spec) && !TtlRules.isBuiltLast(source, spec))
+                .map(spec -> TtlRules.held(portable(spec, source)))
+                .toList();
+    }
+
+    public static List<BsonDocument> stagingSpecsOf(CollectionAt source) {
+        return specsOf(source).stream().map(TtlRules::staged).toList();
+    }
+
+    /** Builds what is missing, and waits for any build that an earlier holder began. On a live name, use {@link IndexBuilds}. */
+    public void build(List<BsonDocument> specs) {
+        if (!specs.isEmpty()) {
+            group.change(name.db(), creating(specs));
+        }
+    }
+
+    /** By default a build waits for every voting member, and so for ever if one is down. */
+    BsonDocument creating(List<BsonDocument> specs) {
+        return Fields.of(
+                "createIndexes",
+                name.collection(),
+                "indexes",
+                specs.stream().map(Creatable::asRequested).toList(),
+                "commitQuorum",
+                "majority",
+                "collectionUUID",
+                uuid);
+    }
+
+    /** How many builds the server runs side by side. A role made by version 0.1.0 may not ask. */
+    public static int buildsAtOnce(Endpoint group) {
+        BsonDocument reply = Fields.of(BUILDS_PARAMETER, USUAL_BUILDS);
+        Rejected.unless(
+                () -> reply.putAll(group.run(Server.ADMIN, Fields.of("getParameter", 1, BUILDS_PARAMETER, 1))),
+                ErrorCodes.UNAUTHORIZED);
+        return Math.clamp(reply.getNumber(BUILDS_PARAMETER).longValue(), 1, MOST_BUILDS);
+    }
+
+    /** Drops those that are not among {@code specs}, or are defined otherwise, unless the shard key still needs them. */
+    public void dropOthers(List<BsonDocument> specs) {
+        for (BsonDocument present : list()) {
+            if (specs.stream().noneMatch(spec -> isSame(spec, present))) {
+                drop(CatalogEntry.indexName(present));
+            }
+        }
+    }
+
+    /** Safe for a stale holder, as it can never remove an index that is wanted. */
+    public void dropOtherNames(List<BsonDocument> specs) {
+        Sets.difference(names(list()), names(specs)).forEach(this::drop);
+    }
+
+    /** Does nothing if the shard key still needs it. */
+    private void drop(String index) {
+        BsonDocument drop = Fields.of("dropIndexes", name.collection(), "index", index, "collectionUUID", uuid);
+        Rejected.unless(
+                () -> group.change(name.db(), drop),
+                ErrorCodes.INDEX_NOT_FOUND,
+                ErrorCodes.CANNOT_DROP_SHARD_KEY_INDEX);
+    }
+
+    /** For a live collection. The server does not ask whether the shard key needs them. */
+    public void drop(CommandFence fence, Collection<String> indexes) {
+        command(fence, "dropIndexes", indexes.stream().map(index -> Fields.of("index", index)));
+    }
+
+    /** For a live collection. */
+    public void hide(CommandFence fence, Collection<String> indexes, boolean hidden) {
+        command(
+                fence,
+                "collMod",
+                indexes.stream().map(index -> Fields.of("index", Fields.of("name", index, "hidden", hidden))));
+    }
+
+    private void command(CommandFence fence, String verb, Stream<BsonDocument> fields) {
+        fence.command(
+                group,
+                fields.map(one -> FencedEdit.command(verb, name, uuid, one)).toList());
+    }
+
+    /** The names of those that are still being built. */
+    public Set<String> building() {
+        return names(
+                group.all(name.db(), Fields.of("listIndexes", name.collection(), "includeBuildUUIDs", true)).stream()
+                        .filter(listed -> listed.containsKey("buildUUID"))
+                        .map(listed -> listed.getDocument("spec"))
+                        .toList());
+    }
+
+    /** Once {@code specs} are built: drops any index of another name, and fails unless exactly those are left. */
+    public void requireOnly(List<BsonDocument> specs) {
+        Set<String> wanted = names(specs);
+        if (!names(list()).equals(wanted)) {
+            dropOtherNames(specs);
+            Set<String> left = names(list());
+            if (!left.equals(wanted)) {
+                throw new Failure(name + " has the indexes " + left + " instead of " + wanted);
+            }
+        }
+    }
+
+    public List<BsonDocument> list() {
+        return group.all(name.db(), Fields.of("listIndexes", name.collection())).stream()
+                .filter(Indexes::isSecondary)
+                .toList();
+    }
+
+    static Set<String> names(List<BsonDocument> specs) {
+        return specs.stream().map(CatalogEntry::indexName).collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    static boolean isSecondary(BsonDocument spec) {
+        return !CatalogEntry.indexName(spec).equals(CatalogEntry.ID_INDEX) && !spec.containsKey("clustered");
+    }
+
+    static BsonDocument portable(BsonDocument stored, CollectionAt source) {
+        return Creatable.index(stored, source.options());
+    }
+
+    /** An index is not rebuilt for its expiry time, which can be changed in place. */
+    public static boolean isSame(BsonDocument one, BsonDocument other) {
+        return CatalogEntry.indexName(one).equals(CatalogEntry.indexName(other))
+                && one.containsKey(TtlRules.SECONDS) == other.containsKey(TtlRules.SECONDS)
+                && Definitions.sameIndex(one, other, TtlRules.SECONDS);
+    }
+}

@@ -1,0 +1,101 @@
+package cutline.restore.schema;
+
+import cutline.base.Lossless;
+import cutline.bson.Fields;
+import cutline.mongo.Endpoint;
+import cutline.mongo.ErrorCodes;
+import cutline.mongo.Rejected;
+import cutline.past.Name;
+import cutline.restore.fence.CommandFence;
+import cutline.restore.fence.FencedEdit;
+import cutline.restore.plan.DesiredState;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.bson.BsonDocument;
+import org.bson.BsonValue;
+
+/** A small system collection that the server will not rename, and that is therefore rewritten where it is. */
+record SmallTable(Endpoint group, Name name, CommandFence fence) {
+    List<BsonDocument> read() {
+        return group.find(name.db(), name.collection(), new BsonDocument());
+    }
+
+    boolean holds(List<BsonDocument> wanted) {
+        return bytesOf(read()).equals(bytesOf(wanted));
+    }
+
+    /** Makes {@code wanted} its only documents. */
+    void set(List<BsonDocument> wanted) {
+        List<BsonDocument> present = read();
+        Set<BsonValue> ids = idsOf(wanted);
+        put(wanted, present);
+        delete(present.stream()
+                .filter(document -> !ids.contains(document.get("_id")))
+                .toList());
+    }
+
+    /** Inserts those whose ids are free. */
+    void add(List<BsonDocument> documents) {
+        List<BsonDocument> present = read();
+        Set<BsonValue> taken = idsOf(present);
+        put(
+                documents.stream()
+                        .filter(document -> !taken.contains(document.get("_id")))
+                        .toList(),
+                present);
+    }
+
+    /** Deletes those of {@code documents} that it holds just as they are. */
+    void remove(List<BsonDocument> documents) {
+        Set<ByteBuffer> unwanted = bytesOf(documents);
+        delete(read().stream()
+                .filter(document -> unwanted.contains(bytesOf(document)))
+                .toList());
+    }
+
+    /** The server makes no collection for a fenced insert. A late one is empty, and changes nothing that exists. */
+    void create(BsonDocument options) {
+        BsonDocument create = Fields.of("create", name.collection());
+        create.putAll(options);
+        Rejected.unless(() -> group.change(name.db(), create), ErrorCodes.NAMESPACE_EXISTS);
+    }
+
+    private void put(List<BsonDocument> documents, List<BsonDocument> present) {
+        Set<ByteBuffer> unchanged = bytesOf(present);
+        Set<BsonValue> taken = idsOf(present);
+        // Only scripts can have a validator.
+        BsonDocument options =
+                Fields.of("bypassDocumentValidation", name.collection().equals(DesiredState.SCRIPTS));
+        for (BsonDocument document : documents) {
+            if (!unchanged.contains(bytesOf(document))) {
+                BsonDocument edit = taken.contains(document.get("_id"))
+                        ? FencedEdit.replace(name, document)
+                        : FencedEdit.insert(name, document);
+                fence.write(group, List.of(edit), options);
+            }
+        }
+    }
+
+    private void delete(List<BsonDocument> documents) {
+        fence.write(
+                group,
+                documents.stream()
+                        .map(document -> FencedEdit.delete(name, document))
+                        .toList());
+    }
+
+    private static Set<BsonValue> idsOf(List<BsonDocument> documents) {
+        return documents.stream().map(document -> document.get("_id")).collect(Collectors.toSet());
+    }
+
+    private static Set<ByteBuffer> bytesOf(List<BsonDocument> documents) {
+        return documents.stream().map(SmallTable::bytesOf).collect(Collectors.toSet());
+    }
+
+    /** Documents that differ only in the order of their fields are equal as maps. */
+    private static ByteBuffer bytesOf(BsonDocument document) {
+        return ByteBuffer.wrap(Lossless.encode(document));
+    }
+}

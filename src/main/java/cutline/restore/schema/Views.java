@@ -1,0 +1,174 @@
+package cutline.restore.schema;
+
+import com.google.common.collect.Sets;
+import cutline.base.Failure;
+import cutline.bson.Fields;
+import cutline.bson.RawDocument;
+import cutline.fold.Definitions;
+import cutline.mongo.Endpoint;
+import cutline.mongo.Server;
+import cutline.past.Name;
+import cutline.restore.fence.FencedEdit;
+import cutline.restore.fence.Hosts;
+import cutline.restore.plan.DesiredState;
+import cutline.restore.plan.Planned;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.bson.BsonDocument;
+import org.bson.BsonString;
+
+/**
+ * Brings the target's views to the blueprint, by fenced edits of {@code system.views}. Unlike {@code create} and
+ * {@code drop}, these can touch only a view, and the server does not check one view against the others. So no order of them
+ * can fail half-way, and it is for the checks before the restore to refuse views that cannot exist together.
+ */
+public record Views(Hosts hosts, DesiredState desired, String operation) {
+    public static final String TABLE = "system.views";
+    private static final String COLLATION = "collation";
+
+    /** Removes the views that did not exist, which frees their names. A copy under a new name removes nothing. */
+    public void removeSurplus() {
+        if (isCopy()) {
+            return;
+        }
+        Set<Name> wanted = wantedNames();
+        for (Name view : present(listing()).keySet()) {
+            if (desired.scope().covers(view) && !wanted.contains(view)) {
+                remove(view);
+            }
+        }
+    }
+
+    /** Call it once the collections have their names. */
+    public void define() {
+        LiveCatalog live = listing();
+        Map<Name, BsonDocument> present = present(live);
+        Set<Name> series = desired.timeSeriesViews().keySet();
+        // Renaming a time series' buckets leaves their view behind.
+        for (Planned collection : desired.collections()) {
+            Name staging = collection.staging(operation).visible();
+            BsonDocument definition = present.get(staging);
+            if (definition != null) {
+                Name buckets = collection.name();
+                if (series.contains(buckets.visible())) {
+                    put(
+                            buckets.visible(),
+                            definition.append("viewOn", new BsonString(buckets.collection())),
+                            present,
+                            live);
+                }
+                remove(staging);
+            }
+        }
+        desired.views().forEach((name, view) -> put(name, view.definition(), present, live));
+        // The server lets a definition in beside a collection that a client has made since the listing, and hides the
+        // view.
+        LiveCatalog afterwards = listing();
+        wantedNames().forEach(view -> requireNoCollection(view, afterwards));
+    }
+
+    private static void requireNoCollection(Name view, LiveCatalog live) {
+        if (live.collections().containsKey(view)) {
+            throw new Failure("something else created the collection " + view + ", where a view belongs");
+        }
+    }
+
+    /** Takes back what {@link #define} made for a copy, once its collections are dropped. */
+    public void removeCopy() {
+        LiveCatalog live = listing();
+        Set<Name> wanted = wantedNames();
+        present(live).forEach((name, definition) -> {
+            boolean ours = desired.views().containsKey(name)
+                    ? isAsWanted(name, definition)
+                    : Fields.text(definition, "viewOn").equals(name.buckets().collection())
+                            && !live.collections().containsKey(name.buckets());
+            if (wanted.contains(name) && ours) {
+                remove(name);
+            }
+        });
+    }
+
+    /** After {@link #define}: a view that is missing, surplus or defined otherwise. */
+    public Optional<Name> firstWrong(LiveCatalog live) {
+        Set<Name> present = Sets.filter(live.views().keySet(), desired.scope()::covers);
+        return Sets.symmetricDifference(present, wantedNames()).stream()
+                .findFirst()
+                .or(() -> desired.views().keySet().stream()
+                        .filter(name -> !isAsWanted(name, live.views().getOrDefault(name, new BsonDocument())))
+                        .findFirst());
+    }
+
+    public Set<Name> wantedNames() {
+        Set<Name> wanted = new HashSet<>(desired.views().keySet());
+        wanted.addAll(desired.timeSeriesViews().keySet());
+        return wanted;
+    }
+
+    private boolean isAsWanted(Name name, BsonDocument definition) {
+        return Optional.ofNullable(desired.views().get(name))
+                .filter(view -> Definitions.sameView(view.definition(), definition))
+                .isPresent();
+    }
+
+    private void put(Name view, BsonDocument definition, Map<Name, BsonDocument> present, LiveCatalog live) {
+        BsonDocument namesake = present.get(view);
+        if (namesake != null && Definitions.sameView(namesake, definition)) {
+            return;
+        }
+        requireNoCollection(view, live);
+        if (namesake != null && isCopy()) {
+            throw new Failure(view + " exists, and --as never overwrites");
+        }
+        Endpoint home = hosts.homeOf(view.db());
+        Name table = new Name(view.db(), TABLE);
+        if (!live.collections().containsKey(table)) {
+            new SmallTable(home, table, hosts.fence()).create(new BsonDocument());
+        }
+        BsonDocument stored = definition.clone().append("_id", new BsonString(view.toString()));
+        stored.computeIfPresent(COLLATION, (_, _) -> collationOn(home, definition));
+        hosts.fence()
+                .write(
+                        home,
+                        List.of(
+                                namesake == null
+                                        ? FencedEdit.insert(table, stored)
+                                        : FencedEdit.replace(table, stored)));
+    }
+
+    /** With the target's own version of the collation library: with another, it refuses to list the database. */
+    private static BsonDocument collationOn(Endpoint home, BsonDocument definition) {
+        BsonDocument wanted = Definitions.collation(definition);
+        BsonDocument query = Fields.of("find", "system.version", COLLATION, wanted);
+        return RawDocument.of(home.run(Server.ADMIN, Fields.of("explain", query, "verbosity", "queryPlanner")))
+                .decode()
+                .getDocument("queryPlanner")
+                .getDocument(COLLATION, wanted);
+    }
+
+    private void remove(Name view) {
+        BsonDocument delete = FencedEdit.delete(new Name(view.db(), TABLE), Fields.of("_id", view));
+        hosts.fence().write(hosts.homeOf(view.db()), List.of(delete));
+    }
+
+    private boolean isCopy() {
+        return desired.scope().as() != null;
+    }
+
+    private LiveCatalog listing() {
+        return LiveCatalog.read(hosts, desired.scope()::touches);
+    }
+
+    private Map<Name, BsonDocument> present(LiveCatalog live) {
+        Map<Name, BsonDocument> definitions = new HashMap<>();
+        live.views().keySet().stream()
+                .map(Name::db)
+                .distinct()
+                .flatMap(db -> hosts.homeOf(db).find(db, TABLE, new BsonDocument()).stream())
+                .forEach(definition -> definitions.put(Name.parse(Fields.text(definition, "_id")), definition));
+        return definitions;
+    }
+}

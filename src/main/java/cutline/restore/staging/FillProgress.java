@@ -1,0 +1,68 @@
+package cutline.restore.staging;
+
+import com.google.common.hash.Hashing;
+import cutline.base.ClusterTime;
+import cutline.bson.Fingerprint;
+import cutline.past.CollectionAt.Part;
+import cutline.restore.plan.Planned;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far one group has filled its staging collections. Its size does not depend on how many there are: sums stand in
+ * for lists, and the leader works out what each must come to.
+ *
+ * @param next every collection before this place in the order is verified, unless it is in {@code open}
+ * @param inserted whether a majority holds every document
+ * @param counted the sum of {@link #weigh} over the collections whose documents are all in
+ * @param verified the sum of {@link #mark} over the parts that are verified and indexed
+ * @param bytes of the verified collections
+ * @param first see {@link FillOrder}
+ * @param swept null if nothing shows that the verified collections have stayed so
+ * @param unordered the rare collections that were filled in a {@link cutline.past.LostOrder}
+ */
+public record FillProgress(
+        int next,
+        List<Open> open,
+        boolean inserted,
+        long counted,
+        long verified,
+        long bytes,
+        @Nullable List<Integer> first,
+        @Nullable Swept swept,
+        @Nullable List<Integer> unordered) {
+    /** No client has changed a collection that counts as verified on {@code shard}, up to {@code to}; see {@link StagingOplogWatch}. */
+    public record Swept(String shard, ClusterTime to) {}
+
+    static final FillProgress START =
+            new FillProgress(0, List.of(), false, 0, 0, 0, null, new Swept("", ClusterTime.MIN), null);
+
+    /**
+     * A collection under way. A majority holds everything up to this point.
+     *
+     * @param part which of the group's parts of it is being read; past the last once all are in
+     * @param lastKey the last key of that part that is in, if any
+     */
+    public record Open(int collection, int part, byte @Nullable [] lastKey, Fingerprint fingerprint, boolean inserted) {
+        static Open start(int collection) {
+            return new Open(collection, 0, null, Fingerprint.NOTHING, false);
+        }
+    }
+
+    static long mark(UUID staging, Part part) {
+        return hash(staging + part.shard());
+    }
+
+    /** A count, scaled so that one collection's surplus cannot make up for another's lack. Unsharded ones need no count. */
+    static long weigh(Planned collection, long documents) {
+        return collection.isSharded() ? (hash(collection.name().toString()) | 1) * documents : 0;
+    }
+
+    private static long hash(String text) {
+        return Hashing.farmHashFingerprint64()
+                .hashString(text, StandardCharsets.UTF_8)
+                .asLong();
+    }
+}

@@ -1,0 +1,153 @@
+package cutline.restore.staging;
+
+import cutline.base.Clock;
+import cutline.base.ClusterTime;
+import cutline.restore.protocol.TaskRun;
+import cutline.restore.staging.FillProgress.Open;
+import cutline.restore.staging.FillProgress.Swept;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Hands a group's collections out to its threads, and saves their {@link FillProgress} about once a second. */
+final class FillTracker {
+    private static final Duration SAVE_EVERY = Duration.ofSeconds(1);
+
+    private final TaskRun taskRun;
+    private final Clock clock;
+    private final int collections;
+    private final Map<Integer, Open> open = new TreeMap<>();
+    private final Deque<Open> inherited;
+    private final Set<Integer> unordered;
+    private FillOrder order;
+    private int next;
+    private long counted;
+    private long verified;
+    private long verifiedBytes;
+    private long expectedBytes;
+    private @Nullable Swept swept;
+    private Duration lastSaved;
+    private boolean savedAsInserted;
+
+    FillTracker(TaskRun taskRun, Clock clock, int collections) {
+        FillProgress saved = taskRun.saved(FillProgress.class).orElse(FillProgress.START);
+        this.taskRun = taskRun;
+        this.clock = clock;
+        this.collections = collections;
+        this.inherited = new ArrayDeque<>(saved.open());
+        this.unordered = new TreeSet<>(Objects.requireNonNullElse(saved.unordered(), List.of()));
+        this.order = new FillOrder(Objects.requireNonNullElse(saved.first(), List.of()));
+        this.next = saved.next();
+        this.counted = saved.counted();
+        this.verified = saved.verified();
+        this.verifiedBytes = saved.bytes();
+        this.swept = saved.swept();
+        this.lastSaved = clock.uptime();
+        saved.open().forEach(position -> open.put(position.collection(), position));
+    }
+
+    /** Estimates differ between holders, so the order is chosen only if nothing has been saved. */
+    synchronized void expect(List<Long> sizes) {
+        expectedBytes = sizes.stream().mapToLong(Long::longValue).sum();
+        if (next == 0) {
+            order = FillOrder.largestFirst(sizes);
+        }
+    }
+
+    /** The collections that earlier holders have verified. Ask before the first {@link #take}. */
+    synchronized List<Integer> alreadyVerified() {
+        return IntStream.range(0, next)
+                .mapToObj(order::at)
+                .filter(collection -> !open.containsKey(collection))
+                .toList();
+    }
+
+    synchronized @Nullable ClusterTime sweptTo() {
+        return swept == null ? null : swept.to();
+    }
+
+    /** What a predecessor left comes first. */
+    synchronized Optional<Open> take() {
+        if (!inherited.isEmpty()) {
+            return Optional.of(inherited.pop());
+        }
+        if (next == collections) {
+            return Optional.empty();
+        }
+        Open fresh = Open.start(order.at(next++));
+        open.put(fresh.collection(), fresh);
+        return Optional.of(fresh);
+    }
+
+    synchronized void reached(Open position) {
+        open.put(position.collection(), position);
+        saveIfDue();
+    }
+
+    /** Call it before {@link #inserted}, after which no holder reads the collection's documents again. */
+    synchronized void unordered(int collection) {
+        unordered.add(collection);
+    }
+
+    synchronized void inserted(Open position, long weighedCount) {
+        counted += weighedCount;
+        reached(position);
+    }
+
+    /** Call it before {@link #verified}, so that no saved sweep is older than a verified collection's inserts. */
+    synchronized void swept(@Nullable Swept latest) {
+        swept = latest;
+        saveIfDue();
+    }
+
+    synchronized void verified(Open position, long marks) {
+        open.remove(position.collection());
+        verified += marks;
+        verifiedBytes += position.fingerprint().bytes();
+        saveIfDue();
+    }
+
+    synchronized void save() {
+        savedAsInserted = allInserted();
+        report();
+        taskRun.save(new FillProgress(
+                next,
+                List.copyOf(open.values()),
+                savedAsInserted,
+                counted,
+                verified,
+                verifiedBytes,
+                order.first(),
+                swept,
+                List.copyOf(unordered)));
+        lastSaved = clock.uptime();
+    }
+
+    private void saveIfDue() {
+        report();
+        if (clock.since(lastSaved).compareTo(SAVE_EVERY) >= 0 || allInserted() != savedAsInserted) {
+            save();
+        }
+    }
+
+    private void report() {
+        long done = verifiedBytes
+                + open.values().stream()
+                        .mapToLong(position -> position.fingerprint().bytes())
+                        .sum();
+        taskRun.heldLease().report(done, allInserted() ? done : Math.max(done, expectedBytes));
+    }
+
+    private boolean allInserted() {
+        return next == collections && open.values().stream().allMatch(Open::inserted);
+    }
+}

@@ -1,0 +1,117 @@
+package cutline.restore.staging;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import cutline.base.ClusterTime;
+import cutline.base.Parallel;
+import cutline.mongo.Endpoint;
+import cutline.restore.plan.Planned;
+import cutline.restore.protocol.TaskRun;
+import cutline.restore.route.RestoreContext;
+import cutline.restore.schema.Indexes;
+import cutline.restore.staging.CollectionFill.Shared;
+import cutline.restore.staging.FillLimits.Size;
+import cutline.restore.staging.FillProgress.Open;
+import cutline.restore.staging.FillProgress.Swept;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/**
+ * One group's part of the fill: several collections at a time and the largest first, so that their index builds, which use
+ * few cores, run beside the others' inserts.
+ */
+final class Filler {
+    private static final int COLLECTIONS_AT_ONCE = 16;
+    private static final Size NOTHING = new Size(0, false);
+
+    private record Finished(StagingCopy copy, Open position) {}
+
+    private final RestoreContext job;
+    private final List<Planned> collections;
+    private final FillTracker tracker;
+    private final Queue<Finished> unswept = new ConcurrentLinkedQueue<>();
+    private final CountDownLatch filling = new CountDownLatch(COLLECTIONS_AT_ONCE);
+
+    Filler(RestoreContext job, List<Planned> collections, TaskRun taskRun) {
+        this.job = job;
+        this.collections = collections;
+        this.tracker = new FillTracker(taskRun, job.context().clock(), collections.size());
+    }
+
+    void run() {
+        boolean holdsData = job.desired().placement().targets().contains(job.shard());
+        Endpoint group = new Endpoint(job.context().place().primary(), job.heldLease()::progressed);
+        Map<Integer, StagingCopy> copies = holdsData ? StagingCopy.on(job, job.shard(), group, collections) : Map.of();
+        job.heldLease().note("filling");
+        List<Size> sizes = Parallel.map(
+                COLLECTIONS_AT_ONCE,
+                IntStream.range(0, collections.size()).boxed().toList(),
+                number -> Optional.ofNullable(copies.get(number))
+                        .map(StagingCopy::size)
+                        .orElse(NOTHING));
+        tracker.expect(sizes.stream().map(Size::bytes).toList());
+        List<StagingCopy> verified = tracker.alreadyVerified().stream()
+                .map(copies::get)
+                .filter(Objects::nonNull)
+                .toList();
+        StagingOplogWatch watch = new StagingOplogWatch(group, verified, tracker.sweptTo());
+        Shared shared = new Shared(
+                tracker, new Throttle(job, group, "filling"), new FillLimits(), watch, Indexes.buildsAtOnce(group));
+
+        List<Runnable> threads = new ArrayList<>();
+        threads.add(() -> sweepUntilFilled(watch));
+        threads.addAll(Collections.nCopies(COLLECTIONS_AT_ONCE, () -> fillInTurn(copies, sizes, shared)));
+        Parallel.forEach(threads.size(), threads, Runnable::run);
+        tracker.save();
+    }
+
+    private void fillInTurn(Map<Integer, StagingCopy> copies, List<Size> sizes, Shared shared) {
+        for (Optional<Open> next = tracker.take(); next.isPresent(); next = tracker.take()) {
+            Open from = next.get();
+            StagingCopy copy = copies.get(from.collection());
+            if (copy == null) {
+                tracker.verified(from, 0);
+            } else {
+                unswept.add(
+                        new Finished(copy, new CollectionFill(copy, sizes.get(from.collection()), shared).run(from)));
+            }
+        }
+        filling.countDown();
+    }
+
+    /** A copy counts as verified only after a sweep, so that one saved time can stand for them all. */
+    private void sweepUntilFilled(StagingOplogWatch watch) {
+        boolean filled;
+        do {
+            filled = awaitFilled();
+            List<Finished> finished = Lists.newArrayList(Iterables.consumingIterable(unswept));
+            watch.sweep(Lists.transform(finished, Finished::copy));
+            ClusterTime sweptTo = watch.sweptTo();
+            tracker.swept(sweptTo == null ? null : new Swept(job.shard(), sweptTo));
+            finished.forEach(each -> tracker.verified(each.position(), marks(each.copy())));
+        } while (!filled);
+    }
+
+    private boolean awaitFilled() {
+        try {
+            return filling.await(StagingOplogWatch.SWEEP_EVERY.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (InterruptedException e) {
+            throw Parallel.cancelled();
+        }
+    }
+
+    private static long marks(StagingCopy copy) {
+        return copy.parts().stream()
+                .mapToLong(part -> FillProgress.mark(copy.uuid(), part))
+                .sum();
+    }
+}

@@ -1,0 +1,64 @@
+package cutline.restore.staging;
+
+import cutline.base.Parallel;
+import cutline.base.Refused;
+import cutline.mongo.Endpoint;
+import cutline.mongo.ErrorCodes;
+import cutline.mongo.Rejected;
+import cutline.mongo.Server;
+import cutline.past.CollectionAt.Chunk;
+import cutline.restore.fence.Hosts;
+import cutline.restore.plan.Planned;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.bson.BsonDocument;
+import org.bson.BsonInt64;
+
+/** Every collection and index is an open file, and a member that runs out of them aborts, as do its peers after it. */
+public record OpenFiles(Hosts hosts) {
+    /** For the journal, sorts, and the connections that the restore itself adds. */
+    private static final int RESERVE = 200;
+
+    /** Refuses unless every primary can open the files of {@code collections} too. Their databases must exist. */
+    public void requireRoomFor(List<Planned> collections) {
+        Map<String, Endpoint> homes = new HashMap<>();
+        Map<Endpoint, Long> needed = new HashMap<>();
+        for (Planned collection : collections) {
+            Set<Endpoint> holders = new HashSet<>();
+            holders.add(homes.computeIfAbsent(collection.name().db(), hosts::homeOf));
+            collection.ranges().stream()
+                    .map(Chunk::shard)
+                    .distinct()
+                    .map(hosts::shard)
+                    .forEach(holders::add);
+            holders.forEach(group ->
+                    needed.merge(group, 1L + collection.source().indexes().size(), Long::sum));
+        }
+        // A role made by version 0.1.0 may not ask for the limit, and that must not stop a recovery.
+        Parallel.forEach(
+                Hosts.SIDE_BY_SIDE,
+                needed.entrySet(),
+                group -> Rejected.unless(() -> requireRoom(group.getKey(), group.getValue()), ErrorCodes.UNAUTHORIZED));
+    }
+
+    private static void requireRoom(Endpoint group, long needed) {
+        long limit = group.run(Server.ADMIN, Server.command("hostInfo"))
+                .getDocument("extra")
+                .getNumber("maxOpenFiles", new BsonInt64(Long.MAX_VALUE))
+                .longValue();
+        BsonDocument status = group.run(Server.ADMIN, Server.command("serverStatus"));
+        long open = status.getDocument("wiredTiger")
+                        .getDocument("connection")
+                        .getNumber("files currently open")
+                        .longValue()
+                + status.getDocument("connections").getNumber("current").longValue();
+        if (open + needed + RESERVE > limit) {
+            throw new Refused(status.getString("host").getValue() + " has about " + open + " files open and may open "
+                    + limit + ", and a load needs " + (needed + RESERVE)
+                    + " more; raise mongod's limit on open files, or restore a part at a time with --only");
+        }
+    }
+}

@@ -1,0 +1,212 @@
+package cutline.restore.staging;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.ImmutableSetMultimap;
+import cutline.base.Parallel;
+import cutline.bson.Fields;
+import cutline.bson.ShardKey;
+import cutline.fold.CatalogEntry;
+import cutline.mongo.Creatable;
+import cutline.mongo.Endpoint;
+import cutline.mongo.ErrorCodes;
+import cutline.mongo.Rejected;
+import cutline.mongo.Release;
+import cutline.mongo.Server;
+import cutline.past.CollectionAt;
+import cutline.past.CollectionAt.Chunk;
+import cutline.past.CollectionAt.Zone;
+import cutline.past.Name;
+import cutline.restore.fence.Hosts;
+import cutline.restore.plan.Planned;
+import cutline.restore.route.MetadataRestorer;
+import cutline.restore.route.RestoreContext;
+import cutline.restore.schema.Balancing;
+import cutline.restore.schema.Creation;
+import cutline.restore.schema.Indexes;
+import cutline.restore.schema.LiveCatalog;
+import cutline.restore.schema.Zones;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Supplier;
+import org.bson.BsonDocument;
+import org.bson.BsonInt32;
+
+/** Creates empty staging collections, with each range on the shard that will fill it and migrations forbidden. */
+final class Stager {
+    /** The largest cap there is. A time just before an eviction holds more than the real cap allows. */
+    private static final long NO_CAP = 1L << 50;
+
+    private static final BsonInt32 OLD_VERSION = new BsonInt32(1);
+    private static final BsonDocument OLD_ID_INDEX =
+            Fields.of("v", OLD_VERSION, "key", Fields.of("_id", 1), "name", CatalogEntry.ID_INDEX);
+
+    private final RestoreContext job;
+    private final Hosts hosts;
+    private final Creation creation;
+    private final Zones zones;
+    private final Balancing balancing;
+    private final String prefix;
+    private final String zonePrefix;
+    private final Supplier<Release> release;
+
+    Stager(RestoreContext job, String task) {
+        this.job = job;
+        this.hosts = job.hosts();
+        this.creation = new Creation(hosts);
+        this.zones = new Zones(hosts);
+        this.balancing = new Balancing(hosts);
+        this.prefix = Name.stagingPrefix(job.operation());
+        this.zonePrefix = prefix + task + ".";
+        this.release = Suppliers.memoize(() -> Release.of(hosts.leading().server()));
+    }
+
+    /** {@code present} is what an earlier leader has already created. */
+    void stage(List<Planned> collections, Set<Name> present) {
+        new MetadataRestorer(job).createDatabases();
+        new OpenFiles(hosts)
+                .requireRoomFor(collections.stream()
+                        .filter(collection -> !present.contains(collection.staging(job.operation())))
+                        .toList());
+        zones.addShards(collections.stream()
+                .flatMap(collection -> collection.ranges().stream())
+                .map(Chunk::shard)
+                .collect(ImmutableSetMultimap.toImmutableSetMultimap(shard -> shard, shard -> zonePrefix + shard)));
+        Parallel.forEach(Hosts.SIDE_BY_SIDE, collections, this::stage);
+    }
+
+    /** Once the task is given out, no leader needs its zones again. So a stale leader's late call does no harm. */
+    void removeZones() {
+        zones.removeStaging(zone -> zone.collection().startsWith(zonePrefix));
+    }
+
+    private void stage(Planned collection) {
+        Name staging = collection.staging(job.operation());
+        BsonDocument options = options(collection.source());
+        BsonDocument stored = collection.source().options();
+        if (collection.source().isCapped() && !collection.source().keepsInsertionOrder()) {
+            createClusteredCapped(staging, options);
+            return;
+        }
+        if (!collection.isSharded()) {
+            creation.create(staging.visible(), options, stored);
+            return;
+        }
+        StagingKey key = new StagingKey(collection.source());
+        ChunkWriter chunks = new ChunkWriter(collection.ranges());
+        if (hosts.config("collections", Fields.of("_id", staging)).isEmpty()) {
+            creation.create(staging.visible(), options, stored);
+            shard(collection, staging, key, chunks.firstRanges());
+        }
+        zones.clear(staging, () -> true);
+        if (!key.takesZones() && !balancing.isPinned(staging)) {
+            moveRanges(staging, chunks.firstRanges());
+        }
+        balancing.pin(staging);
+        chunks.writeTheRest(hosts, staging);
+    }
+
+    /** Only a conversion makes these. That is done under another name, so that a late one cannot replace a filled copy. */
+    private void createClusteredCapped(Name staging, BsonDocument options) {
+        Name mould = new Name(staging.db(), staging.collection() + ".mould");
+        options.keySet().removeAll(List.of("capped", "size"));
+        creation.create(mould, options, options);
+        Endpoint router = hosts.router();
+        Endpoint home = hosts.homeOf(mould.db());
+        Endpoint converter = Release.of(home.server()).convertsToCappedByRouter() ? router : home;
+        converter.change(mould.db(), Fields.of("convertToCapped", mould.collection(), "size", NO_CAP));
+        BsonDocument rename = Fields.of("renameCollection", mould, "to", staging);
+        if (!Rejected.unless(
+                () -> router.change(Server.ADMIN, rename),
+                ErrorCodes.NAMESPACE_EXISTS,
+                ErrorCodes.NAMESPACE_NOT_FOUND)) {
+            Rejected.unless(
+                    () -> router.change(mould.db(), Fields.of("drop", mould.collection())),
+                    ErrorCodes.NAMESPACE_NOT_FOUND);
+        }
+    }
+
+    /** Zones that cover every value give exactly those ranges on those shards, and no migration runs. */
+    private void shard(Planned collection, Name staging, StagingKey key, List<Chunk> ranges) {
+        if (staging.holdsBuckets()) {
+            dropDefaultIndex(collection, staging);
+        }
+        key.index(prefix)
+                .ifPresent(index -> hosts.homeOf(staging.db())
+                        .change(
+                                staging.db(),
+                                Fields.of("createIndexes", staging.collection(), "indexes", List.of(index))));
+        if (key.takesZones()) {
+            zones.set(
+                    staging,
+                    ranges.stream()
+                            .map(range -> new Zone(range.min(), range.max(), zonePrefix + range.shard()))
+                            .toList());
+        }
+        hosts.router().change(Server.ADMIN, key.shardCollection(staging));
+    }
+
+    /** The server gives a new time series an index, which may stand in the way of the source's own on the same fields. */
+    private void dropDefaultIndex(Planned collection, Name staging) {
+        Endpoint home = hosts.homeOf(staging.db());
+        UUID uuid = LiveCatalog.read(home, staging.db()::equals).collections().get(staging);
+        if (uuid != null) {
+            new Indexes(home, staging, uuid).dropOthers(Indexes.stagingSpecsOf(collection.source()));
+        }
+    }
+
+    /** The slow way, for a key that zones cannot lay out: each empty range is split off and moved. */
+    private void moveRanges(Name staging, List<Chunk> ranges) {
+        TreeMap<byte[], Chunk> wanted = new TreeMap<>(Arrays::compareUnsigned);
+        ranges.forEach(range -> wanted.put(ShardKey.ofBound(range.min()), range));
+        TreeMap<byte[], Chunk> unsplit = new TreeMap<>(wanted);
+        chunks(staging).forEach(chunk -> unsplit.remove(ShardKey.ofBound(chunk.getDocument("min"))));
+        for (Chunk range : unsplit.values()) {
+            hosts.router().send(Server.ADMIN, Fields.of("split", staging, "middle", range.min()));
+        }
+        for (BsonDocument chunk : chunks(staging)) {
+            BsonDocument min = chunk.getDocument("min");
+            String shard = Objects.requireNonNull(wanted.floorEntry(ShardKey.ofBound(min)))
+                    .getValue()
+                    .shard();
+            if (!shard.equals(Fields.text(chunk, "shard"))) {
+                hosts.router()
+                        .change(
+                                Server.ADMIN,
+                                Fields.of(
+                                        "moveRange",
+                                        staging,
+                                        "min",
+                                        min,
+                                        "max",
+                                        chunk.getDocument("max"),
+                                        "toShard",
+                                        shard));
+            }
+        }
+    }
+
+    private List<BsonDocument> chunks(Name staging) {
+        BsonDocument tracked =
+                hosts.config("collections", Fields.of("_id", staging)).getFirst();
+        return hosts.config("chunks", Fields.of("uuid", tracked.getBinary("uuid")));
+    }
+
+    /** Nothing may expire or be evicted from staging. */
+    private BsonDocument options(CollectionAt source) {
+        BsonDocument options = Creatable.options(source.options(), release.get());
+        options.remove("expireAfterSeconds");
+        source.indexes().stream()
+                .filter(spec ->
+                        CatalogEntry.indexName(spec).equals(CatalogEntry.ID_INDEX) && OLD_VERSION.equals(spec.get("v")))
+                .forEach(_ -> options.put("idIndex", OLD_ID_INDEX));
+        if (source.isCapped()) {
+            options.remove("max");
+            options.putAll(Fields.of("size", NO_CAP));
+        }
+        return options;
+    }
+}

@@ -1,0 +1,145 @@
+package cutline.restore.staging;
+
+import cutline.base.ClusterTime;
+import cutline.base.Failure;
+import cutline.base.Parallel;
+import cutline.bson.Fields;
+import cutline.mongo.Endpoint;
+import cutline.past.CollectionAt.Part;
+import cutline.past.Name;
+import cutline.restore.fence.Hosts;
+import cutline.restore.plan.Planned;
+import cutline.restore.protocol.RestoreFinisher;
+import cutline.restore.protocol.Swap;
+import cutline.restore.protocol.TaskDispatcher;
+import cutline.restore.protocol.TaskRun;
+import cutline.restore.route.RestoreContext;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.bson.BsonDocument;
+
+/**
+ * Builds {@code collections} beside the live ones and verifies them, for any route.
+ *
+ * @param task names this work among the restore's tasks
+ * @param collections the same list on every holder
+ */
+public record Staging(RestoreContext job, String task, List<Planned> collections) {
+    /** For the leader. When it returns, a majority of every group holds the verified documents and their indexes. */
+    public void build(TaskDispatcher dispatcher) {
+        create(dispatcher);
+        awaitFilled(dispatcher);
+    }
+
+    /** For the leader: creates the collections, empty, and then gives out {@link #task}. */
+    public void create(TaskDispatcher dispatcher) {
+        Stager stager = new Stager(job, task);
+        if (!dispatcher.hasStarted(task)) {
+            job.heldLease().note("creating staging collections");
+            stager.stage(collections, RestoreFinisher.discardLeftovers(job.target(), job.operation(), dispatcher));
+        }
+        dispatcher.start(task);
+        stager.removeZones();
+    }
+
+    /** For the leader, once the collections exist. */
+    public void awaitFilled(TaskDispatcher dispatcher) {
+        dispatcher.start(task);
+        dispatcher.await(task, FillProgress.class, FillProgress::inserted);
+        requireCounts(dispatcher);
+        dispatcher.awaitDone(task);
+    }
+
+    /** For the leader, after {@link #build}: the very collections that the groups verified. */
+    public List<Swap.Staged> built(TaskDispatcher dispatcher, Map<Name, UUID> live) {
+        List<Swap.Staged> staged =
+                collections.stream().map(collection -> staged(collection, live)).toList();
+        long expected = 0;
+        for (int i = 0; i < staged.size(); i++) {
+            for (Part part : collections.get(i).source().parts()) {
+                expected += FillProgress.mark(staged.get(i).uuid(), part);
+            }
+        }
+        if (expected
+                != progress(dispatcher).stream()
+                        .mapToLong(FillProgress::verified)
+                        .sum()) {
+            throw new Failure("something else dropped or moved a staging collection while it was filled");
+        }
+        return staged;
+    }
+
+    /** For the leader, after {@link #build}; see {@link FillProgress#unordered}. */
+    public List<Name> unordered(TaskDispatcher dispatcher) {
+        return progress(dispatcher).stream()
+                .flatMap(progress -> Stream.ofNullable(progress.unordered()).flatMap(List::stream))
+                .map(number -> collections.get(number).name())
+                .toList();
+    }
+
+    /** For every group's holder, when it is given {@link #task}. */
+    public void fill(TaskRun taskRun) {
+        new Filler(job, collections, taskRun).run();
+    }
+
+    /** For the leader, after {@link #build}: one for each group, which goes on where its holder left off. */
+    List<StagingOplogWatch> watches(TaskDispatcher dispatcher) {
+        Map<String, ClusterTime> sweptTo = new HashMap<>();
+        progress(dispatcher).stream()
+                .flatMap(progress -> Stream.ofNullable(progress.swept()))
+                .forEach(swept -> sweptTo.put(swept.shard(), swept.to()));
+        return Parallel.map(Hosts.SIDE_BY_SIDE, job.desired().placement().targets(), shard -> {
+            Endpoint group = job.hosts().shard(shard);
+            return new StagingOplogWatch(
+                    group,
+                    List.copyOf(StagingCopy.on(job, shard, group, collections).values()),
+                    sweptTo.get(shard));
+        });
+    }
+
+    /** Fails if it is not among {@code live}. */
+    public Swap.Staged staged(Planned collection, Map<Name, UUID> live) {
+        Name staging = collection.staging(job.operation());
+        UUID uuid = live.get(staging);
+        if (uuid == null) {
+            throw new Failure("something else dropped " + staging + ", the staging copy of " + collection.name());
+        }
+        return new Swap.Staged(collection.name(), staging, uuid);
+    }
+
+    /** A shard accepts documents that it does not own, and a router hides them. It runs beside the index builds. */
+    private void requireCounts(TaskDispatcher dispatcher) {
+        List<Planned> sharded = collections.stream().filter(Planned::isSharded).toList();
+        long found = Parallel.map(Hosts.SIDE_BY_SIDE, sharded, c -> FillProgress.weigh(c, count(c))).stream()
+                .mapToLong(Long::longValue)
+                .sum();
+        if (found
+                != progress(dispatcher).stream()
+                        .mapToLong(FillProgress::counted)
+                        .sum()) {
+            throw new Failure("a router counts other documents in staging than the shards were given");
+        }
+    }
+
+    private long count(Planned collection) {
+        Name staging = collection.staging(job.operation());
+        BsonDocument count = Fields.of(
+                "aggregate",
+                staging.collection(),
+                "pipeline",
+                List.of(Fields.of("$count", "n")),
+                "cursor",
+                Fields.of());
+        new StagingKey(collection.source()).coveringIndex().ifPresent(index -> count.putAll(Fields.of("hint", index)));
+        return job.hosts().router().run(staging.db(), count).getDocument("cursor").getArray("firstBatch").stream()
+                .mapToLong(result -> result.asDocument().getNumber("n").longValue())
+                .sum();
+    }
+
+    private List<FillProgress> progress(TaskDispatcher dispatcher) {
+        return dispatcher.saved(task, FillProgress.class);
+    }
+}

@@ -1,0 +1,93 @@
+package cutline.restore.staging;
+
+import com.google.common.collect.Maps;
+import cutline.base.ClusterTime;
+import cutline.past.Name;
+import cutline.restore.plan.Scope;
+import cutline.restore.preflight.Preflight;
+import cutline.restore.protocol.Route;
+import cutline.restore.protocol.Swap;
+import cutline.restore.protocol.TaskDispatcher;
+import cutline.restore.protocol.UndoPoint;
+import cutline.restore.route.FinalCheck;
+import cutline.restore.route.MetadataRestorer;
+import cutline.restore.route.RestoreContext;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+
+/** A route that makes every collection anew under a staging name, and swaps them all in. A subclass says how they are filled. */
+public abstract class StagingRoute implements Route {
+    private final RestoreContext job;
+    private final Scope scope;
+    private final MetadataRestorer metadata;
+    private final Preflight preflight;
+
+    protected StagingRoute(RestoreContext job) {
+        this.job = job;
+        this.scope = job.request().scope();
+        this.metadata = new MetadataRestorer(job);
+        this.preflight = new Preflight(job);
+    }
+
+    /** When it returns, a majority of every group holds the verified documents and their indexes. */
+    protected abstract void stage(TaskDispatcher dispatcher);
+
+    /** The very collections that the groups verified, among those that are {@code live} now. */
+    protected abstract List<Swap.Staged> staged(TaskDispatcher dispatcher, Map<Name, UUID> live);
+
+    /** The block covers the whole cluster, and a partial restore leaves the rest of it live. */
+    @Override
+    public boolean blocksWrites() {
+        return scope.whole();
+    }
+
+    @Override
+    public void prepare(TaskDispatcher dispatcher) {
+        preflight.atStart(dispatcher);
+        stage(dispatcher);
+        preflight.oncePrepared(dispatcher);
+    }
+
+    @Override
+    public List<Swap> plan(TaskDispatcher dispatcher, ClusterTime blockedAt) {
+        new UndoPoint(blockedAt, scope, List.of()).save(job.context().control());
+        preflight.atLastMoment(dispatcher);
+        Map<Name, UUID> live = job.target().collections(scope::touches);
+        return Swap.replacing(
+                Maps.filterKeys(live, name -> name.ordinary() && scope.covers(name)), staged(dispatcher, live));
+    }
+
+    @Override
+    public void change(TaskDispatcher dispatcher, ClusterTime blockedAt) {
+        metadata.vacate(dispatcher);
+    }
+
+    @Override
+    public Set<Name> views() {
+        return job.desired().views().keySet();
+    }
+
+    @Override
+    public void finish(TaskDispatcher dispatcher, ClusterTime blockedAt) {
+        metadata.furnish(dispatcher);
+    }
+
+    @Override
+    public void prove(TaskDispatcher dispatcher, ClusterTime blockedAt) {
+        if (blocksWrites()) {
+            new FinalCheck(job).run(blockedAt);
+        }
+    }
+
+    @Override
+    public void removeCopy(TaskDispatcher dispatcher) {
+        metadata.removeCopy();
+    }
+
+    @Override
+    public List<String> remarks() {
+        return metadata.remarks();
+    }
+}

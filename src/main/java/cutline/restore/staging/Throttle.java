@@ -1,0 +1,93 @@
+package cutline.restore.staging;
+
+import cutline.archive.LogPosition;
+import cutline.archive.LogState;
+import cutline.base.Clock;
+import cutline.base.ClusterTime;
+import cutline.base.Failure;
+import cutline.base.Units;
+import cutline.mongo.Endpoint;
+import cutline.mongo.Server;
+import cutline.restore.route.RestoreContext;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.bson.BsonDocument;
+
+/** Keeps one group's writes within the agent's memory and the primary's disk, and from outrunning the group's own log. */
+public final class Throttle {
+    /** The driver copies each batch, so this allows only one of the largest documents. */
+    private static final int BYTES_IN_FLIGHT = 24 << 20;
+
+    private static final long DISK_RESERVE_BYTES = 1L << 30;
+    private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
+    private static final Duration LOG_PAUSE = Duration.ofMillis(200);
+    private static final long LOG_LAG_SECONDS = 6;
+
+    /** A log that stands still for this long has other trouble, and recovery does not wait for it. */
+    private static final Duration LOG_PATIENCE = Duration.ofSeconds(20);
+
+    private final RestoreContext job;
+    private final Endpoint group;
+    private final String activity;
+    private final Clock clock;
+    private final Permits bytesInFlight = new Permits(BYTES_IN_FLIGHT);
+    private Duration lastLooked;
+    private ClusterTime logged = ClusterTime.MIN;
+    private Duration logMovedAt;
+
+    /** {@code activity} is what status shows while it is not waiting. */
+    public Throttle(RestoreContext job, Endpoint group, String activity) {
+        this.activity = activity;
+        this.job = job;
+        this.group = group;
+        this.clock = job.context().clock();
+        this.lastLooked = clock.uptime();
+        this.logMovedAt = lastLooked;
+    }
+
+    /** Waits until there is room for {@code batch}. The result runs {@code insert} and then frees that room. */
+    public Runnable admit(List<byte[]> batch, Runnable insert) {
+        lookAround();
+        return bytesInFlight.reserve(
+                batch.stream().mapToInt(document -> document.length).sum(), insert);
+    }
+
+    private synchronized void lookAround() {
+        if (clock.since(lastLooked).compareTo(LOOK_EVERY) < 0) {
+            return;
+        }
+        BsonDocument stats = group.run(Server.ADMIN, Server.command("dbStats"));
+        long free = Server.freeDiskBytes(stats);
+        if (free < DISK_RESERVE_BYTES) {
+            throw new Failure("the primary has only " + Units.bytes(free) + " of disk left, and a load needs room for"
+                    + " a second copy; free some, or restore a part at a time with --only");
+        }
+        ClusterTime now = ClusterTime.of(stats.getTimestamp("operationTime"));
+        while (isLogBehind(now)) {
+            job.heldLease().note("waiting for the log to catch up");
+            job.heldLease().pause(LOG_PAUSE);
+        }
+        job.heldLease().note(activity);
+        lastLooked = clock.uptime();
+    }
+
+    /** Asking the store stops the writes for two round trips, so it is asked only once its last answer is too old. */
+    private boolean isLogBehind(ClusterTime now) {
+        if (now.seconds() - logged.seconds() <= LOG_LAG_SECONDS) {
+            return false;
+        }
+        Optional<ClusterTime> read = job.history()
+                .archive()
+                .map(own -> own.log(job.context().group().id()).tail().state())
+                .map(LogState::position)
+                .map(LogPosition::time);
+        if (read.isPresent() && read.get().isAfter(logged)) {
+            logged = read.get();
+            logMovedAt = clock.uptime();
+        }
+        return read.isPresent()
+                && now.seconds() - logged.seconds() > LOG_LAG_SECONDS
+                && clock.since(logMovedAt).compareTo(LOG_PATIENCE) < 0;
+    }
+}

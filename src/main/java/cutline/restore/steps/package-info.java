@@ -1,5 +1,0 @@
-/** The order of a restore's steps, and how a successor takes them up. MongoDB is behind {@code Target} and {@code Route}. */
-@NullMarked
-package cutline.restore.steps;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,125 @@
+package cutline.restore.ttl;
+
+import com.google.common.base.Suppliers;
+import cutline.base.ClusterTime;
+import cutline.control.Control;
+import cutline.control.Operation;
+import cutline.control.Row;
+import cutline.control.Rows;
+import cutline.past.Name;
+import cutline.restore.schema.TtlRules.Rule;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The expiry times that restored collections do not have yet. A backup from within a pause lacks them, so a pause that has
+ * ended is remembered too, for a restore to such a time.
+ */
+public final class TtlPauses {
+    private final Control control;
+    private final Rows<Pause> running;
+    private final Rows<Ended> ended;
+
+    /** When a pause ends. */
+    public enum Until {
+        /** Its restore has succeeded. */
+        SUCCESS,
+        /** The operator asks. */
+        ASKED,
+        /** As soon as can be: the operator has asked. */
+        NOW
+    }
+
+    /** The rules of one collection. Release 0.1.0 wrote only the first two fields. */
+    public record Pause(
+            UUID collection,
+            List<Rule> rules,
+            @Nullable Name name,
+            @Nullable String operation,
+            @Nullable ClusterTime since,
+            @Nullable Until until) {
+        public boolean waitsForOperator() {
+            return until == null || until == Until.ASKED;
+        }
+
+        Pause resumed() {
+            return new Pause(collection, rules, name, operation, since, Until.NOW);
+        }
+    }
+
+    public record Ended(Pause pause, ClusterTime at) {}
+
+    public TtlPauses(Control control) {
+        this.control = control;
+        this.running = new Rows<>(control.table(), "restore/paused-ttl/", Pause.class);
+        this.ended = new Rows<>(control.table(), "restore/ended-ttl-pause/", Ended.class);
+    }
+
+    /** One that has ended stays so, though a replaced leader should save it again. */
+    public List<Row<Pause>> running() {
+        List<Row<Pause>> rows = running.list();
+        if (rows.isEmpty()) {
+            return rows;
+        }
+        Set<String> over = ended.list().stream().map(row -> key(row, ended)).collect(Collectors.toSet());
+        rows.stream().filter(row -> over.contains(key(row, running))).forEach(running.table()::delete);
+        return rows.stream().filter(row -> !over.contains(key(row, running))).toList();
+    }
+
+    /** The collections, as they were called when their pause began. A running restore is about to end its own. */
+    public List<String> names() {
+        String restoring = control.operations().running().map(Operation::id).orElse("");
+        return running().stream()
+                .map(Row::value)
+                .filter(pause -> !restoring.equals(pause.operation()))
+                .map(pause -> String.valueOf(
+                        pause.name() == null ? pause.collection() : pause.name().visible()))
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    /** Those that were running at {@code time}. */
+    public List<Pause> at(ClusterTime time) {
+        // In this order, so that one which ends meanwhile is not missed.
+        List<Pause> open = running().stream().map(Row::value).toList();
+        return Stream.concat(
+                        open.stream(),
+                        ended.list().stream()
+                                .map(Row::value)
+                                .filter(pause -> pause.at().isAfter(time))
+                                .map(Ended::pause))
+                .filter(pause -> pause.since() == null || !pause.since().isAfter(time))
+                .toList();
+    }
+
+    /** It does nothing if it has been saved before. */
+    public void begin(Pause pause) {
+        running.insert(pause.collection() + "/" + pause.operation() + "/" + pause.until(), pause);
+    }
+
+    /** The row gets a new version, also if this was asked before. */
+    void askToResume(Row<Pause> row) {
+        running.replace(row, row.value().resumed());
+    }
+
+    public void end(Row<Pause> row, ClusterTime now) {
+        ended.insert(key(row, running), new Ended(row.value(), now));
+        running.deleteIf(key(row, running), _ -> true);
+    }
+
+    /** {@code floor} gives the earliest time that can still be restored. It is not asked until a pause is a day old. */
+    public void forgetBefore(Supplier<ClusterTime> floor) {
+        Supplier<ClusterTime> once = Suppliers.memoize(floor::get);
+        ended.deleteAll(row -> row.age().toDays() > 0 && row.value().at().isBefore(once.get()));
+    }
+
+    private static String key(Row<?> row, Rows<?> among) {
+        return row.id().substring(among.prefix().length());
+    }
+}

@@ -1,0 +1,161 @@
+package cutline.retention;
+
+import cutline.archive.Archive;
+import cutline.archive.ArchiveView;
+import cutline.archive.AwaitedBase;
+import cutline.archive.Base;
+import cutline.archive.DirtySpan;
+import cutline.archive.Fill;
+import cutline.archive.Group;
+import cutline.archive.GroupView;
+import cutline.archive.Layers;
+import cutline.archive.LedgerState;
+import cutline.archive.Membership;
+import cutline.archive.Outcome;
+import cutline.archive.Pin;
+import cutline.archive.Withdrawal;
+import cutline.base.ClusterTime;
+import cutline.base.Fenced;
+import cutline.chain.Chain;
+import cutline.chain.ChainWriter;
+import cutline.run.RunReader;
+import cutline.run.RunRef;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+
+/** Records what is no longer kept. It deletes nothing, and anyone may run it at any time. */
+public record ExpiryRule(Archive archive, Duration retain) {
+    /** Raises the floor, and takes the backups and images that nothing above it needs out of the ledger. */
+    public LedgerState apply() {
+        return archive.ledger().update(this::expired);
+    }
+
+    /** What {@link #apply} would make of {@code ledger}. */
+    public LedgerState expired(LedgerState ledger) {
+        ArchiveView view = new ArchiveView(archive, ledger);
+        ClusterTime floor = ledger.floor().max(highestFloor(view));
+        Set<String> over = AwaitedBase.in(ledger).stream()
+                .filter(awaited -> awaited.time().isBefore(ledger.floor()) && !view.isWithholding(awaited))
+                .map(AwaitedBase::name)
+                .collect(Collectors.toSet());
+        List<DirtySpan> dirty = ledger.dirty().stream()
+                .filter(span -> !over.contains(span.operation()))
+                .toList();
+        return withoutBases(ledger.withFloor(floor).withDirty(dirty), unneededBases(view, floor));
+    }
+
+    /**
+     * Empties the layers of a group whose log stopped before the floor, which is a shard that has been removed. It has no
+     * compactor to do this, and one that comes back finds itself fenced and starts again.
+     */
+    public void retire(GroupView group) {
+        Chain<Layers, RunRef> chain = archive.layers(group.group().id());
+        Layers empty =
+                Layers.allExpired(group.logTail().index() + 1, group.log().settled());
+        if (!group.layers().equals(empty)) {
+            long token = group.layersTail().token() + 1;
+            try {
+                ChainWriter<Layers, RunRef> writer = chain.takeOver(token, "retention " + UUID.randomUUID());
+                // The group may have come back to life since it was looked at.
+                if (writer.state().equals(group.layers())) {
+                    writer.commit(empty, List.of(), List.of());
+                }
+            } catch (Fenced alive) {
+                // Someone else is looking after it.
+            }
+        }
+    }
+
+    /** A shard that was removed has no compactor to write its base, and its pin would hold the floor for ever. */
+    public void releaseRemovedShards(ArchiveView view) {
+        List<Membership> members = view.groups().stream()
+                .filter(group -> group.group().role() == Group.Role.CONFIG)
+                .flatMap(leader -> leader.log().openEpoch().stream())
+                .flatMap(epoch -> epoch.shards().stream())
+                .filter(member -> member.until().equals(ClusterTime.MAX))
+                .toList();
+        for (AwaitedBase awaited : AwaitedBase.in(view.ledger())) {
+            GroupView stored = view.group(awaited.group()).orElse(null);
+            if (awaited.kind() == AwaitedBase.Kind.SOURCE
+                    && stored != null
+                    && !stored.group().leads()
+                    && !members.isEmpty()
+                    && members.stream()
+                            .map(Membership::shard)
+                            .noneMatch(stored.group().shard()::equals)) {
+                Fill.Logged.in(stored, awaited.operation(), awaited.time(), new RunReader(archive.store())).stream()
+                        .findAny()
+                        .map(logged -> awaited.cleanAt(view.ledger()).orElse(logged.at()))
+                        .ifPresentOrElse(
+                                first -> awaited.giveUp(
+                                        archive, first, stored.group().name() + " was removed first"),
+                                () -> archive.ledger().unpin(awaited.name()));
+            }
+        }
+    }
+
+    /** The floor is never above a done backup, so no shard of today's cluster has a log that ends below it. */
+    public static boolean isGone(GroupView group, ClusterTime floor) {
+        return !group.requireSound().log().epochs().isEmpty()
+                && group.log().settled().isBefore(floor);
+    }
+
+    static Set<Base> unneededBases(ArchiveView view, ClusterTime floor) {
+        return view.groups().stream()
+                .flatMap(group -> Needs.of(group, floor).unneededBases().stream())
+                .collect(Collectors.toSet());
+    }
+
+    /** A backup from before the floor stays listed for as long as one of its images is in use. */
+    static LedgerState withoutBases(LedgerState ledger, Set<Base> unneeded) {
+        ClusterTime floor = ledger.floor();
+        return ledger.withBackups(ledger.backups().stream()
+                        .map(backup -> backup.withBases(backup.bases().stream()
+                                .filter(base -> !unneeded.contains(base))
+                                .toList()))
+                        .filter(backup ->
+                                !backup.bases().isEmpty() || !endOf(backup).isBefore(floor))
+                        .toList())
+                .withDirty(ledger.dirty().stream()
+                        .filter(span -> span.until().isAfter(floor) || AwaitedBase.isName(span.operation()))
+                        .toList());
+    }
+
+    private static ClusterTime endOf(Outcome backup) {
+        return Objects.requireNonNullElse(backup.time(), ClusterTime.endOfSecond(backup.endedAt()));
+    }
+
+    private ClusterTime highestFloor(ArchiveView view) {
+        List<Withdrawal> withdrawn = view.withdrawn();
+        Optional<ClusterTime> lastGood = view.ledger().backups().stream()
+                .map(Outcome::time)
+                .filter(Objects::nonNull)
+                .filter(time -> withdrawn.stream().noneMatch(each -> each.contains(time)))
+                .max(Comparator.naturalOrder());
+        Optional<GroupView> leader =
+                view.groups().stream().filter(group -> group.group().leads()).findAny();
+        if (lastGood.isEmpty() || leader.isEmpty()) {
+            return ClusterTime.MIN;
+        }
+        ClusterTime byAge = ClusterTime.of(Math.max(0, presentSecond(leader.get()) - retain.toSeconds()), 0);
+        return view.ledger().pins().stream().map(Pin::time).reduce(byAge.min(lastGood.get()), ClusterTime::min);
+    }
+
+    /**
+     * The end of the leading group's log, by cluster time or by the store's date on it, whichever is earlier. So it takes
+     * two wrong clocks to make history expire early, and no agent's has a say.
+     */
+    private long presentSecond(GroupView leader) {
+        return archive.store().list(archive.log(leader.group().id()).folder() + Chain.LINKS, 1).stream()
+                .flatMap(newest -> Optional.ofNullable(newest.writtenAt()).stream())
+                .map(Instant::getEpochSecond)
+                .reduce(leader.log().settled().seconds(), Math::min);
+    }
+}

@@ -1,0 +1,99 @@
+package cutline.restore.route;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.mongodb.ConnectionString;
+import cutline.base.Refused;
+import cutline.bson.Fields;
+import cutline.kit.Lab;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.mongo.Cluster;
+import cutline.past.CollectionAt;
+import cutline.past.Name;
+import cutline.restore.fence.Hosts;
+import cutline.restore.plan.Planned;
+import cutline.restore.staging.OpenFiles;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.bson.BsonDocument;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The server refuses a stale leader's drops and renames, whatever kind of collection has taken the name since. */
+class MongoTargetIT {
+    @RegisterExtension
+    static final Lab LAB = new Lab();
+
+    private static Hosts hosts;
+
+    @BeforeAll
+    static void start() {
+        String uri = LAB.cluster(ClusterSpec.sharded(1).members(1)).uri();
+        Cluster cluster = LAB.closing(Cluster.connect(new ConnectionString(uri)));
+        hosts = new Hosts(cluster, List.copyOf(cluster.connector().hosts()), () -> {});
+    }
+
+    @ParameterizedTest
+    @CsvSource({"plain,false,false", "sharded,true,false", "series,false,true", "sharded_series,true,true"})
+    void aLateCommandChangesNothing(String db, boolean sharded, boolean series) {
+        MongoTarget target = new MongoTarget(hosts);
+        Name live = create(new Name(db, "live"), sharded, series);
+        Name staging = create(new Name(db, "cutline.staging.1"), sharded, series);
+        Map<Name, UUID> before = target.collections(db::equals);
+        UUID gone = UUID.randomUUID();
+
+        target.drop(live, gone);
+        target.rename(staging, gone, live, before.get(live));
+        target.rename(staging, before.get(staging), live, gone);
+        target.rename(staging, before.get(staging), live, null);
+        assertThat(target.collections(db::equals)).isEqualTo(before);
+
+        target.rename(staging, before.get(staging), live, before.get(live));
+        target.rename(staging, before.get(staging), live, before.get(live));
+        target.drop(live, before.get(live));
+        assertThat(target.collections(db::equals))
+                .containsEntry(live, before.get(staging))
+                .doesNotContainKey(staging);
+
+        target.drop(live, before.get(staging));
+        assertThat(target.collections(db::equals)).doesNotContainKey(live);
+    }
+
+    @Test
+    void aLoadIsRefusedIfAPrimaryCannotOpenItsFiles() {
+        Name name = create(new Name("files", "orders"), false, false);
+        OpenFiles files = new OpenFiles(hosts);
+
+        files.requireRoomFor(List.of(withIndexes(name, 64)));
+
+        assertThatThrownBy(() -> files.requireRoomFor(List.of(withIndexes(name, Integer.MAX_VALUE))))
+                .isInstanceOf(Refused.class)
+                .hasMessageContainingAll("a load needs 2147483848 more", "raise mongod's limit on open files");
+    }
+
+    private static Planned withIndexes(Name name, int count) {
+        List<BsonDocument> indexes = Collections.nCopies(count, new BsonDocument());
+        return new Planned(
+                name,
+                new CollectionAt(name.db(), name.collection(), new BsonDocument(), indexes, List.of(), null, List.of()),
+                List.of());
+    }
+
+    private static Name create(Name name, boolean sharded, boolean series) {
+        BsonDocument create = Fields.of("create", name.collection());
+        if (series) {
+            create.append("timeseries", Fields.of("timeField", "t", "metaField", "m"));
+        }
+        hosts.router().change(name.db(), create);
+        if (sharded) {
+            hosts.router().change("admin", Fields.of("shardCollection", name, "key", Fields.of("m", 1)));
+        }
+        return series ? name.buckets() : name;
+    }
+}
