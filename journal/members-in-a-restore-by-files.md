@@ -32,15 +32,19 @@ the product's code, and to find what the model had left out: who starts the serv
    seen to answer for 30 s. My first count used the clock, and so counted the time for which the agent itself had been frozen.
 3. **A request could outlive its purpose** (a few in 12,000 seeds). The driver waits for a server, so a `shutdown` meant for one run can reach the next. A request is now
    withdrawn when it is replaced or no longer wanted, and the member is watched while one is open.
+4. **A disk copied in mid-swap and put back left its member down for good** (4 of 2,048 seeds). The agent saw no barrier, read from the rows that the restore had ended, and deleted
+   its folder, which by then was the old disk's and held the rest of the swap. No check can be atomic with an operator's copy, and a copy may lack the side folder anyway. So the agent looks
+   again just before it deletes, and a swap that cannot be finished now ends like a missed restore: the files are set aside once the others can commit.
+5. **A slow member was dropped at the instant that it stopped** (1 of 20,000 seeds). The 15 s for a member that is down were counted from its last report. They now count from when it was last seen up.
 
-Sixteen mutants each remove one safeguard. Three of them were at first "caught" only by the faults above, which showed once those were mended. Random faults
+Eighteen mutants each remove one safeguard. Three of them were at first "caught" only by the faults above, which showed once those were mended. Random faults
 reached them too rarely, so the storm now also aims: a cancel and a crash in mid-swap or right after the arm, and peers that stop replicating while a straggler
-has the arm ahead of it. No run misses the offline test, as its parts and the arm cover for each other; `AdoptionChecksTest` takes each part alone.
+has the arm ahead of it. Random faults never needed the offline test, as the arm covers for it. It takes an agent that freezes between deciding to stop its member and stopping it,
+while the member is synced afresh with its side folder left in place. `AdoptionChecksTest` takes each part of that test alone.
 
 ## What is not covered
 - A group of one has one build. There the read-back and the comparison with the server's own index entries are all the proof.
 - A member that takes its files after the switch gets the offline test and has the group's digest, but its counts are not compared: clients have written since.
-- The simulation never puts back a disk that was copied in mid-swap. Before that was left out, a member was seen to stay down after one; the cause was not traced.
 - The simulation takes the lock, the barrier and the order of an initial sync as given. `FilesFaultsIT`, `FilesMembersIT` and the swap's own tests try those on real servers.
 - On one machine every connection is over loopback, so no test shows `mongod` refusing a `shutdown` from elsewhere. An agent whose member was at 127.0.0.2, with no logins, found it at 127.0.0.1 and restored it.
 

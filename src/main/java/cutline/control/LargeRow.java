@@ -39,8 +39,13 @@ public record LargeRow<T extends Record>(Table table, String id, Class<T> type) 
 
     /** The value that stands, which is {@code proposal} unless there is one already. */
     public T fix(Supplier<T> proposal) {
-        return value().or(() -> Optional.of(proposal.get()).filter(this::insert))
-                .or(this::value)
+        Supplier<Optional<T>> readOrInsert =
+                () -> value().or(() -> Optional.of(proposal.get()).filter(this::insert))
+                        .or(this::value);
+        // Another writer's row can be removed between our insert and our read.
+        return readOrInsert
+                .get()
+                .or(readOrInsert)
                 .orElseThrow(() -> new IllegalStateException("the control row '" + id + "' cannot be read back"));
     }
 

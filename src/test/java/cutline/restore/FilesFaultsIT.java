@@ -2,16 +2,19 @@ package cutline.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
 import cutline.kit.ChangedSource;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Folders;
 import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.ReplicaSet;
 import cutline.wiredtiger.swap.MemberFolder;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -147,6 +150,44 @@ class FilesFaultsIT {
     }
 
     @Test
+    void aMemberWhoseSwapCannotBeFinishedIsSyncedAfresh() {
+        Node swapper = set.secondaries().getFirst();
+        long syncs = FilesDrill.initialSyncs(swapper);
+        makeDieInMidSwap(swapper);
+        Cli.Running restore = drill.startRestore();
+        awaitBarrier(swapper);
+
+        Folders.delete(FilesDrill.side(swapper));
+        drill.restartAgent(swapper);
+
+        restore.await().succeeded();
+        drill.assertRestored();
+        assertThat(FilesDrill.initialSyncs(swapper)).isGreaterThan(syncs);
+    }
+
+    @Test
+    @Tag("soak")
+    void aMemberThatReturnsWithADiskFromBeforeTheRestoreIsSyncedAfresh() throws IOException {
+        Node member = set.secondaries().getFirst();
+        Path oldDisk = LAB.newFolder().resolve("disk");
+        member.stop();
+        copy(member.dataFolder(), oldDisk);
+        member.start();
+        drill.awaitServing();
+        drill.startRestore().await().succeeded();
+        drill.assertRestored();
+        long syncs = FilesDrill.initialSyncs(member);
+
+        member.stop();
+        Folders.delete(member.dataFolder());
+        Files.move(oldDisk, member.dataFolder());
+        member.process().start();
+
+        Await.until("it to be synced afresh", () -> FilesDrill.initialSyncs(member) > syncs);
+        drill.assertRestored();
+    }
+
+    @Test
     @Tag("soak")
     void cancelLeavesNothingInTheBuildInMidSwapAndBetweenRestarts() {
         drill.holdStarts();
@@ -173,6 +214,12 @@ class FilesFaultsIT {
         cancel(swapping);
         drill.restartAgent(swapper);
         drill.assertHolds(damaged);
+    }
+
+    private static void copy(Path from, Path to) throws IOException {
+        for (Path file : MoreFiles.fileTraverser().depthFirstPreOrder(from)) {
+            Files.copy(file, to.resolve(from.relativize(file)));
+        }
     }
 
     private static void cancel(Cli.Running restore) {

@@ -13,9 +13,11 @@ import cutline.restore.files.member.MemberDisk;
 import cutline.restore.files.member.MemberServer.TripwireDocument;
 import cutline.sim.ReplicatedData.Documents;
 import cutline.wiredtiger.swap.StoredCollection;
+import cutline.wiredtiger.swap.UnfinishableChange;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -41,6 +43,9 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
         /** The restore being swapped in, or empty while the files are being set aside. Null if the barrier is down. */
         String barrier;
 
+        /** It was copied, and put back later. */
+        boolean isCopy;
+
         private SimProcess lockedBy;
         private boolean hasSide;
         private String stoppedRun;
@@ -55,8 +60,16 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
             return hasSide;
         }
 
+        void deleteSide() {
+            hasSide = false;
+            stoppedRun = null;
+            hasAside = false;
+            files.clear();
+        }
+
         Folder copy() {
             Folder copy = new Folder();
+            copy.isCopy = true;
             copy.run = run;
             copy.swappedSinceStart = swappedSinceStart;
             copy.barrier = barrier;
@@ -209,6 +222,9 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
     public void noteStop(String run) {
         process.mayBeStruck(RISK);
         side().stoppedRun = run;
+        if (!member.folder.isLocked()) {
+            world.files.beforeAShutdown.accept(member);
+        }
     }
 
     @Override
@@ -277,7 +293,9 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
             if (restore.isEmpty()) {
                 member.forgetData();
             } else {
-                Files files = disk.files(restore).orElseThrow(FakeMemberDisk::gone);
+                Files files = disk.files(restore)
+                        .filter(found -> found.documents() != null)
+                        .orElseThrow(() -> new UnfinishableChange(Path.of(restore)));
                 // Tables that were created after the checkpoint are thrown away at the start, and created again.
                 if (member.disk.staging().containsKey(restore)) {
                     member.disk = member.disk.with(restore, files.documents(), TripwireDocument.WITHOUT_BALLAST);
@@ -323,6 +341,7 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
             }
             disk.world.files.invariants.swaps(member, order.operation());
             folder.barrier = order.operation();
+            disk.world.files.duringASwap.accept(member);
             if (disk.world.strikes(disk.world.lastingErrors)) {
                 // The worst moment for both.
                 disk.world.files.switches.putIfAbsent(order.operation(), false);
@@ -336,6 +355,7 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
             disk.world.files.invariants.setsAside(member());
             folder.barrier = "";
             folder.hasAside = true;
+            disk.world.files.duringASwap.accept(disk.member);
             finishBegun();
         }
 

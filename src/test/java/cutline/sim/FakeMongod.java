@@ -40,6 +40,7 @@ final class FakeMongod {
     private Duration busyUntil = Duration.ZERO;
     private FakeMongod source;
     private int syncFrom;
+    private List<Entry> cloned = List.of();
     private boolean clonedAll;
 
     FakeMongod(World world, FakeReplicaSet set, String host) {
@@ -198,10 +199,14 @@ final class FakeMongod {
     private void sync() {
         busyUntil = world.uptime().plus(world.upToSeconds(3));
         FakeMongod from = source != null && world.strikes(0.95) ? source : set.anyMember();
-        if (!from.serves() || from.committed() < from.oplog.size()) {
+        // A real one needs no commit point, so it also syncs while its group cannot commit for want of it.
+        boolean lasts = from.committed() == from.oplog.size() || (!set.canCommit() && set.isFreshest(from));
+        if (!from.serves() || !lasts) {
             return;
         }
-        if (!from.equals(source)) {
+        boolean rolledBack = !from.holds(cloned.size(), cloned);
+        cloned = List.copyOf(from.oplog);
+        if (!from.equals(source) || rolledBack) {
             source = from;
             syncFrom = from.oplog.size();
             data = from.data;

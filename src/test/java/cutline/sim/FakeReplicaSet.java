@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Three members that replicate, elect and roll back, for restores by files. */
@@ -37,6 +38,12 @@ final class FakeReplicaSet {
     final Map<String, String> reasons = new HashMap<>();
     /** The restores whose files are equally wrong on every member. */
     final Set<String> flawedWriters = new HashSet<>();
+
+    /** Called when a member's barrier has gone up. */
+    Consumer<FakeMongod> duringASwap = _ -> {};
+
+    /** Called on an agent's thread, when it has decided to stop its member. */
+    Consumer<FakeMongod> beforeAShutdown = _ -> {};
 
     private final World world;
     private FakeMongod primary;
@@ -120,6 +127,15 @@ final class FakeReplicaSet {
                 committed.addAll(primary.oplog.subList(committed.size(), count));
             }
         }
+    }
+
+    boolean canCommit() {
+        return members.stream().filter(FakeMongod::serves).count() >= MAJORITY;
+    }
+
+    /** Among the members that can start. */
+    boolean isFreshest(FakeMongod member) {
+        return members.stream().allMatch(other -> FRESHNESS.compare(member, other) >= 0 || other.exitsAtEachStart());
     }
 
     boolean othersHoldAllCommitted(FakeMongod member) {

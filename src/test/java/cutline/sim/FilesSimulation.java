@@ -23,12 +23,14 @@ public final class FilesSimulation {
     private static final Duration SETTLING = Duration.ofSeconds(60);
 
     private static final Duration LONGEST_RECOVERY = Duration.ofMinutes(10);
+    private static final Duration LONGEST_FREEZE = Duration.ofMinutes(3);
     private static final Duration SECOND = Duration.ofSeconds(1);
 
     private final World world;
     private final FakeReplicaSet set;
     private boolean storming = true;
     private boolean lostADisk;
+    private boolean agentIsFrozen;
     private Runnable oldDisk;
     private int restores;
 
@@ -70,10 +72,14 @@ public final class FilesSimulation {
         repeat(world.random.nextInt(10, 100), this::strikeMember);
         if (world.random.nextBoolean()) {
             repeat(world.random.nextInt(20, 100), () -> loseDisk(set.members.getFirst()));
+            set.duringASwap = this::copyDiskInMidSwap;
         }
         if (world.strikes(0.3)) {
             set.members.getFirst().buildPace = 0.02;
             repeat(1, this::syncFromFlawedFiles);
+        }
+        if (world.strikes(0.3)) {
+            set.beforeAShutdown = this::freezeUntilSyncedAfresh;
         }
         if (world.strikes(0.3)) {
             repeat(2, this::leaveCommitsToAStraggler);
@@ -127,10 +133,40 @@ public final class FilesSimulation {
 
     private void loseDisk(FakeMongod member) {
         if (oldDisk == null || world.strikes(0.2)) {
-            // A disk from the few milliseconds of a swap is left out.
-            oldDisk = member.folder.barrier == null ? member.copyFolder() : oldDisk;
+            oldDisk = member.copyFolder();
         } else {
             replaceDisk(member, world.random.nextBoolean() ? oldDisk : member::emptyFolder);
+        }
+    }
+
+    private void copyDiskInMidSwap(FakeMongod member) {
+        if (member.equals(set.members.getFirst()) && world.strikes(0.5)) {
+            Runnable whole = member.copyFolder();
+            Runnable withoutSideFolder = () -> {
+                whole.run();
+                member.folder.deleteSide();
+            };
+            oldDisk = world.strikes(0.7) ? whole : withoutSideFolder;
+        }
+    }
+
+    /** The agent wakes with built files and a decision to stop, beside a member whose restored data is live. */
+    private void freezeUntilSyncedAfresh(FakeMongod member) {
+        if (storming && member.equals(set.members.getFirst()) && world.strikes(0.5)) {
+            agentIsFrozen = true;
+            sleepUntil(() -> world.control.operations().running().isEmpty());
+            if (member.folder.barrier == null && !member.folder.isLocked()) {
+                replaceDisk(member, member::forgetData);
+            }
+            sleepUntil(member::serves);
+            agentIsFrozen = false;
+        }
+    }
+
+    private void sleepUntil(BooleanSupplier condition) {
+        Duration began = world.uptime();
+        while (!condition.getAsBoolean() && world.since(began).compareTo(LONGEST_FREEZE) < 0) {
+            world.sleep(SECOND);
         }
     }
 
@@ -182,6 +218,7 @@ public final class FilesSimulation {
         world.lastingErrors = 0;
         set.members.forEach(member -> member.pace = 1);
         set.members.forEach(member -> member.buildPace = 1);
+        await("the end of a freeze", () -> !agentIsFrozen);
         world.sleep(SETTLING);
         await("the members' return", () -> isAtRest() || isBeyondHelp());
         if (isBeyondHelp()) {

@@ -60,10 +60,17 @@ enum Mutant {
             new ChangedSource(
                     "restore/files/member/AdoptionChecks.java", "!files.digest().equals(order.digest())", "false")),
     NO_COUNTS("restore/files/member/AdoptionChecks.java", "holding.documents() != built.documents()", "false"),
-    NO_SWAP_FINISHED_FIRST(new ChangedSource(
-            "restore/files/member/MemberDuty.java",
-            "restart.advance();",
-            "if (disk.isBarred()) { settleEnded(Optional.empty()); } restart.advance();")),
+    NO_OFFLINE_TEST(
+            "restore/files/member/MemberRestart.java",
+            "new AdoptionChecks(order, built).whyNotSwap(folder)",
+            "Optional.<String>empty()"),
+    NO_SWAP_FINISHED_FIRST(
+            new ChangedSource(
+                    "restore/files/member/MemberDuty.java",
+                    "restart.advance();",
+                    "if (disk.isBarred()) { settleEnded(Optional.empty()); } restart.advance();"),
+            new ChangedSource("restore/files/member/MissedRestores.java", "if (disk.isBarred()) {", "if (false) {")),
+    NO_SYNC_AFTER_A_BROKEN_SWAP("restore/files/member/MemberDuty.java", "missed.mendBrokenSwap();", ""),
     NO_START_AFTER_AN_EARLIER_AGENT(
             "restore/files/member/MemberRestart.java",
             "if (stopped.isEmpty()) {",

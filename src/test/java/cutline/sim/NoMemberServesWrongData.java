@@ -38,6 +38,11 @@ final class NoMemberServesWrongData {
 
     void setsAside(FakeMongod member) {
         Violation.unless(
+                member.folder.barrier == null || member.folder.isCopy,
+                this,
+                "the agent of %s deleted the rest of its swap",
+                member.host);
+        Violation.unless(
                 member.state == FakeMongod.State.DOWN && set.othersHoldAllCommitted(member),
                 this,
                 "%s was emptied while it held acknowledged writes that another member lacked",

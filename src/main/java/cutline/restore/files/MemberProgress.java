@@ -15,8 +15,11 @@ final class MemberProgress {
     /** For a member that is down, or has no agent. */
     private static final Duration ABSENT_AFTER = Duration.ofSeconds(15);
 
-    /** @param silence since its report last changed, or it was last given something to do */
-    record Standing(DataMember member, MemberReport report, Duration silence) {
+    /**
+     * @param silence since its report last changed, or it was last given something to do
+     * @param absence for how much of that silence it or its agent has been down
+     */
+    record Standing(DataMember member, MemberReport report, Duration silence, Duration absence) {
         String host() {
             return member.host();
         }
@@ -26,8 +29,7 @@ final class MemberProgress {
         }
 
         boolean hasStalled() {
-            boolean present = member.attended() && (member.up() || is(Stage.RESTARTING));
-            return silence.compareTo(present ? STALLED_AFTER : ABSENT_AFTER) > 0;
+            return silence.compareTo(STALLED_AFTER) > 0 || absence.compareTo(ABSENT_AFTER) > 0;
         }
 
         String describe() {
@@ -38,7 +40,7 @@ final class MemberProgress {
         }
     }
 
-    private record Seen(List<Object> progress, Duration at) {}
+    private record Seen(List<Object> progress, Duration at, Duration presentAt) {}
 
     private final Clock clock;
     private final Map<String, Seen> seen = new HashMap<>();
@@ -68,9 +70,11 @@ final class MemberProgress {
         List<Object> progress = List.of(report.stage(), report.bytesDone(), report.steps(), report.round());
         Seen last = seen.get(member.host());
         if (last == null || !last.progress().equals(progress)) {
-            last = new Seen(progress, clock.uptime());
-            seen.put(member.host(), last);
+            last = new Seen(progress, clock.uptime(), clock.uptime());
+        } else if (member.attended() && (member.up() || report.stage() == Stage.RESTARTING)) {
+            last = new Seen(progress, last.at(), clock.uptime());
         }
-        return new Standing(member, report, clock.since(last.at()));
+        seen.put(member.host(), last);
+        return new Standing(member, report, clock.since(last.at()), clock.since(last.presentAt()));
     }
 }

@@ -31,6 +31,12 @@ public final class LockedFolder implements AutoCloseable {
         return FolderState.read(path);
     }
 
+    /** Also in the middle of a swap, when only the tables that it does not replace can be read. */
+    public FolderState readCatalog() {
+        lock.requireHeld();
+        return FolderState.read(path);
+    }
+
     /** @throws Refused if a replacement does not suit the member's tables */
     public void beginSwap(Path workFolder, List<Replacement> replacements) {
         TableSwap swap = new TableSwap(path, read(), replacements);
@@ -42,9 +48,12 @@ public final class LockedFolder implements AutoCloseable {
         }
     }
 
-    /** The server's files go into {@code workFolder}, so that it starts empty. Anything else in the folder stays. */
+    /**
+     * The server's files go into {@code workFolder}, so that it starts empty. Anything else in the folder stays. This
+     * takes the place of a swap that has begun.
+     */
     public void beginSetAside(Path workFolder) {
-        FolderState state = read();
+        FolderState state = readCatalog();
         try {
             Path work = barrier.createWorkFolder(workFolder);
             barrier.raise(work, SettingAside.prepare(path, state, work), lock);
@@ -53,7 +62,11 @@ public final class LockedFolder implements AutoCloseable {
         }
     }
 
-    /** Completes the change that has begun, and returns whether there was one. */
+    /**
+     * Completes the change that has begun, and returns whether there was one.
+     *
+     * @throws UnfinishableChange if its files have been removed
+     */
     public boolean finish() {
         try {
             return barrier.finish(lock);

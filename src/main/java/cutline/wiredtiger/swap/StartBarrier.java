@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
-import cutline.base.Failure;
 import cutline.base.Lossless;
 import cutline.base.PrivateFiles;
 import cutline.base.Records;
@@ -78,7 +77,7 @@ final class StartBarrier {
             return false;
         }
         if (!Files.exists(work.get().resolve(CHANGE))) {
-            throw cannotFinish(work.get().resolve(CHANGE));
+            throw new UnfinishableChange(work.get().resolve(CHANGE));
         }
         // Whoever raised the barrier may have died before that was durable.
         ServerFiles.sync(data);
@@ -102,7 +101,7 @@ final class StartBarrier {
         Path to = data.resolve(move.to());
         if (!Files.exists(from)) {
             if (!Files.exists(to) || Files.size(to) != move.bytes()) {
-                throw cannotFinish(from);
+                throw new UnfinishableChange(from);
             }
             return;
         }
@@ -164,10 +163,5 @@ final class StartBarrier {
     private void beforeChange(MongodLock lock) {
         beforeEachChange.run();
         lock.requireHeld();
-    }
-
-    private Failure cannotFinish(Path missing) {
-        return new Failure("cannot finish changing the files in " + data + ", because " + missing
-                + " is gone; once the other members are healthy, empty that folder so that this one syncs afresh");
     }
 }

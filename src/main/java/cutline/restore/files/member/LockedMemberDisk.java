@@ -68,7 +68,8 @@ final class LockedMemberDisk implements MemberDisk.Locked {
 
     @Override
     public Optional<String> groupId() {
-        return state().firstDocument("local.system.replset")
+        return folder.readCatalog()
+                .firstDocument("local.system.replset")
                 .map(config -> config.getDocument("settings")
                         .getObjectId("replicaSetId")
                         .getValue()

@@ -18,7 +18,11 @@ import java.util.Optional;
 public interface MemberDisk {
     /** The folder while {@code mongod.lock} is held, so that no server runs on it. */
     interface Locked extends AutoCloseable {
-        /** Finishes a swap, or a setting aside, if the barrier is up. */
+        /**
+         * Finishes a swap, or a setting aside, if the barrier is up.
+         *
+         * @throws cutline.wiredtiger.swap.UnfinishableChange if its files have been removed
+         */
         void finishBegun();
 
         /** This and the other readings throw {@link cutline.base.Refused} if the folder has no data that we can read. */
@@ -37,7 +41,7 @@ public interface MemberDisk {
         /** The id of the replica set whose data this is. */
         Optional<String> groupId();
 
-        /** Moves the member's files into a subfolder, so that its next start is an initial sync. */
+        /** Moves the member's files into a subfolder, so that its next start is an initial sync. Also in mid-swap. */
         void setAside();
 
         @Override

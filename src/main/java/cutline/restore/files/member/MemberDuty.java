@@ -5,6 +5,7 @@ import cutline.base.Clock;
 import cutline.control.Control;
 import cutline.restore.files.FilesRows;
 import cutline.restore.files.member.MemberServer.Condition;
+import cutline.wiredtiger.swap.UnfinishableChange;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -60,10 +61,18 @@ public final class MemberDuty implements AutoCloseable {
 
     /** Returns how long to pause before the next step. After an exception, take another. */
     public Duration step(Sighting sighting) {
-        Optional<String> running = sighting.restore();
-        if (running.isEmpty() && sighting.memberAnswers() && isAtRest()) {
+        if (sighting.restore().isEmpty() && sighting.memberAnswers() && isAtRest()) {
             return IDLE;
         }
+        try {
+            return advance(sighting.restore());
+        } catch (UnfinishableChange _) {
+            missed.mendBrokenSwap();
+            return IDLE;
+        }
+    }
+
+    private Duration advance(Optional<String> running) {
         restart.advance();
         if (disk.isBarred()) {
             // The side folder has the rest of the swap, whatever has become of its restore.

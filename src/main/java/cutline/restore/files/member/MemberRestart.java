@@ -161,12 +161,12 @@ final class MemberRestart {
         return true;
     }
 
-    /** Whoever took the note away with the folder has taken charge of the member, unless a request may yet stop their server. */
+    /** Whoever took the note away with the folder has taken charge of the member, unless our request has stopped their server or may yet. */
     private void letGo() {
         Optional<String> run = disk.run();
-        if (shutdown != null && !shutdown.isDone() && run.isPresent()) {
+        if (shutdown != null && (shutdown.isDone() ? run.isEmpty() : run.isPresent())) {
             disk.createSideFolder();
-            disk.noteStop(run.get());
+            disk.noteStop(run.orElse(""));
             enter(Phase.WATCHING);
         } else {
             enter(Phase.RUNNING);

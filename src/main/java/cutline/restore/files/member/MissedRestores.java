@@ -10,6 +10,7 @@ import cutline.restore.files.FilesRows;
 import cutline.restore.files.member.MemberDisk.Locked;
 import cutline.restore.files.member.MemberServer.Condition;
 import cutline.restore.files.member.MemberServer.TripwireDocument;
+import cutline.wiredtiger.swap.UnfinishableChange;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -26,7 +27,7 @@ import org.slf4j.LoggerFactory;
  *   <li>If it crashes again, its files are set aside and it syncs afresh. They are deleted once it is a secondary.
  * </ol>
  *
- * A member that was shut down cleanly is left alone: someone wants it down.
+ * A member whose swap cannot be finished has its files set aside too. One that was shut down cleanly is left alone: someone wants it down.
  */
 final class MissedRestores {
     private static final Logger LOG = LoggerFactory.getLogger(MissedRestores.class);
@@ -74,6 +75,10 @@ final class MissedRestores {
     List<String> settleFiles(List<String> ended, Optional<Condition> member) {
         List<String> useless =
                 ended.stream().filter(operation -> !takeLate(operation, member)).toList();
+        // Reading the rows takes time, in which a disk from the middle of a swap may have been put back.
+        if (disk.isBarred()) {
+            return List.of();
+        }
         useless.forEach(disk::discard);
         return useless;
     }
@@ -107,6 +112,51 @@ final class MissedRestores {
             case NONE -> {}
         }
         disk.tidy();
+    }
+
+    /** For a member that cannot start, as its swap has begun and the rest of it is gone. */
+    void mendBrokenSwap() {
+        disk.createSideFolder();
+        Optional<Locked> locked = disk.lock(LOCK_WAIT);
+        if (locked.isEmpty()) {
+            return;
+        }
+        try (Locked folder = locked.get()) {
+            if (!finishOrSetAside(folder)) {
+                return;
+            }
+        }
+        restart.start();
+    }
+
+    /** Whether the member can now start. */
+    private boolean finishOrSetAside(Locked folder) {
+        try {
+            folder.finishBegun();
+            return true;
+        } catch (UnfinishableChange broken) {
+            String cannotStart = "its member cannot start, as " + broken.getMessage();
+            Optional<String> obstacle =
+                    server.obstacle().or(() -> whyNotOurs(folder)).or(this::whyNotSetAside);
+            if (obstacle.isPresent()) {
+                report(cannotStart + ". " + obstacle.get());
+                return false;
+            }
+            setAside(folder);
+            report(cannotStart + "; it is being synced afresh, and its old files are kept until then");
+            return true;
+        }
+    }
+
+    private Optional<String> whyNotOurs(Locked folder) {
+        String advice = "; while the other members are healthy, empty its data folder and start it";
+        try {
+            return folder.groupId().equals(Optional.of(group.id()))
+                    ? Optional.empty()
+                    : Optional.of("Its files are another replica set's" + advice);
+        } catch (Refused unreadable) {
+            return Optional.of("Its files cannot be read" + advice);
+        }
     }
 
     /** Whether the member may still need these files. */
@@ -155,11 +205,15 @@ final class MissedRestores {
             report(missed + " and exits at each start. " + obstacle.get());
             return Remedy.NONE;
         }
-        disk.noteStop(crash.run());
-        folder.setAside();
+        setAside(folder);
         settled = crash;
         report(missed + ", and is being synced afresh; its old files are kept in its data folder until then");
         return Remedy.RESTART;
+    }
+
+    private void setAside(Locked folder) {
+        disk.noteStop(disk.run().orElse(""));
+        folder.setAside();
     }
 
     private boolean hasMissed(Locked folder, ArmNotice notice) {
