@@ -84,6 +84,15 @@ public final class ArchiveView {
         return new ArchiveView(archive, ledger, members, withdrawals, _ -> false);
     }
 
+    /**
+     * For a reader of the log between two times. Its window also takes in the times at which a restore was changing the
+     * cluster, and those that an operator withdrew. Times at which the store itself is wrong stay out.
+     */
+    public ArchiveView asLogged() {
+        return new ArchiveView(
+                archive, ledger.withDirty(List.of()), members, withdrawals, heeded.and(each -> each.cause() != null));
+    }
+
     /** The withdrawals that cover a time which has not expired, each with its end as it stands now. */
     public List<Withdrawal> withdrawn() {
         return inForce(Stream.concat(withdrawals.get().stream(), withheldBy(AwaitedBase.in(ledger))));

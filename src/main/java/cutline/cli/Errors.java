@@ -9,6 +9,7 @@ import cutline.base.Refused;
 import cutline.cli.input.WrongUsage;
 import cutline.cli.output.Json;
 import cutline.cli.output.StandardOut;
+import cutline.filter.InvalidFilter;
 import cutline.store.StoreUnavailable;
 import java.io.PrintWriter;
 import java.util.List;
@@ -54,7 +55,7 @@ final class Errors {
         report(thrown instanceof Refused ? "refused" : "failed", explain(thrown));
         return switch (thrown) {
             case Refused _ -> ExitStatus.REFUSED;
-            case WrongUsage _ -> ExitStatus.WRONG_USAGE;
+            case WrongUsage _, InvalidFilter _ -> ExitStatus.WRONG_USAGE;
             case NoSuchDocument _ -> ExitStatus.NO_SUCH_DOCUMENT;
             default -> ExitStatus.FAILED;
         };

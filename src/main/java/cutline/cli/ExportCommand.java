@@ -70,7 +70,7 @@ final class ExportCommand implements Runnable {
         }
         try (ObjectStore opened = store.open()) {
             if (time != null) {
-                Past.awaitIfRecent(new Archive(opened), time);
+                time = TypedTime.settle(new Archive(opened), time, output);
             }
             export(new Archive(opened));
         }

@@ -57,7 +57,7 @@ final class GetCommand implements Runnable {
         TypedId id = document.id();
         try (ObjectStore opened = store.open()) {
             if (time != null) {
-                Past.awaitIfRecent(new Archive(opened), time);
+                time = TypedTime.settle(new Archive(opened), time, output);
             }
             BsonDocument found = Past.read(opened, view -> {
                 MongoNamespace name =

@@ -3,10 +3,12 @@ package cutline.cli;
 import com.google.common.base.Ascii;
 import com.google.common.collect.EvictingQueue;
 import com.mongodb.MongoNamespace;
+import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
+import cutline.cli.input.Converters;
 import cutline.cli.input.WrongUsage;
 import cutline.cli.output.Columns;
 import cutline.cli.output.Json;
@@ -47,7 +49,7 @@ final class HistoryCommand implements Runnable {
     @Option(names = "--since", paramLabel = "T", description = "Start from the version at this time.")
     ClusterTime since = ClusterTime.MIN;
 
-    @Option(names = "--until", paramLabel = "T", description = "Stop at this time.")
+    @Option(names = "--until", paramLabel = "T", converter = Converters.Until.class, description = "Stop at this time.")
     ClusterTime until = ClusterTime.MAX;
 
     @Option(names = "--limit", paramLabel = "N", description = "Show the newest N. Default: ${DEFAULT-VALUE}.")
@@ -86,6 +88,7 @@ final class HistoryCommand implements Runnable {
             throw new WrongUsage(limit < 1 ? "--limit must be at least 1" : "--since is after --until");
         }
         try (ObjectStore opened = store.open()) {
+            since = TypedTime.settle(new Archive(opened), since, output);
             print(Past.read(opened, view -> {
                 MongoNamespace name = document.name(() -> knownNames(view, id));
                 return find(view.about(List.of(name.getFullName())), name, id);

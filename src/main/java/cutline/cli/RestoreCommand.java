@@ -220,8 +220,7 @@ final class RestoreCommand implements Callable<Integer> {
 
     private Request request(Restores restores, @Nullable StoreAddress from) {
         Archive source = restores.source(from);
-        ClusterTime time = time(source);
-        Past.awaitIfRecent(source, time);
+        ClusterTime time = TypedTime.settle(source, time(source), output);
         Scope scope = part.scope(() -> knownNames(restores, source, time));
         List<BsonDocument> ids = part.ids(source, time, scope, undoPoint(restores, from, time));
         return new Request(

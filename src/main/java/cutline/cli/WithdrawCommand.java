@@ -6,6 +6,7 @@ import cutline.archive.Span;
 import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
+import cutline.cli.input.Converters;
 import cutline.cli.input.Times;
 import cutline.cli.input.WrongUsage;
 import cutline.cli.output.Json;
@@ -34,7 +35,11 @@ final class WithdrawCommand implements Runnable {
     @Option(names = "--since", paramLabel = "T", required = true, description = "The last time that is left alone.")
     ClusterTime since = ClusterTime.MIN;
 
-    @Option(names = "--until", paramLabel = "T", description = "The last time included. Default: the newest stored.")
+    @Option(
+            names = "--until",
+            paramLabel = "T",
+            converter = Converters.Until.class,
+            description = "The last time included. Default: the newest stored.")
     @Nullable
     ClusterTime until;
 
@@ -60,8 +65,9 @@ final class WithdrawCommand implements Runnable {
         try (ObjectStore opened = store.openToChange()) {
             Archive archive = new Archive(opened);
             if (until != null) {
-                Past.awaitIfRecent(archive, until);
+                until = until.equals(Times.LATEST) ? null : TypedTime.settle(archive, until, output);
             }
+            since = TypedTime.settle(archive, since, output);
             ArchiveView stored = archive.view().ignoringWithdrawals();
             ClusterTime last = until != null ? until : Past.newest(stored);
             String scope = typed == null ? null : typed.among(() -> TypedName.namesAt(stored, List.of(since, last)));

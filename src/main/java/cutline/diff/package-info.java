@@ -1,6 +1,7 @@
 /**
- * Compares two times of a cluster, from the store alone. Start with {@link cutline.diff.ShardDiff}, which finds each key that
- * differs on one shard and says, as a {@link cutline.diff.Repair}, what would put it back.
+ * What changed between two times, from the store alone. For each document's writes, start at
+ * {@link cutline.diff.CollectionHistory}, which follows a name through drops and renames, and
+ * {@link cutline.diff.DocumentWrites}. For what a rewind must put back on one shard, start at {@link cutline.diff.ShardDiff}.
  */
 @NullMarked
 package cutline.diff;

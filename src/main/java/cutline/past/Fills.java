@@ -5,7 +5,6 @@ import cutline.archive.Archive;
 import cutline.archive.Fill;
 import cutline.archive.Group;
 import cutline.archive.LedgerState;
-import cutline.archive.Sources;
 import cutline.fold.Folded;
 import cutline.run.Cursor;
 import cutline.run.Key;
@@ -32,7 +31,7 @@ import java.util.stream.Stream;
  * The documents that restores by files put into one group's collections since its base. They are read from their sources,
  * and given as images at the time of the {@link Fill}, for the group's own later changes to be folded onto.
  */
-public final class Fills {
+final class Fills {
     private final Map<UUID, Filled> filled = new LinkedHashMap<>();
 
     /** One source group's share of a filled collection. */
@@ -84,13 +83,6 @@ public final class Fills {
                     Objects.requireNonNull(sources.get(logged.fill().operation()));
             filled.put(logged.fill().collection(), new Filled(logged, Suppliers.memoize(() -> shares(logged, source))));
         }
-    }
-
-    /** One document's versions from {@code fill} on: the image that it brought, if any, and those of {@code own} after it. */
-    public static Cursor<Version> replacing(
-            Cursor<Version> own, Fill.Logged fill, Key key, Sources sources, RunReader reader) {
-        return new Fills(List.of(fill), sources.origins(), reader)
-                .mergedInto(own.filter(version -> version.time().isAfter(fill.at())), List.of(key));
     }
 
     List<Fill.Logged> all() {

@@ -1,22 +1,33 @@
 package cutline.filter;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Sets;
+import com.mongodb.ConnectionString;
+import com.mongodb.MongoQueryException;
 import com.mongodb.client.MongoCollection;
+import com.mongodb.client.MongoDatabase;
 import cutline.base.Lossless;
+import cutline.base.Refused;
+import cutline.bson.Fields;
 import cutline.bson.RandomDocuments;
 import cutline.bson.RawDocument;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalCluster;
+import cutline.mongo.Cluster;
+import cutline.mongo.FilterJudge;
+import cutline.mongo.Server;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.RawBsonDocument;
@@ -73,6 +84,69 @@ class FilterIT {
                 .as("%d wrong filters", wrong.size())
                 .isEmpty();
         assertThat(telling).as("filters that choose some, but not all").isGreaterThan(FILTERS / 3);
+    }
+
+    /** The judge hands the server what the matcher does not know, and everything under a collation. */
+    @ParameterizedTest
+    @ValueSource(strings = {"7.0.34", "8.3.7"})
+    void theJudgeChoosesWhatARouterFinds(String version, @TempDir Path folder) {
+        Random random = new Random(Long.getLong("seed", 1));
+        RandomDocuments source = new RandomDocuments(random);
+        List<byte[]> documents = IntStream.range(0, DOCUMENTS)
+                .mapToObj(id -> source.document(new BsonInt32(id)))
+                .toList();
+        RandomFilters filters = new RandomFilters(random);
+        List<BsonDocument> beyondTheMatcher = Stream.of(
+                        "{a: /a/i}", "{$expr: {$gt: ['$a', '$b']}}", "{b: {$mod: [2, 1]}}", "{a: {$bitsAnySet: 3}}")
+                .map(BsonDocument::parse)
+                .toList();
+        try (LocalCluster cluster =
+                        LocalCluster.start(ClusterSpec.sharded(1).members(1).version(version), folder);
+                Cluster connected = Cluster.connect(new ConnectionString(cluster.uri()))) {
+            Server router =
+                    connected.router(List.of(cluster.routers().getFirst().address()));
+            MongoDatabase db = cluster.client().getDatabase("a");
+            for (String locale : List.of("simple", "en")) {
+                BsonDocument options =
+                        BsonDocument.parse(locale.equals("simple") ? "{}" : "{collation: {locale: 'en', strength: 1}}");
+                BsonDocument create = Fields.of("create", locale);
+                create.putAll(options);
+                db.runCommand(create);
+                MongoCollection<RawBsonDocument> collection = db.getCollection(locale, RawBsonDocument.class);
+                collection.insertMany(
+                        documents.stream().map(RawBsonDocument::new).toList());
+                for (int i = 0; i < FILTERS / 15; i++) {
+                    BsonDocument filter = i % 2 == 0
+                            ? filters.filter(2)
+                            : Fields.of("$or", List.of(filters.filter(1), beyondTheMatcher.get(random.nextInt(4))));
+                    Set<Integer> theirs;
+                    try {
+                        theirs = collection
+                                .find(Lossless.forDriver(filter))
+                                .projection(ONLY_ID)
+                                .map(found -> found.getInt32("_id").getValue())
+                                .into(new TreeSet<>());
+                    } catch (MongoQueryException invalid) {
+                        assertThatThrownBy(() -> FilterJudge.of(filter, options, router))
+                                .isInstanceOf(InvalidFilter.class);
+                        continue;
+                    }
+                    Set<Integer> ours = FilterJudge.of(filter, options, router).matching(documents).stream()
+                            .boxed()
+                            .collect(Collectors.toSet());
+                    assertThat(Sets.symmetricDifference(ours, theirs))
+                            .map(id -> theirs.contains(id) + " for " + text(documents.get(id)))
+                            .as("%s under %s", filter, options)
+                            .isEmpty();
+                }
+            }
+            assertThatThrownBy(() -> FilterJudge.of(BsonDocument.parse("{a: {$gtt: 1}}"), new BsonDocument(), router))
+                    .isInstanceOf(InvalidFilter.class)
+                    .hasMessageContaining("$gtt");
+            assertThatThrownBy(() -> FilterJudge.of(beyondTheMatcher.get(1), new BsonDocument(), null))
+                    .isInstanceOf(Refused.class)
+                    .hasMessageContaining("$expr");
+        }
     }
 
     private static Set<Integer> chosen(Filter filter, List<byte[]> documents) {

@@ -1,8 +1,10 @@
 package cutline.cli.input;
 
 import cutline.base.ClusterTime;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.util.function.Function;
 import picocli.CommandLine;
@@ -14,10 +16,30 @@ public final class Converters {
     private Converters() {}
 
     public static void register(CommandLine command) {
-        command.registerConverter(ClusterTime.class, text -> read(text, t -> Times.parse(t, ZoneId.systemDefault())));
+        command.registerConverter(ClusterTime.class, text -> time(text, Times.Rounding.EARLIER));
+        command.setExecutionStrategy(parsed -> {
+            parsed.asCommandLineList().forEach(each -> sayTimesTaken(each.getParseResult(), command.getErr()));
+            return new CommandLine.RunLast().execute(parsed);
+        });
         command.registerConverter(Duration.class, text -> read(text, Amounts::duration));
         command.registerConverter(String.class, Converters::intact);
         command.registerConverter(Path.class, text -> Path.of(intact(text)));
+    }
+
+    private static ClusterTime time(String text, Times.Rounding rounding) {
+        return read(text, typed -> Times.parse(typed, rounding, Instant.now(), ZoneId.systemDefault()));
+    }
+
+    /** A command says what {@code latest} was once it has asked the store. */
+    private static void sayTimesTaken(CommandLine.ParseResult parsed, PrintWriter err) {
+        for (CommandLine.Model.OptionSpec option : parsed.matchedOptionsSet()) {
+            if (option.getValue() instanceof ClusterTime time && !time.equals(Times.LATEST)) {
+                String typed = option.originalStringValues().getLast().strip();
+                if (!Times.speaksForItself(typed)) {
+                    err.println("Taking " + option.longestName() + " " + typed + " as " + Times.exactly(time) + ".");
+                }
+            }
+        }
     }
 
     /** The JVM puts U+FFFD for bytes that it cannot decode, and the result would name something else. */
@@ -35,6 +57,14 @@ public final class Converters {
             return parser.apply(text.strip());
         } catch (WrongUsage | IllegalArgumentException wrong) {
             throw new TypeConversionException(wrong.getMessage());
+        }
+    }
+
+    /** For {@code converter =}: the time that ends a span. */
+    public static final class Until implements ITypeConverter<ClusterTime> {
+        @Override
+        public ClusterTime convert(String text) {
+            return time(text, Times.Rounding.LATER);
         }
     }
 

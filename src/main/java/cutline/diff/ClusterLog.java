@@ -1,0 +1,82 @@
+package cutline.diff;
+
+import static java.util.Objects.requireNonNull;
+
+import cutline.archive.ArchiveView;
+import cutline.archive.Span;
+import cutline.base.ClusterTime;
+import cutline.base.Parallel;
+import cutline.base.Refused;
+import cutline.past.ClusterAt;
+import cutline.run.RunReader;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Every group's log from just after a span's start through its end, with no gap. Threads may share it. */
+public final class ClusterLog {
+    static final int GROUPS_AT_ONCE = 16;
+
+    private final ArchiveView view;
+    private final RunReader reader;
+    private final Span span;
+    private final ClusterAt start;
+    private final Map<String, GroupLog> groups = new LinkedHashMap<>();
+
+    private ClusterLog(ArchiveView view, RunReader reader, Span span) {
+        this.view = view;
+        this.reader = reader;
+        this.span = span;
+        this.start = ClusterAt.of(view, span.from(), reader);
+        Parallel.map(
+                        GROUPS_AT_ONCE,
+                        view.groupsAt(span.from()),
+                        group -> new GroupLog(
+                                reader,
+                                group,
+                                span,
+                                () -> start.group(group.group().shard())))
+                .forEach(log -> groups.put(log.group().shard(), log));
+    }
+
+    /** Refuses if any of the log is missing. Times that an operator or a restore took out of the window still have theirs. */
+    public static ClusterLog of(ArchiveView view, RunReader reader, Span span) {
+        ArchiveView logged = view.asLogged();
+        List<Span> missing = Span.without(List.of(span), logged.window().spans());
+        if (!missing.isEmpty()) {
+            throw new Refused("the stored log has a gap from %s to %s; see 'cutline list'"
+                    .formatted(
+                            missing.getFirst().from().describe(),
+                            missing.getFirst().to().describe()));
+        }
+        return new ClusterLog(logged, reader, span);
+    }
+
+    /** The parts of {@code wanted} that {@link #of} accepts, oldest first. */
+    public static List<Span> storedParts(ArchiveView view, Span wanted) {
+        return Span.without(
+                List.of(wanted),
+                Span.without(List.of(wanted), view.asLogged().window().spans()));
+    }
+
+    public Span span() {
+        return span;
+    }
+
+    public ClusterAt at(ClusterTime time) {
+        return time.equals(span.from()) ? start : ClusterAt.of(view, time, reader);
+    }
+
+    /** The leading one first. */
+    public List<GroupLog> groups() {
+        return List.copyOf(groups.values());
+    }
+
+    GroupLog group(String shard) {
+        return requireNonNull(groups.get(shard));
+    }
+
+    RunReader reader() {
+        return reader;
+    }
+}

@@ -1,0 +1,217 @@
+package cutline.diff;
+
+import com.google.common.primitives.Bytes;
+import cutline.archive.ArchiveView;
+import cutline.archive.Span;
+import cutline.archive.Withdrawal;
+import cutline.base.ClusterTime;
+import cutline.base.Lossless;
+import cutline.base.Parallel;
+import cutline.base.Refused;
+import cutline.diff.GroupLog.CatalogChange;
+import cutline.fold.CatalogEntry;
+import cutline.oplog.Namespaces;
+import cutline.past.ClusterAt;
+import cutline.past.CollectionAt;
+import cutline.past.CollectionAt.Sharding;
+import cutline.run.Cursor;
+import cutline.run.KeyRange;
+import cutline.run.RunReader;
+import cutline.run.Version;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
+
+/** Which collection one name stood for, over a span. A drop, a rename, a reshard, {@code $out} and a load each change that. */
+public final class CollectionHistory {
+    private static final Set<String> NAMING_TABLES =
+            Set.of("config.databases", "config.collections", "config.system.sharding_ddl_coordinators");
+
+    private final ClusterLog log;
+    private final String db;
+    private final String name;
+    private final List<Generation> generations = new ArrayList<>();
+
+    /**
+     * A stretch in which the name stood for one collection, or for none. It holds no routing table, as a week can have
+     * thousands.
+     *
+     * @param layoutChanges when the collection got or changed its shard key, or moved as a whole
+     */
+    public record Generation(Span span, @Nullable UUID uuid, List<ClusterTime> layoutChanges) {}
+
+    /** What places documents on shards, apart from the moves of ranges. */
+    private record Layout(
+            @Nullable UUID uuid,
+            @Nullable BsonDocument shardKey,
+            @Nullable String onlyShard) {
+        static final Layout NONE = new Layout(null, null, null);
+
+        static Layout of(CollectionAt collection) {
+            Sharding sharding = collection.sharding();
+            return sharding == null
+                    ? new Layout(
+                            collection.uuid(),
+                            null,
+                            collection.parts().getFirst().shard())
+                    : new Layout(collection.uuid(), sharding.key(), null);
+        }
+    }
+
+    public CollectionHistory(ClusterLog log, String db, String name) {
+        this.log = log;
+        this.db = db;
+        this.name = name;
+        findGenerations();
+    }
+
+    /** Refuses a start that cannot be restored, and a gap in the log. */
+    public static CollectionHistory read(ArchiveView view, RunReader reader, String db, String name, Span span) {
+        view.groupsAt(span.from());
+        return new CollectionHistory(ClusterLog.of(view, reader, span), db, name);
+    }
+
+    /** Oldest first. Together they cover the span. */
+    public List<Generation> generations() {
+        return generations;
+    }
+
+    /** The writes after the generation's start. Empty if the name stood for nothing then. */
+    public Optional<DocumentWrites> writes(Generation generation) {
+        if (generation.uuid() == null) {
+            return Optional.empty();
+        }
+        ClusterAt start = log.at(generation.span().from());
+        CollectionAt collection = start.collection(db, name).orElseThrow();
+        SortedMap<ClusterTime, CollectionAt> layouts = new TreeMap<>(Map.of(start.time(), collection));
+        generation
+                .layoutChanges()
+                .forEach(time ->
+                        layouts.put(time, log.at(time).collection(db, name).orElseThrow()));
+        Owners owners = new Owners(layouts, generation.span().to(), log.groups().getFirst());
+        return Optional.of(new DocumentWrites(log, generation.span(), start, collection, owners));
+    }
+
+    /** Refuses unless the name stood for the same collection throughout. */
+    public DocumentWrites requireOneCollection() {
+        Generation first = generations.getFirst();
+        if (first.uuid() == null) {
+            throw new Refused("there was no collection %s.%s at %s%s"
+                    .formatted(
+                            db,
+                            name,
+                            first.span().from().describe(),
+                            generations.size() == 1
+                                    ? ""
+                                    : "; it appeared at "
+                                            + first.span().to().next().describe()));
+        }
+        if (generations.size() > 1) {
+            throw new Refused(("%s.%s was %s at %s; 'cutline restore --only %s.%s --time %s' brings back what it held"
+                            + " just before")
+                    .formatted(
+                            db,
+                            name,
+                            generations.get(1).uuid() == null
+                                    ? "dropped or renamed"
+                                    : "replaced by a collection with another UUID, as by a reshard, a restore or $out,",
+                            first.span().to().next().describe(),
+                            db,
+                            name,
+                            first.span().to()));
+        }
+        return writes(first).orElseThrow();
+    }
+
+    private void findGenerations() {
+        Span span = log.span();
+        Set<String> names = spellings(Stream.of(db + "." + name));
+        List<CatalogChange> changes =
+                Parallel.map(ClusterLog.GROUPS_AT_ONCE, log.groups(), GroupLog::catalogChanges).stream()
+                        .flatMap(List::stream)
+                        .filter(change -> change.sides().anyMatch(side -> names.contains(side.namespace())))
+                        .filter(change -> !isOfIndexesOnly(change))
+                        .toList();
+        Set<ClusterTime> steps = ddlSteps(spellings(Stream.concat(
+                names.stream(), changes.stream().flatMap(CatalogChange::sides).map(CatalogEntry::namespace))));
+        SortedSet<ClusterTime> times = new TreeSet<>(steps);
+        changes.forEach(change -> times.add(change.time()));
+        times.add(span.to());
+
+        ClusterTime from = span.from();
+        Layout layout = layoutAt(from);
+        List<ClusterTime> layoutChanges = new ArrayList<>();
+        for (ClusterTime time : times.tailSet(from.next())) {
+            // While the config group lists a name, what a shard calls its own part makes no difference.
+            boolean mayDiffer = layout.shardKey() == null || steps.contains(time) || time.equals(span.to());
+            Layout next = mayDiffer ? layoutAt(time) : layout;
+            if (!Objects.equals(next.uuid(), layout.uuid())) {
+                generations.add(new Generation(new Span(from, time.previous()), layout.uuid(), layoutChanges));
+                from = time;
+                layoutChanges = new ArrayList<>();
+            } else if (!next.equals(layout)) {
+                layoutChanges.add(time);
+            }
+            layout = next;
+        }
+        generations.add(new Generation(new Span(from, span.to()), layout.uuid(), layoutChanges));
+    }
+
+    private Layout layoutAt(ClusterTime time) {
+        return log.at(time).collection(db, name).map(Layout::of).orElse(Layout.NONE);
+    }
+
+    private static boolean isOfIndexesOnly(CatalogChange change) {
+        CatalogEntry before = change.before();
+        CatalogEntry after = change.after();
+        return before != null
+                && after != null
+                && before.namespace().equals(after.namespace())
+                && before.options().equals(after.options());
+    }
+
+    /** A time series has two names. */
+    private static Set<String> spellings(Stream<String> namespaces) {
+        return namespaces
+                .map(Withdrawal::visible)
+                .flatMap(each -> Stream.of(each, each.replaceFirst("\\.", "." + Namespaces.BUCKETS_PREFIX)))
+                .collect(Collectors.toSet());
+    }
+
+    /**
+     * A drop or a rename counts as done from a certain step of its coordinator, before any collection has changed. These
+     * are the steps of those that may concern {@code namespaces}, whose ids hold the name of a collection or a database.
+     */
+    private Set<ClusterTime> ddlSteps(Set<String> namespaces) {
+        List<byte[]> endings = namespaces.stream()
+                .flatMap(namespace -> Stream.of(namespace, namespace.substring(0, namespace.indexOf('.'))))
+                .distinct()
+                .map(each -> Lossless.bytes(each + '\0'))
+                .toList();
+        Set<ClusterTime> steps = ConcurrentHashMap.newKeySet();
+        Parallel.forEach(ClusterLog.GROUPS_AT_ONCE, log.groups(), group -> {
+            for (UUID table : group.named(NAMING_TABLES)) {
+                try (Cursor<Version> versions = group.versions(KeyRange.of(table))) {
+                    versions.filter(version -> endings.stream()
+                                    .anyMatch(ending ->
+                                            Bytes.indexOf(version.key().bytes(), ending) >= 0))
+                            .forEachRemaining(version -> steps.add(version.time()));
+                }
+            }
+        });
+        return steps;
+    }
+}

@@ -1,0 +1,143 @@
+package cutline.diff;
+
+import com.google.common.base.Suppliers;
+import cutline.archive.Group;
+import cutline.archive.GroupView;
+import cutline.archive.RunSet;
+import cutline.archive.Span;
+import cutline.base.ClusterTime;
+import cutline.fold.CatalogEntry;
+import cutline.fold.Fold;
+import cutline.past.GroupAt;
+import cutline.run.Cursor;
+import cutline.run.Key;
+import cutline.run.KeyRange;
+import cutline.run.RunReader;
+import cutline.run.RunRef;
+import cutline.run.Version;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One group's log over a span, with what it held when the span began. Threads may share it. */
+public final class GroupLog {
+    private final RunReader reader;
+    private final Group group;
+    private final Supplier<GroupAt> start;
+    private final Span span;
+    private final RunSet runs;
+    private final Supplier<List<CatalogChange>> catalogChanges = Suppliers.memoize(this::readCatalogChanges);
+
+    /** A side is null where the collection did not exist on this group. */
+    public record CatalogChange(
+            ClusterTime time,
+            @Nullable CatalogEntry before,
+            @Nullable CatalogEntry after) {
+        public Stream<CatalogEntry> sides() {
+            return Stream.concat(Stream.ofNullable(before), Stream.ofNullable(after));
+        }
+    }
+
+    GroupLog(RunReader reader, GroupView view, Span span, Supplier<GroupAt> start) {
+        this.reader = reader;
+        this.group = view.group();
+        this.start = start;
+        // A shard's log ends when it is removed.
+        this.span = new Span(
+                span.from(),
+                span.to().min(view.coverage().epochAt(span.from()).orElseThrow().settled()));
+        this.runs = view.logRuns(span.from(), this.span.to());
+    }
+
+    public Group group() {
+        return group;
+    }
+
+    /** This group's share of the span. */
+    Span span() {
+        return span;
+    }
+
+    List<RunRef> runs(KeyRange range) {
+        return runs.in(range);
+    }
+
+    Cursor<Version> versions(KeyRange range) {
+        return reader.scan(runs.in(range), range).filter(this::isInSpan);
+    }
+
+    Cursor<Version> versions(List<Key> sortedKeys) {
+        return reader.lookup(runs.around(sortedKeys), sortedKeys).filter(this::isInSpan);
+    }
+
+    /** By collection, and then oldest first. */
+    public List<CatalogChange> catalogChanges() {
+        return catalogChanges.get();
+    }
+
+    /** The collections that this group had at any time in the span, with each name that they had. */
+    public Stream<CatalogEntry> collections() {
+        return Stream.concat(
+                start.get().catalog().stream(), catalogChanges().stream().flatMap(CatalogChange::sides));
+    }
+
+    /** Those that had one of these names. */
+    List<UUID> named(Set<String> namespaces) {
+        return collections()
+                .filter(entry -> namespaces.contains(entry.namespace()))
+                .map(CatalogEntry::uuid)
+                .distinct()
+                .toList();
+    }
+
+    /**
+     * The states of the changed documents of one of the cluster's own tables, starting with those at the span's start. It
+     * holds their keys in memory.
+     */
+    Cursor<Fold.State> states(UUID table) {
+        KeyRange range = KeyRange.of(table);
+        List<Key> changed = new ArrayList<>();
+        try (Cursor<Version> versions = versions(range)) {
+            versions.forEachRemaining(version -> {
+                if (changed.isEmpty() || !changed.getLast().equals(version.key())) {
+                    changed.add(version.key());
+                }
+            });
+        }
+        if (changed.isEmpty()) {
+            return Cursor.of(List.of());
+        }
+        Cursor<Version> images = start.get()
+                .lookup(changed)
+                .map(held -> new Version(held.key(), span.from(), 0, Version.Kind.IMAGE, held.bytes()));
+        return new Fold(span.from(), span.to()).states(Cursor.merge(List.of(images, versions(range))));
+    }
+
+    private List<CatalogChange> readCatalogChanges() {
+        List<CatalogChange> changes = new ArrayList<>();
+        Map<Key, CatalogEntry> entries = new HashMap<>();
+        try (Cursor<Fold.State> states = states(Key.CATALOG)) {
+            states.forEachRemaining(state -> {
+                byte[] bytes = state.document();
+                CatalogEntry after = bytes == null ? null : CatalogEntry.fromBytes(bytes);
+                CatalogEntry before = entries.get(state.cause().key());
+                entries.compute(state.cause().key(), (_, _) -> after);
+                if (isInSpan(state.cause()) && !Objects.equals(before, after)) {
+                    changes.add(new CatalogChange(state.cause().time(), before, after));
+                }
+            });
+        }
+        return changes;
+    }
+
+    private boolean isInSpan(Version version) {
+        return version.time().isAfter(span.from()) && !version.time().isAfter(span.to());
+    }
+}

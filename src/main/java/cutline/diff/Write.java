@@ -1,0 +1,17 @@
+package cutline.diff;
+
+import cutline.base.ClusterTime;
+import cutline.run.Key;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A change to one document that a client could see. The two sides differ in their bytes, and one is null where the document
+ * did not exist.
+ *
+ * @param shard the owner of {@code after}, or if there is none, of {@code before}
+ * @param twin whether two shards each owned a document with this id just before or just after; which of them became which
+ *     is then a guess, and one write's {@code after} need not be the next one's {@code before}
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record Write(
+        Key key, ClusterTime time, String shard, byte @Nullable [] before, byte @Nullable [] after, boolean twin) {}

@@ -1,0 +1,151 @@
+package cutline.mongo;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.mongodb.MongoCommandException;
+import com.mongodb.MongoNodeIsRecoveringException;
+import com.mongodb.MongoNotPrimaryException;
+import cutline.base.Refused;
+import cutline.bson.Fields;
+import cutline.bson.RawDocument;
+import cutline.filter.Filter;
+import cutline.filter.InvalidFilter;
+import cutline.filter.UnknownFilter;
+import cutline.fold.Definitions;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.bson.BsonDocument;
+import org.bson.RawBsonDocument;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says which documents a filter matches, exactly as {@code find} on their collection would. {@link Filter} judges what it
+ * knows, and a server the rest, which stores nothing for it. Thread-safe.
+ */
+public final class FilterJudge {
+    private static final int REQUEST_BYTES = 4 << 20;
+
+    /** An array gives each of its elements a type and a name. */
+    private static final int ELEMENT_BYTES = 8;
+
+    /** Otherwise {@code $match} judges a copy of some fields, whose arrays it has numbered anew. {@code find} does not. */
+    private static final BsonDocument NEEDS_WHOLE_DOCUMENT = Fields.of("$expr", "$$ROOT");
+
+    private final BsonDocument filter;
+    private final BsonDocument collation;
+    private final @Nullable Server server;
+    private final @Nullable Filter own;
+
+    private FilterJudge(BsonDocument filter, BsonDocument collation, @Nullable Server server) {
+        this.filter = filter;
+        this.collation = collation;
+        this.server = server;
+        this.own = compile();
+    }
+
+    /**
+     * @param collectionOptions for the collation
+     * @param server any member or router; without one, a filter that needs it is {@link Refused}
+     * @throws InvalidFilter if the server does not take it
+     */
+    public static FilterJudge of(BsonDocument filter, BsonDocument collectionOptions, @Nullable Server server) {
+        FilterJudge judge = new FilterJudge(filter, Definitions.collation(collectionOptions), server);
+        if (server != null) {
+            judge.ask(server, List.of());
+        }
+        return judge;
+    }
+
+    /** It may cost a round trip, so give many documents to {@link #matching} instead. */
+    public boolean matches(byte[] document) {
+        return matching(List.of(document)).get(0);
+    }
+
+    /** The places of those that match. */
+    public BitSet matching(List<byte[]> documents) {
+        if (own != null) {
+            try {
+                BitSet matching = new BitSet();
+                for (int i = 0; i < documents.size(); i++) {
+                    matching.set(i, own.matches(RawDocument.of(documents.get(i))));
+                }
+                return matching;
+            } catch (UnknownFilter unknown) {
+                requireServer(unknown.what());
+            }
+        }
+        return askInBatches(requireNonNull(server), documents);
+    }
+
+    private @Nullable Filter compile() {
+        if (hasCollation() && !filter.isEmpty()) {
+            requireServer("a filter under the collection's collation");
+            return null;
+        }
+        try {
+            return Filter.ofAnyServer(filter);
+        } catch (UnknownFilter unknown) {
+            requireServer(unknown.what());
+            return null;
+        }
+    }
+
+    private boolean hasCollation() {
+        return !Fields.text(collation, "locale").equals("simple");
+    }
+
+    private void requireServer(String what) {
+        if (server == null) {
+            throw new Refused("only a MongoDB server can judge " + what + "; also give --cluster, which may be any"
+                    + " cluster of the same version, or simplify the filter");
+        }
+    }
+
+    private BitSet askInBatches(Server judge, List<byte[]> documents) {
+        BitSet matching = new BitSet();
+        for (int from = 0, to = 0; from < documents.size(); from = to) {
+            long bytes = 0;
+            do {
+                bytes += documents.get(to++).length + ELEMENT_BYTES;
+            } while (to < documents.size() && bytes + documents.get(to).length < REQUEST_BYTES);
+            // Versions of one document share an _id, so the answers are told apart by their bytes. They come in order.
+            int next = from;
+            for (byte[] match : ask(judge, documents.subList(from, to))) {
+                while (next < to && !Arrays.equals(documents.get(next), match)) {
+                    next++;
+                }
+                checkState(next < to, "the server matched a document that it was not given");
+                matching.set(next++);
+            }
+        }
+        return matching;
+    }
+
+    private List<byte[]> ask(Server judge, List<byte[]> documents) {
+        // Without $literal, the server would evaluate every string and name that starts with $.
+        BsonDocument literal = Fields.of(
+                "$literal", documents.stream().map(RawBsonDocument::new).toList());
+        BsonDocument match = Fields.of("$and", List.of(filter, NEEDS_WHOLE_DOCUMENT));
+        BsonDocument aggregate = Fields.of(
+                "aggregate",
+                1,
+                "pipeline",
+                List.of(Fields.of("$documents", literal), Fields.of("$match", match)),
+                "collation",
+                collation,
+                "cursor",
+                Fields.of("batchSize", documents.size() + 1));
+        List<byte[]> matches = new ArrayList<>();
+        try (RawCursor cursor = judge.open(Server.ADMIN, aggregate)) {
+            cursor.forEach(matches::add);
+        } catch (MongoNotPrimaryException | MongoNodeIsRecoveringException e) {
+            throw e;
+        } catch (MongoCommandException e) {
+            throw e.getErrorCode() == ErrorCodes.UNAUTHORIZED ? e : new InvalidFilter(e.getErrorMessage());
+        }
+        return matches;
+    }
+}
