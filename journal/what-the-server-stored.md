@@ -7,7 +7,7 @@ with half the documents: one with no `_id` has no shard key, and passed for an o
 
 ## What was measured
 45 writes on two-member sets of 7.0.34, 8.0.23 and 8.3.7, reading raw bytes from both members. The versions agreed, but for binary diffs, which 7.0 lacks,
-and a replacement with two `_id`s, which only 7.0 takes. `PostImagesIT` keeps 31 cases.
+and a replacement with two `_id`s, which only 7.0 takes. `PostImagesIT` keeps those that the entry decides, and `OrdinaryWritesIT` the others.
 
 | Write | Logged | Primary | Secondary |
 |---|---|---|---|
@@ -20,9 +20,20 @@ and a replacement with two `_id`s, which only 7.0 takes. `PostImagesIT` keeps 31
 | The same; any other change within it | `u0` | Renumbered | Renumbered |
 
 I expected one rule to fit all. It cannot: rows four and five are the same entry with different results, and the members disagree with each other.
-No reader of the oplog can be exact there. The choices were to refuse the collection, to follow the secondaries, or to pick a side.
-Refusing a collection for a document on which its own members differ seemed worse than either. Keeping the first value is exact after a pipeline. After an `$unset` it
-keeps another stale copy of a field that the user wanted gone. The other choice replaces a value that the user kept with one that queries never found.
+No reader of the oplog can be exact there. `applyOps` adds more: its `u: {a: 5}` changes both copies on the primary too, and the entry is the same as that of a `$set`
+without a session (7.0.34, 8.3.7).
+
+| Option | Result |
+|---|---|
+| Pick a side | The first version. Exact after a pipeline, and wrong in silence after `$unset` |
+| Follow the secondaries | Always defined, but loses a value that the primary kept |
+| Refuse every diff that touches such a field | Never wrong. But it refuses an ordinary `$set`, which was exact, and walks each document to its end |
+| Know every irregular document in advance | Complete, but every copied and inserted byte would have to be parsed |
+| **Refuse only what is ambiguous, and ask the primary while that is cheap** | Chosen |
+
+The decoder marks the diffs that have no session, as only those can be from `applyOps`. The fold refuses an ambiguous diff until the next whole version. The log's holder
+reads a slice's candidates from its member in one query a collection, and stores the primary's document for the irregular ones. Over 500 candidates of a kind it reads none, so a busy shard pays
+nothing, and there the refusal stands until the self-check has had the group copied.
 
 A binary diff that did not fit ended the probe's 8.0 run, and one on a value that is not binary its 8.3 run, so the test sends neither.
 
@@ -39,12 +50,12 @@ They hold the wrong bytes, and a document with `_id` second may also be right. S
 | A marker beside each rare document | Nothing then says which bases still need writing again |
 | **The manifest's table** | Chosen. It never changes, and a draft without it is begun again |
 
-A lost id comes from the key only for types that share a key with no other. For the rest, the document is folded again from the base before, one lookup each.
+A lost id comes from the key only for types that share a key with no other. For the rest, and for an `_id` that is merely out of place, the document is folded again from the base before.
 That lasts only until the earlier base expires, so each old base is written again at once.
 
 ## Documents stored with `_id` second
 Comparing them "apart from the place of `_id`" would have been less code, and would have put an exception into "byte for byte". A load and a rewind write them with a
-fenced `applyOps` instead. `--id` must be one transaction through a router, where there is no `applyOps`, so it puts `_id` first and says so.
+fenced `applyOps` instead. `--id` must be one transaction through a router, where there is no `applyOps`, so it refuses such a document. It used to put `_id` first and say so, which was still a success over other bytes.
 
 ## Other people's writes
 With the rule in place, `OutsideSuiteIT` replayed 3,276 write commands from the 844 tests of Mongoose 9.9.3 that update something, on an 8.0.23 replica set.

@@ -17,7 +17,7 @@ import org.bson.BsonType;
  * <p>A tool that replays an oplog sends diffs that do not fit, and the server logs them whole. It passes over a nested diff
  * of a missing field, and makes a value of the wrong type null.
  *
- * <p>Members differ on a document that repeats a name or misnumbers an array. This follows the primary.
+ * <p>On a document that repeats a name or misnumbers an array, one diff can stand for several results: see {@link #isAmbiguous}.
  *
  * <p>One thread may reuse an instance, which then allocates nothing. Fields are places in the two arrays.
  */
@@ -43,7 +43,9 @@ public final class Diff {
     private int oldOffset;
     private byte[] diff = NOTHING;
     private boolean renumbering;
-    private boolean mayHaveWrongIndex;
+    private boolean mayBeReplayed;
+    private boolean metRepeatedName;
+    private boolean hasWrongIndex;
     /** Whether every change so far has put a value in the place of one of the same size. */
     private boolean inPlace;
 
@@ -57,16 +59,31 @@ public final class Diff {
 
     /** Works out the new document, and returns its length. {@link #writeTo} comes next. */
     public int prepare(byte[] document, int documentOffset, byte[] changes, int changesOffset) {
+        return prepare(document, documentOffset, changes, changesOffset, false);
+    }
+
+    /** @param replayable whether {@code applyOps} may have sent the diff, and not an update operator made it */
+    public int prepare(byte[] document, int documentOffset, byte[] changes, int changesOffset, boolean replayable) {
+        mayBeReplayed = replayable;
         old = document;
         oldOffset = documentOffset;
         diff = changes;
         patch(changesOffset, false);
         // Unless it can change the document in place, the server writes anew each array that it passes through.
-        if (mayHaveWrongIndex && !inPlace) {
+        if (hasWrongIndex && !inPlace) {
             patch(changesOffset, true);
         }
         diff = NOTHING;
         return out.size();
+    }
+
+    /**
+     * Whether the server may have stored something else than was {@linkplain #prepare prepared}. To remove a repeated name,
+     * {@code $unset} drops the first value, a pipeline the others and {@code applyOps} all. To change one, {@code $set} changes the
+     * first and {@code applyOps} all. Only an update operator keeps an array's wrong indexes, and only when it works in place.
+     */
+    public boolean isAmbiguous() {
+        return metRepeatedName || (hasWrongIndex && inPlace);
     }
 
     /** Whether the new document starts with the same field as the old, which must have one. */
@@ -84,7 +101,8 @@ public final class Diff {
 
     private void patch(int changes, boolean renumber) {
         renumbering = renumber;
-        mayHaveWrongIndex = false;
+        metRepeatedName = false;
+        hasWrongIndex = false;
         inPlace = true;
         out.clear();
         patchDocument(oldOffset, changes, 0);
@@ -97,25 +115,29 @@ public final class Diff {
         FieldChanges byName = levels.get(depth);
         boolean removes = readChanges(changes, byName);
         int last = lastByte(old, document);
-        if (byName.count() > 0 && kindAt(changes + Integer.BYTES) == DELETE) {
-            countOccurrences(document, byName);
-        }
         int start = out.size();
         int length = out.addInt32(0);
         int unchanged = document + Integer.BYTES;
         int unmet = byName.count();
-        for (int at = unchanged, end; at < last && (unmet > 0 || removes); at = end) {
+        for (int at = unchanged, end; at < last && (unmet > 0 || removes || mayBeReplayed); at = end) {
             int value = Field.valueStartAt(old, at);
             end = endOf(old, at, value, last);
             Change change = byName.find(diff, old, at + 1, value);
-            if (change != null && (!change.met || change.kind == DELETE || change.kind == INSERT)) {
+            if (change == null) {
+                continue;
+            }
+            if (!change.met) {
                 out.keep(unchanged, at);
                 unchanged = end;
-                if (!change.met) {
-                    change.met = true;
-                    unmet--;
-                    patchField(at, value, end, change, depth);
-                }
+                change.met = true;
+                unmet--;
+                patchField(at, value, end, change, depth);
+            } else if (change.kind == DELETE || change.kind == INSERT) {
+                out.keep(unchanged, at);
+                unchanged = end;
+                metRepeatedName = true;
+            } else {
+                metRepeatedName |= mayBeReplayed;
             }
         }
         out.keep(unchanged, last);
@@ -152,22 +174,6 @@ public final class Diff {
         return removes;
     }
 
-    /**
-     * A pipeline that rebuilds a document keeps the first value of a repeated name, and logs a delete for the others. An
-     * {@code $unset} logs the same and drops only the first. The value that queries found is the one to keep.
-     */
-    private void countOccurrences(int document, FieldChanges byName) {
-        int last = lastByte(old, document);
-        for (int at = document + Integer.BYTES; at < last; ) {
-            int value = Field.valueStartAt(old, at);
-            Change change = byName.find(diff, old, at + 1, value);
-            if (change != null) {
-                change.occurrences++;
-            }
-            at = endOf(old, at, value, last);
-        }
-    }
-
     private void patchField(int at, int value, int end, Change change, int depth) {
         switch (change.kind) {
             case UPDATE -> {
@@ -183,12 +189,7 @@ public final class Diff {
             case BINARY ->
                 patchBinary(
                         new Field(old, at, value, end), new Field(diff, change.start, change.valueStart, change.end));
-            default -> { // Deleted, or moved to the end by an insert.
-                inPlace = false;
-                if (change.kind == DELETE && change.occurrences > 1) {
-                    out.keep(at, end);
-                }
-            }
+            default -> inPlace = false; // Deleted, or moved to the end by an insert.
         }
     }
 
@@ -251,14 +252,8 @@ public final class Diff {
                 default -> throw unknown(kindAt(change));
             }
         }
-        if (length < 0 && inPlace && !renumbering) {
-            // The rest is walked only if a later change makes its names matter.
-            mayHaveWrongIndex |= element < last;
-            out.keep(element, last);
-        } else {
-            for (; length < 0 ? element < last : index < length; index++) {
-                element = keepOrPad(element, last, index);
-            }
+        for (; length < 0 ? element < last : index < length; index++) {
+            element = keepOrPad(element, last, index);
         }
         inPlace &= length < 0;
         out.add(0);
@@ -310,7 +305,7 @@ public final class Diff {
             addDigits(index);
             out.add(0);
         } else {
-            mayHaveWrongIndex |= !isIndex(element + 1, value - 1, index);
+            hasWrongIndex |= !isIndex(element + 1, value - 1, index);
             out.keep(element + 1, value);
         }
     }

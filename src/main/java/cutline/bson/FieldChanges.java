@@ -20,8 +20,6 @@ final class FieldChanges {
         int end;
         /** Whether the document's walk has met the name. */
         boolean met;
-        /** How often the document has the name, if that was counted. */
-        int occurrences;
 
         private int slot;
         private int hash;
@@ -50,7 +48,6 @@ final class FieldChanges {
         change.valueStart = valueStart;
         change.end = end;
         change.met = false;
-        change.occurrences = 0;
     }
 
     /** The change to the name that lies in {@code bytes} from {@code name} up to its value. */

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FoldedDocuments implements AutoCloseable {
     private static final int USUAL_ID_BYTES = 64;
+    private static final int EMPTY_DOCUMENT_BYTES = 5;
 
     private final Fold fold;
     private final MergedVersions versions;
@@ -42,6 +43,8 @@ public final class FoldedDocuments implements AutoCloseable {
     private @Nullable Kind unfounded;
 
     private long unfoundedAt;
+    /** The time of the diff from which the document is {@linkplain PostImage#isAmbiguous in doubt}, if it is. */
+    private long ambiguousAt;
 
     FoldedDocuments(Fold fold, MergedVersions versions, Corrections corrections) {
         this.fold = fold;
@@ -96,7 +99,7 @@ public final class FoldedDocuments implements AutoCloseable {
     private void requireIdOfKey() {
         id.clear();
         if (length() <= Integer.BYTES || !SortKey.writeId(bytes(), offset(), id)) {
-            throw fold.unfoldable(versions.key(), "the store has lost its _id");
+            throw fold.unfoldable(versions.key(), "the store has lost its _id, or the place of that field");
         }
         if (!versions.hasId(id.array(), id.size())) {
             throw fold.unfoldable(versions.key(), "its _id is not the one that it is stored under");
@@ -119,7 +122,10 @@ public final class FoldedDocuments implements AutoCloseable {
     private Fold.@Nullable State nextState() {
         do {
             while (applyNext()) {
-                if (unfounded == null && !isInBase()) {
+                if (unfounded == null && !document.isAmbiguous() && !isInBase()) {
+                    if (document.exists() && length() == EMPTY_DOCUMENT_BYTES) {
+                        requireIdOfKey(); // An image that could not be mended.
+                    }
                     Version cause = versions.version();
                     return new Fold.State(cause, document.copy());
                 }
@@ -163,6 +169,12 @@ public final class FoldedDocuments implements AutoCloseable {
                     versions.key(),
                     "it changed at " + new ClusterTime(unfoundedAt).describe()
                             + ", but the store holds no whole version of it to apply that to");
+        }
+        if (document.exists() && document.isAmbiguous()) {
+            throw fold.unfoldable(
+                    versions.key(),
+                    "it repeats a field or misnumbers an array, so the oplog does not say what its update at "
+                            + new ClusterTime(ambiguousAt).describe() + " left. Earlier times are not affected");
         }
         return false;
     }
@@ -216,8 +228,11 @@ public final class FoldedDocuments implements AutoCloseable {
     }
 
     private void advance(Kind kind, byte[] body, int offset, int length) {
+        if (!document.isAmbiguous()) {
+            ambiguousAt = versions.time();
+        }
         try {
-            document.apply(kind, body, offset, length);
+            document.apply(kind, versions.ordinal(), body, offset, length);
         } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
             throw fold.unfoldable(
                     versions.key(),

@@ -27,6 +27,7 @@ public final class PostImage {
     private byte @Nullable [] bytes;
     private int offset;
     private int length;
+    private boolean ambiguous;
 
     PostImage() {}
 
@@ -34,12 +35,17 @@ public final class PostImage {
     public static byte @Nullable [] of(byte @Nullable [] before, Version change) {
         PostImage image = new PostImage();
         image.show(before);
-        image.apply(change.kind(), change.body(), 0, change.body().length);
+        image.apply(change.kind(), change.ordinal(), change.body(), 0, change.body().length);
         return image.copy();
     }
 
     boolean exists() {
         return bytes != null;
+    }
+
+    /** Whether a diff since the last whole version was {@linkplain Diff#isAmbiguous ambiguous}. */
+    boolean isAmbiguous() {
+        return ambiguous;
     }
 
     byte[] bytes() {
@@ -69,11 +75,12 @@ public final class PostImage {
     }
 
     /** The body of a whole version has to stay as it is until the next change. */
-    void apply(Kind kind, byte[] body, int bodyOffset, int bodyLength) {
+    void apply(Kind kind, long ordinal, byte[] body, int bodyOffset, int bodyLength) {
+        ambiguous &= kind == Kind.DIFF;
         switch (kind) {
             case IMAGE, INSERT -> show(body, bodyOffset, bodyLength);
             case REPLACE -> replace(body, bodyOffset, bodyLength);
-            case DIFF -> patch(body, bodyOffset, bodyLength);
+            case DIFF -> patch(body, bodyOffset, bodyLength, ordinal == Version.REPLAYABLE);
             case DELETE -> clear();
             case DDL ->
                 show(CatalogEdit.apply(
@@ -90,11 +97,12 @@ public final class PostImage {
         }
     }
 
-    private void patch(byte[] body, int bodyOffset, int bodyLength) {
+    private void patch(byte[] body, int bodyOffset, int bodyLength, boolean replayable) {
         byte[] before = bytes();
         requireDocument(before, offset, length);
         requireDocument(body, bodyOffset, bodyLength);
-        int after = diff.prepare(before, offset, body, bodyOffset);
+        int after = diff.prepare(before, offset, body, bodyOffset, replayable);
+        ambiguous |= diff.isAmbiguous();
         if (Ids.isFirst(before, offset) && diff.keepsFirstField()) {
             if (patched.length < after) {
                 patched = new byte[after > MOST_KEPT_BYTES && before != patched ? after : after + after / 8];

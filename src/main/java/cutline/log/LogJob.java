@@ -89,7 +89,14 @@ public final class LogJob implements Job {
         ShardHistory shards = tracksShards() ? new ShardHistory(context.member().server(), epoch.shards()) : null;
         copyDirtySpans();
         try (Tail tail = new Oplog(context, heldLease).tailFrom(readFrom);
-                Slicer slicer = new Slicer(chain, archive.wrongTimes(), heldLease, epoch, resumeAt, shards);
+                Slicer slicer = new Slicer(
+                        chain,
+                        archive.wrongTimes(),
+                        heldLease,
+                        epoch,
+                        resumeAt,
+                        shards,
+                        new AmbiguousUpdates(tail::source, context.place()::primary));
                 Coordinators coordinators = new Coordinators(context.cluster(), context.clock())) {
             try {
                 read(tail, slicer, coordinators, new SliceTimer(context, epoch.start()), heldLease);

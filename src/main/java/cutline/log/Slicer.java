@@ -21,6 +21,7 @@ import cutline.run.Sorter;
 import cutline.run.Version;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Collects one epoch's oplog entries, and commits them as slices. */
@@ -42,6 +43,7 @@ final class Slicer implements AutoCloseable {
     private final WrongTimes wrongTimes;
     private final ClockWatch clocks;
     private final @Nullable ShardHistory shards;
+    private final AmbiguousUpdates ambiguous;
     private final ClusterTime storedThrough;
     private final OplogDecoder decoder;
     private final Sorter sorter = new Sorter(2 * SLICE_BYTES);
@@ -61,7 +63,9 @@ final class Slicer implements AutoCloseable {
             HeldLease heldLease,
             Epoch epoch,
             @Nullable LogPosition resumeAt,
-            @Nullable ShardHistory shards) {
+            @Nullable ShardHistory shards,
+            AmbiguousUpdates ambiguous) {
+        this.ambiguous = ambiguous;
         this.chain = chain;
         this.heldLease = heldLease;
         this.epoch = epoch;
@@ -71,7 +75,7 @@ final class Slicer implements AutoCloseable {
         this.wrongTimes = wrongTimes;
         this.clocks = new ClockWatch(chain.state().clock(), storedThrough);
         List<Decision> early = resumeAt == null ? null : resumeAt.decidedEarly();
-        this.decoder = new OplogDecoder(storedThrough, early == null ? List.of() : early);
+        this.decoder = new OplogDecoder(storedThrough, early == null ? List.of() : early, ambiguous);
     }
 
     void accept(byte[] entry) {
@@ -151,7 +155,8 @@ final class Slicer implements AutoCloseable {
                 new ArrayList<>());
         Cursor<Version> sorted = sorter.sorted();
         heldBytes = 0;
-        storing.add(() -> upload(sorted, upload.runs()), upload);
+        UnaryOperator<Cursor<Version>> resolved = ambiguous.endSlice();
+        storing.add(() -> upload(resolved.apply(sorted), upload.runs()), upload);
     }
 
     private void upload(Cursor<Version> sorted, List<RunRef> uploaded) {

@@ -55,6 +55,11 @@ final class Tail implements AutoCloseable {
         return batch;
     }
 
+    /** The member that is being read. */
+    Server source() {
+        return source;
+    }
+
     void advance() {
         // Two batches at once would double the memory that a backlog takes.
         batch = List.of();

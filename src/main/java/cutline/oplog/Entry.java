@@ -69,6 +69,11 @@ final class Entry {
         return previous;
     }
 
+    /** True of a transaction's entry and a retryable write's. */
+    boolean hasSession() {
+        return session != null;
+    }
+
     boolean namesCollection() {
         return collection != null;
     }

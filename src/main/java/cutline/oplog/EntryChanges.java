@@ -39,9 +39,11 @@ final class EntryChanges {
 
     private final ClusterTime time;
     private final Consumer<Version> out;
+    private final DiffListener diffs;
     private long ordinal;
 
-    EntryChanges(ClusterTime time, Consumer<Version> out) {
+    EntryChanges(ClusterTime time, Consumer<Version> out, DiffListener diffs) {
+        this.diffs = diffs;
         this.time = time;
         this.out = out;
     }
@@ -89,7 +91,12 @@ final class EntryChanges {
             emit(key, Kind.REPLACE, object.copy());
         } else {
             Preconditions.checkArgument(object.require("$v").longValue() == DIFF_FORMAT, "an unknown update format");
-            emit(key, Kind.DIFF, object.require("diff").document().copy());
+            byte[] diff = object.require("diff").document().copy();
+            // An operation within a batch has no time of its own.
+            boolean replayable = entry.time().equals(time) && !entry.hasSession();
+            Version version = new Version(key, time, replayable ? Version.REPLAYABLE : ordinal++, Kind.DIFF, diff);
+            out.accept(version);
+            diffs.accept(version, entry.namespace(), entry.target());
         }
     }
 

@@ -27,6 +27,7 @@ public final class OplogDecoder implements AutoCloseable {
     private static final String EARLIER_ENTRIES_MISSING = "the earlier entries of its transaction were not seen";
 
     private final ClusterTime emitAfter;
+    private final DiffListener diffs;
     private final Map<String, OpenTransaction> open = new HashMap<>();
     private final Map<ClusterTime, Decision> decidedEarly = new TreeMap<>();
     private ClusterTime last = ClusterTime.MIN;
@@ -39,6 +40,11 @@ public final class OplogDecoder implements AutoCloseable {
 
     /** {@code decidedEarly} is what {@link #decidedEarly} gave at {@code emitAfter}. */
     public OplogDecoder(ClusterTime emitAfter, List<Decision> decidedEarly) {
+        this(emitAfter, decidedEarly, DiffListener.NONE);
+    }
+
+    public OplogDecoder(ClusterTime emitAfter, List<Decision> decidedEarly, DiffListener diffs) {
+        this.diffs = diffs;
         this.emitAfter = emitAfter;
         decidedEarly.forEach(decision -> this.decidedEarly.put(decision.prepared(), decision));
     }
@@ -117,7 +123,7 @@ public final class OplogDecoder implements AutoCloseable {
 
     private void acceptWhole(Entry entry, Consumer<Version> out) {
         if (isNew(entry)) {
-            decode(entry).forEach(out);
+            decode(entry, diffs).forEach(out);
         }
     }
 
@@ -133,7 +139,7 @@ public final class OplogDecoder implements AutoCloseable {
         }
         OpenTransaction transaction = transactionOf(entry);
         try {
-            decode(entry);
+            decode(entry, DiffListener.NONE);
         } catch (NotUnderstood e) {
             transaction.spoil(String.valueOf(e.getMessage()));
         }
@@ -178,8 +184,8 @@ public final class OplogDecoder implements AutoCloseable {
         forget(entry.transaction());
     }
 
-    private static void emit(OpenTransaction transaction, ClusterTime effective, Consumer<Version> out) {
-        EntryChanges changes = new EntryChanges(effective, out);
+    private void emit(OpenTransaction transaction, ClusterTime effective, Consumer<Version> out) {
+        EntryChanges changes = new EntryChanges(effective, out, diffs);
         transaction.forEachEntry(part -> changes.add(new Entry(RawDocument.of(part))));
     }
 
@@ -198,10 +204,10 @@ public final class OplogDecoder implements AutoCloseable {
         return started;
     }
 
-    private static List<Version> decode(Entry entry) {
+    private static List<Version> decode(Entry entry, DiffListener diffs) {
         List<Version> versions = new ArrayList<>();
         try {
-            new EntryChanges(entry.time(), versions::add).add(entry);
+            new EntryChanges(entry.time(), versions::add, diffs).add(entry);
         } catch (IllegalArgumentException | BSONException e) {
             throw new NotUnderstood(entry.time(), String.valueOf(e.getMessage()));
         }

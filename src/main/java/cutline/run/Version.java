@@ -10,6 +10,12 @@ import cutline.base.ClusterTime;
  * @param body BSON, whose meaning {@code kind} gives
  */
 public record Version(Key key, ClusterTime time, long ordinal, Kind kind, byte[] body) implements Comparable<Version> {
+    /**
+     * The ordinal of a diff that was logged by itself and with no transaction number. Only such a one can have come from
+     * {@code applyOps}. No transaction has this many operations.
+     */
+    public static final long REPLAYABLE = 1L << 31;
+
     public enum Kind {
         /** The whole document, as a snapshot read or a compaction found it. */
         IMAGE,

@@ -5,10 +5,8 @@ import static java.util.Objects.requireNonNull;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.Map;
-import java.util.Set;
 import org.bson.BsonType;
 
 /** The rules of {@link Diff} in their plainest form, which builds each document anew. It is what that is checked against. */
@@ -55,14 +53,13 @@ final class PlainDiff {
 
     private void patchDocument(RawDocument document, RawDocument diff) {
         Map<Name, Change> changes = changesByName(diff);
-        Set<Name> repeated = repeatedAmongDeleted(document, diff, changes);
         int start = out.startDocument();
         for (Field old : document) {
             Change change = changes.get(Name.of(old));
             if (change == null) {
                 copy(old);
             } else if (change.met++ == 0) {
-                patchField(old, change, repeated);
+                patchField(old, change);
             } else if (change.kind != DELETE && change.kind != INSERT) {
                 copy(old);
             }
@@ -88,26 +85,7 @@ final class PlainDiff {
         return changes;
     }
 
-    /**
-     * A pipeline that rebuilds a document keeps the first value of a repeated name, and logs a delete for the others. An
-     * {@code $unset} logs the same and drops only the first. The value that queries found is the one to keep.
-     */
-    private static Set<Name> repeatedAmongDeleted(RawDocument document, RawDocument diff, Map<Name, Change> changes) {
-        if (changes.isEmpty() || kind(diff.first()) != DELETE) {
-            return Set.of();
-        }
-        Set<Name> seen = new HashSet<>();
-        Set<Name> repeated = new HashSet<>();
-        for (Field field : document) {
-            Name name = Name.of(field);
-            if (changes.containsKey(name) && !seen.add(name)) {
-                repeated.add(name);
-            }
-        }
-        return repeated;
-    }
-
-    private void patchField(Field old, Change change, Set<Name> repeated) {
+    private void patchField(Field old, Change change) {
         switch (change.kind) {
             case UPDATE -> {
                 copy(change.field);
@@ -119,12 +97,7 @@ final class PlainDiff {
                 patchValue(old, change.field);
             }
             case BINARY -> patchBinary(old, change.field);
-            default -> { // Deleted, or moved to the end by an insert.
-                inPlace = false;
-                if (change.kind == DELETE && repeated.contains(Name.of(old))) {
-                    copy(old);
-                }
-            }
+            default -> inPlace = false; // Deleted, or moved to the end by an insert.
         }
     }
 

@@ -20,8 +20,8 @@ import org.junit.jupiter.api.Test;
 
 /** A real store in which release 0.1.0 compacted documents whose {@code _id} its fold had moved or lost. */
 class OldBaseTest {
-    private static final List<String> MENDED_ALONE = List.of("moved", "lostObjectIds", "untouched");
-    private static final List<String> OF_UNKNOWN_TYPE = List.of("lostNumbers", "lostStrings");
+    private static final List<String> MENDED_ALONE = List.of("lostObjectIds", "untouched");
+    private static final List<String> MENDED_FROM_THE_IMAGE = List.of("moved", "lostNumbers", "lostStrings");
 
     private final Fixture fixture = Fixture.named("0.1.0-moved-ids");
     private final Archive archive = new Archive(fixture.open());
@@ -31,7 +31,7 @@ class OldBaseTest {
         assertThat(shard().sourcesAt(timeOf(compacted())).mayHoldWrongIds()).isTrue();
         for (Snapshot held : fixture.snapshots()) {
             assertHolds(held, MENDED_ALONE);
-            assertHolds(held, OF_UNKNOWN_TYPE);
+            assertHolds(held, MENDED_FROM_THE_IMAGE);
         }
     }
 
@@ -41,7 +41,7 @@ class OldBaseTest {
         expireTheImage();
 
         assertHolds(held, MENDED_ALONE);
-        for (String name : OF_UNKNOWN_TYPE) {
+        for (String name : MENDED_FROM_THE_IMAGE) {
             assertThatThrownBy(() -> summary(held, name))
                     .isInstanceOf(Unfoldable.class)
                     .hasMessageContainingAll("ids." + name, "lost its _id");
@@ -58,7 +58,7 @@ class OldBaseTest {
 
         assertThat(shard().sourcesAt(timeOf(compacted())).mayHoldWrongIds()).isFalse();
         assertHolds(compacted(), MENDED_ALONE);
-        assertHolds(compacted(), OF_UNKNOWN_TYPE);
+        assertHolds(compacted(), MENDED_FROM_THE_IMAGE);
     }
 
     private void compact() {

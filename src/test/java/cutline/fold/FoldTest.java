@@ -1,11 +1,13 @@
 package cutline.fold;
 
 import static cutline.run.Runs.key;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
+import cutline.bson.RawDocument;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.Version;
@@ -23,6 +25,8 @@ import org.bson.BsonInt32;
 import org.bson.RawBsonDocument;
 import org.bson.codecs.BsonDocumentCodec;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FoldTest {
     private static final int IDS = 12;
@@ -57,6 +61,40 @@ class FoldTest {
                             .map(each -> each.getKey() + each.getValue().toJson())
                             .toList());
         }
+    }
+
+    /** The field L is stored as an array. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+                    {_id: 1, a: 1, a: 2}         | {d: {a: false}}         | false | true
+                    {_id: 1, n: {a: 1, a: 2}}    | {sn: {d: {a: false}}}   | false | true
+                    {_id: 1, a: 1, a: 2}         | {u: {a: 5}}             | true  | true
+                    {_id: 1, L: {'0': 1, y: 2}}  | {sL: {a: true, u0: 3}}  | false | true
+                    {_id: 1, a: 1, a: 2}         | {u: {a: 5}}             | false | false
+                    {_id: 1, a: 1, a: 2, b: 1}   | {d: {b: false}}         | true  | false
+                    {_id: 1, L: {'0': 1, y: 2}}  | {sL: {a: true, u2: 3}}  | true  | false
+                    {_id: 1, L: {'0': 1, '1': 2}} | {sL: {a: true, u0: 3}} | true  | false
+                    """)
+    void aDiffThatDoesNotSayWhatWasStoredIsRefusedUntilTheNextWholeVersion(
+            String document, String diff, boolean replayable, boolean refused) {
+        String text = new String(RawDocument.of(RawBsonDocument.parse(document)).copy(), ISO_8859_1);
+        byte[] stored = text.replace("\3L\0", "\4L\0").getBytes(ISO_8859_1);
+        long ordinal = replayable ? Version.REPLAYABLE : 0;
+        List<Version> versions = List.of(
+                new Version(key(0, 1), new ClusterTime(4), 0, Kind.INSERT, stored),
+                new Version(key(0, 1), new ClusterTime(5), ordinal, Kind.DIFF, bytes(BsonDocument.parse(diff))),
+                version(1, 6, Kind.DIFF, "{i: {z: 1}}"),
+                version(1, 7, Kind.REPLACE, "{_id: 1}"));
+
+        assertThat(documents(0, 4, versions)).hasSize(1);
+        if (refused) {
+            assertThatThrownBy(() -> documents(0, 6, versions))
+                    .isInstanceOf(Unfoldable.class)
+                    .hasMessageContaining("does not say what its update at 1970-01-01T00:00:00Z (0,5) left");
+        } else {
+            assertThat(documents(0, 6, versions)).hasSize(1);
+        }
+        assertThat(documents(0, 7, versions)).hasSize(1);
     }
 
     @Test
@@ -101,9 +139,9 @@ class FoldTest {
     void anInsertBeforeTheBaseGivesOnlyTheOrdinalOfTheImageThatNamesItsTime() {
         List<Version> versions = List.of(
                 new Version(key(0, 1), new ClusterTime(3), 6, Kind.INSERT, new byte[0]),
-                new Version(key(0, 1), new ClusterTime(5), 3, Kind.IMAGE, bytes(new BsonDocument())),
+                new Version(key(0, 1), new ClusterTime(5), 3, Kind.IMAGE, bytes(BsonDocument.parse("{_id: 1}"))),
                 new Version(key(0, 2), new ClusterTime(3), 7, Kind.INSERT, new byte[0]),
-                new Version(key(0, 2), new ClusterTime(5), 4, Kind.IMAGE, bytes(new BsonDocument())));
+                new Version(key(0, 2), new ClusterTime(5), 4, Kind.IMAGE, bytes(BsonDocument.parse("{_id: 2}"))));
         assertThat(documents(5, 9, versions))
                 .extracting(Folded::position)
                 .containsExactly(new Position(3, 6), Position.ofImage(4));

@@ -58,7 +58,14 @@ class SlicerTest {
                         .orElseThrow());
         LogPosition end = LogPosition.of(LAST_STORED);
         Epoch epoch = new Epoch(1, ClusterTime.of(100, 1), end.time(), List.of(), null);
-        return new Slicer(archive.log("g").takeOver(1, "test"), archive.wrongTimes(), heldLease, epoch, end, null);
+        return new Slicer(
+                archive.log("g").takeOver(1, "test"),
+                archive.wrongTimes(),
+                heldLease,
+                epoch,
+                end,
+                null,
+                new AmbiguousUpdates(() -> null, () -> null));
     }
 
     private static byte[] entry(int increment, int term, String note) {

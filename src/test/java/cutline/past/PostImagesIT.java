@@ -45,17 +45,15 @@ class PostImagesIT {
             {_id: 1, a: 1, PAD, a: 2}   | {$set: {a: 'x'}}
             {_id: 1, a: 1, PAD, a: 2}   | {$inc: {a: 5}}
             {_id: 1, a: 1, PAD, a: 2}   | [{$set: {z: 5}}]
-            {_id: 1, a: 1, PAD, a: 2}   | [{$project: {a: 1, pad: 1}}]
-            {_id: 1, a: 1, PAD, a: 2}   | [{$replaceWith: {$mergeObjects: ['$$ROOT', {z: 1}]}}]
             {_id: 1, a: {k: 1}, a: {}}  | {$set: {'a.j': 1}}
             {_id: 1, PAD}               | {_id: 1, a: 1, a: 2}
             {_id: 1, L: {x: 1, y: 2}}   | {$push: {L: 3}}
-            {_id: 1, L: {x: 1, y: 2}}   | {$set: {'L.0': 3}}
             {_id: 1, L: {x: 1, y: 2}}   | {$set: {'L.0': 'longer'}}
             {_id: 1, L: {x: 1, y: 2}}   | {$set: {'L.0': 3, z: 1}}
             {_id: 1, L: {x: 1, y: 2}}   | {$set: {z: 1}}
             {_id: 1, L: {'00': {k: 1}}} | {$set: {'L.0.j': 3}}
-            {_id: 1, L: {x: {k: 1}}}    | {$inc: {'L.0.k': 3}}
+            {_id: 1, PAD, L: {x: 1}}    | [{$set: {z: {$size: '$L'}}}]
+            {_id: 1, PAD, L: {x: 1}}    | [{$set: {z: 1, L: {$map: {input: '$L', in: '$$this'}}}}]
             """;
 
     @ParameterizedTest
@@ -67,7 +65,7 @@ class PostImagesIT {
             Recording recording = new Recording(client);
             List<String> cases = CASES.lines().toList();
             for (int i = 0; i < cases.size(); i++) {
-                write(client, "c" + i, cases.get(i).replace("PAD", "pad: '" + "p".repeat(200) + "'"));
+                write(client, i, cases.get(i).replace("PAD", "pad: '" + "p".repeat(200) + "'"));
             }
             recording.catchUp();
             GroupAt group = recording.at(recording.times().getLast());
@@ -92,7 +90,8 @@ class PostImagesIT {
         }
     }
 
-    private static void write(MongoClient client, String collection, String line) {
+    private static void write(MongoClient client, long number, String line) {
+        String collection = "c" + number;
         String[] halves = line.split(" +\\| ", 2);
         client.getDatabase("a").createCollection(collection);
         String bytes =
@@ -107,9 +106,9 @@ class PostImagesIT {
         }
         Object change = halves[1].startsWith("[") ? BsonArray.parse(halves[1]) : RawBsonDocument.parse(halves[1]);
         BsonDocument update = Fields.of("q", new BsonDocument(), "u", change);
-        assertThat(client.getDatabase("a").runCommand(Fields.of("update", collection, "updates", List.of(update))))
-                .as(line)
-                .doesNotContainKey("writeErrors");
+        // A retryable write, as drivers send. Without a number, the entry could also be that of applyOps.
+        BsonDocument command = Fields.of("update", collection, "updates", List.of(update), "txnNumber", number);
+        assertThat(client.getDatabase("a").runCommand(command)).as(line).doesNotContainKey("writeErrors");
     }
 
     private static void applyOps(MongoClient client, BsonDocument operation) {

@@ -1,16 +1,28 @@
 package cutline.restore;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.mongodb.client.ClientSession;
+import com.mongodb.client.model.Updates;
+import cutline.base.ClusterTime;
 import cutline.bson.Fields;
+import cutline.bson.RawDocument;
 import cutline.kit.Lab;
+import cutline.lab.judge.Judge;
 import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Sandbox;
+import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.bson.BsonDocument;
+import org.bson.Document;
 import org.bson.RawBsonDocument;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -66,16 +78,79 @@ class OrdinaryWritesIT {
         odd.rewindTo(good);
 
         odd.delete("plain", "{_id: 1}");
-        assertThat(sandbox.cli()
-                        .json(Rewinding.restore(good, "--yes", "--only", "odd.plain", "--id", "1"))
-                        .getString("reason"))
-                .contains("did not start with its _id");
-        assertThat(odd.collection("plain")
-                        .withDocumentClass(RawBsonDocument.class)
-                        .find(Fields.of("_id", 1))
-                        .first()
-                        .toJson())
-                .isEqualTo("{\"_id\": 1, \"u\": 1, \"a\": 1, \"a\": 2}");
+        Cli.Result refused = sandbox.cli().run(Rewinding.restore(good, "--yes", "--only", "odd.plain", "--id", "1"));
+        assertThat(refused.status()).isEqualTo(3);
+        assertThat(refused.err()).contains("_id out of first place");
+        assertThat(odd.collection("plain").countDocuments(Fields.of("_id", 1))).isZero();
+    }
+
+    @Test
+    void updatesWhoseOplogEntryDoesNotSayWhatWasStored() {
+        Rewinding twice = Rewinding.in(sandbox, "twice");
+        for (int id = 1; id <= 9; id++) {
+            String text = "{_id: %d, a: 1, pad: '%s', a: 2, L: {x: 1, y: 2}}".formatted(id, "p".repeat(200));
+            String bytes =
+                    new String(RawDocument.of(RawBsonDocument.parse(text)).copy(), ISO_8859_1);
+            twice.collection("fields")
+                    .withDocumentClass(RawBsonDocument.class)
+                    .insertOne(
+                            new RawBsonDocument(bytes.replace("\3L\0", "\4L\0").getBytes(ISO_8859_1)));
+        }
+        twice.update("fields", "{_id: 1}", "{$unset: {a: 1}}");
+        twice.update("fields", "{_id: 2}", "{$rename: {a: 'b'}}");
+        twice.update("fields", "{_id: 3}", "[{$project: {a: 1, pad: 1}}]");
+        twice.update("fields", "{_id: 4}", "[{$replaceWith: {$mergeObjects: ['$$ROOT', {z: 1}]}}]");
+        twice.update("fields", "{_id: 5}", "{$set: {a: 5}}");
+        twice.update("fields", "{_id: 6}", "{$set: {'L.0': 3}}");
+        replay("twice.fields", 7, "{sL: {a: true, u0: 3}}");
+        replay("twice.fields", 8, "{u: {a: 5}}");
+        replay("twice.fields", 9, "{d: {a: false}}");
+
+        assertComesBack(twice, "fields", "{}");
+    }
+
+    /** A slice with this many updates is stored without a look at their documents. */
+    @Test
+    @Tag("soak")
+    void amongManyOthersSuchAnUpdateIsRefusedByNameAndTheGroupIsCopiedAgain() {
+        Rewinding many = Rewinding.in(sandbox, "many");
+        many.collection("fields")
+                .withDocumentClass(RawBsonDocument.class)
+                .insertMany(IntStream.range(0, 600)
+                        .mapToObj(id -> RawBsonDocument.parse("{_id: %d, a: 1, a: 2}".formatted(id)))
+                        .toList());
+        Snapshot before = many.remember();
+        try (ClientSession session = many.restoring().client().startSession()) {
+            session.withTransaction(
+                    () -> many.collection("fields").updateMany(session, new BsonDocument(), Updates.unset("a")));
+        }
+        ClusterTime after = ClusterTime.of(new Judge(many.restoring().client()).time());
+
+        Await.until(
+                "the times are withdrawn",
+                Duration.ofMinutes(6),
+                () -> sandbox.cli().json("list").getList("withdrawn", Document.class, List.of()).stream()
+                        .anyMatch(each -> "many.fields".equals(each.getString("only"))));
+        Cli.Result refused = sandbox.cli().run("get", "many.fields", "--id", "1", "--time", after.toString());
+        assertThat(refused.status()).isEqualTo(3);
+        sandbox.cli()
+                .json(
+                        "get",
+                        "many.fields",
+                        "--id",
+                        "1",
+                        "--time",
+                        ClusterTime.of(before.time()).toString());
+
+        Snapshot copied = many.remember();
+        Await.until("no operation", () -> sandbox.cli().json("status").get("operation") == null);
+        many.delete("fields", "{}");
+        many.rewindTo(copied);
+    }
+
+    private static void replay(String namespace, int id, String diff) {
+        BsonDocument change = BsonDocument.parse("{$v: 2, diff: %s}".formatted(diff));
+        onShard(Fields.of("op", "u", "ns", namespace, "o2", Fields.of("_id", id), "o", change));
     }
 
     private static Snapshot assertComesBack(Rewinding db, String collection, String damage) {

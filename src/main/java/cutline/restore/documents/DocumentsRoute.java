@@ -63,7 +63,21 @@ public final class DocumentsRoute implements Route {
                     + " back one by one; restore all of it");
         }
         Planned collection = desired.collections().getFirst();
+        requireIdsFirst(request, desired);
         requireNoneDue(request, desired, hosts, liveUuid(hosts, collection.name()));
+    }
+
+    /** An insert would move the {@code _id}, and a transaction through a router cannot use {@code applyOps}. */
+    private static void requireIdsFirst(Request request, DesiredState desired) {
+        CollectionAt source = desired.collections().getFirst().source();
+        for (DocumentKey key : Lists.transform(request.ids(), DocumentKey::new)) {
+            if (Exchange.stored(desired.past(), source, key)
+                    .filter(document -> !Ids.isFirst(RawDocument.of(document).copy()))
+                    .isPresent()) {
+                throw new Refused("the document " + key + " was stored with its _id out of first place, which --id"
+                        + " cannot put back; restore " + source.namespace() + " without --id, or a copy with --as");
+            }
+        }
     }
 
     /** The server would delete such a document again within a minute. The rules that count are those of today. */
@@ -134,12 +148,7 @@ public final class DocumentsRoute implements Route {
 
     @Override
     public List<String> remarks() {
-        boolean reordered = job.request().ids().stream()
-                .flatMap(id -> Exchange.stored(job.desired().past(), collection.source(), new DocumentKey(id)).stream())
-                .anyMatch(document -> !Ids.isFirst(RawDocument.of(document).copy()));
-        return reordered
-                ? List.of("A document that did not start with its _id now does, as after any update.")
-                : List.of();
+        return List.of();
     }
 
     @Override

@@ -1,0 +1,47 @@
+package cutline.bson;
+
+import java.util.HashSet;
+import java.util.Set;
+import org.bson.BsonType;
+
+/** What a diff can be {@linkplain Diff#isAmbiguous ambiguous} on, and which diffs can be. */
+public final class Irregularity {
+    private Irregularity() {}
+
+    /** Whether it repeats a name or misnumbers an array, at any depth. */
+    public static boolean isIn(RawDocument document) {
+        return isIn(document, false);
+    }
+
+    /** Whether the diff deletes a field, at any depth. */
+    public static boolean deletesField(RawDocument diff) {
+        return hasSection(diff, 'd');
+    }
+
+    public static boolean changesArray(RawDocument diff) {
+        return hasSection(diff, 'a');
+    }
+
+    private static boolean isIn(RawDocument container, boolean isArray) {
+        Set<String> names = new HashSet<>();
+        int index = 0;
+        for (Field field : container) {
+            boolean wellNamed = isArray ? field.name().equals(Integer.toString(index++)) : names.add(field.name());
+            if (!wellNamed || (field.type().isContainer() && isIn(field.document(), field.type() == BsonType.ARRAY))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean hasSection(RawDocument diff, char wanted) {
+        for (Field section : diff) {
+            byte kind = section.bytes()[section.start() + 1];
+            if (kind == wanted
+                    || (kind == 's' && section.type().isContainer() && hasSection(section.document(), wanted))) {
+                return true;
+            }
+        }
+        return false;
+    }
+}
