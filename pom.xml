@@ -219,8 +219,6 @@
           <archive>
             <manifest>
               <mainClass>cutline.cli.Main</mainClass>
-              <addClasspath>true</addClasspath>
-              <classpathPrefix>lib/</classpathPrefix>
               <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
             </manifest>
             <manifestEntries>
@@ -228,6 +226,42 @@
             </manifestEntries>
           </archive>
         </configuration>
+        <executions>
+          <execution>
+            <id>default-jar</id>
+            <configuration>
+              <excludes>
+                <exclude>cutline/tools/**</exclude>
+                <exclude>META-INF/services/cutline.lab.LabTool</exclude>
+              </excludes>
+              <archive>
+                <manifest>
+                  <addClasspath>true</addClasspath>
+                  <classpathPrefix>lib/</classpathPrefix>
+                </manifest>
+              </archive>
+            </configuration>
+          </execution>
+          <!-- The benchmark and fleet tools, which bin/cutline finds in a checkout. -->
+          <execution>
+            <id>tools</id>
+            <goals>
+              <goal>jar</goal>
+            </goals>
+            <configuration>
+              <classifier>tools</classifier>
+              <includes>
+                <include>cutline/tools/**</include>
+                <include>META-INF/services/cutline.lab.LabTool</include>
+              </includes>
+              <archive>
+                <manifestEntries>
+                  <Class-Path>cutline.jar</Class-Path>
+                </manifestEntries>
+              </archive>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** {@code --cluster}, for commands that are ordinary clients of MongoDB. */
-final class ClientOption {
+public final class ClientOption {
     @Option(
             names = "--cluster",
             paramLabel = "URI",
@@ -20,7 +20,7 @@ final class ClientOption {
     @Nullable
     String uri;
 
-    MongoClient connect() {
+    public MongoClient connect() {
         return MongoClients.create(parsed());
     }
 
@@ -32,7 +32,7 @@ final class ClientOption {
                 .build());
     }
 
-    ConnectionString parsed() {
+    public ConnectionString parsed() {
         if (uri == null || uri.isBlank()) {
             throw new WrongUsage("name the cluster with --cluster URI or CUTLINE_CLUSTER");
         }

@@ -6,7 +6,7 @@ import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /** Reads a whole number above zero, with or without thousands separators. */
-final class Count implements ITypeConverter<Integer> {
+public final class Count implements ITypeConverter<Integer> {
     private static final String GROUPED = "\\d{1,3}([,_]\\d{3})+";
 
     @Override

@@ -1,12 +1,12 @@
 package cutline.lab;
 
 import cutline.cli.input.Converters;
-import cutline.lab.bench.Shape;
 import cutline.lab.load.Tollmere;
+import cutline.tools.bench.Shape;
 import picocli.CommandLine.Option;
 
 /** The options that name a data set. */
-final class DataOptions {
+public final class DataOptions {
     @Option(
             names = "--size",
             paramLabel = "SIZE",
@@ -18,12 +18,12 @@ final class DataOptions {
             names = "--shape",
             paramLabel = "SHAPE",
             description = "One of: ${COMPLETION-CANDIDATES}. Default: reference.")
-    Shape shape = Shape.REFERENCE;
+    public Shape shape = Shape.REFERENCE;
 
     @Option(names = "--seed", paramLabel = "N", description = "Default: 1.")
     long seed = 1;
 
-    Tollmere data() {
+    public Tollmere data() {
         return shape.data(seed, bytes);
     }
 }

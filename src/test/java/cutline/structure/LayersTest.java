@@ -45,7 +45,8 @@ class LayersTest {
             "agent",
             "monitor",
             "cli",
-            "lab");
+            "lab",
+            "tools");
 
     /** They put the commands together, the lab's included. */
     private static final String ENTRY_POINTS = "cutline\\.cli\\.(Main|Rehearsal)";
@@ -94,7 +95,7 @@ class LayersTest {
     @Test
     void everyCommandGoesToTheDriverWithoutLoss() {
         List<JavaCodeUnit> senders = PRODUCT.stream()
-                .filter(type -> !type.getPackageName().startsWith("cutline.lab"))
+                .filter(type -> !type.getPackageName().matches("cutline\\.(lab|tools).*"))
                 .flatMap(type -> type.getCodeUnits().stream())
                 .filter(code -> calls(code, "runCommand"))
                 .toList();

@@ -1,10 +1,14 @@
-package cutline.lab;
+package cutline.tools;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.client.MongoClient;
 import cutline.cli.output.Json;
 import cutline.cli.output.Output;
+import cutline.lab.ClientOption;
+import cutline.lab.Count;
+import cutline.lab.DataOptions;
+import cutline.lab.LabTool;
 import cutline.lab.load.Traffic;
 import cutline.lab.load.TrafficSpec;
 import cutline.lab.sandbox.Checkout;
@@ -24,7 +28,7 @@ import picocli.CommandLine.Option;
         name = "latency",
         description =
                 "Compares the latency of steady writes with and without full backups, in turn, on a seeded cluster.")
-final class LatencyCommand implements Runnable {
+public final class LatencyCommand implements Runnable, LabTool {
     private static final int THREADS = 32;
 
     @Mixin

@@ -1,4 +1,4 @@
-package cutline.lab.bench;
+package cutline.tools.bench;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;

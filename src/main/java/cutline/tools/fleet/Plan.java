@@ -1,4 +1,4 @@
-package cutline.lab.fleet;
+package cutline.tools.fleet;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;

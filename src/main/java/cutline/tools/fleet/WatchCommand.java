@@ -1,4 +1,4 @@
-package cutline.lab.fleet;
+package cutline.tools.fleet;
 
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;

@@ -1,19 +1,13 @@
-package cutline.lab;
+package cutline.tools.bench;
 
 import cutline.cli.ExitStatus;
 import cutline.cli.input.Converters;
 import cutline.cli.input.WrongUsage;
 import cutline.cli.output.Json;
 import cutline.cli.output.Output;
-import cutline.lab.bench.BenchJob;
-import cutline.lab.bench.Contender;
-import cutline.lab.bench.CutlineContender;
-import cutline.lab.bench.DumpContender;
-import cutline.lab.bench.Figure;
-import cutline.lab.bench.PbmContender;
-import cutline.lab.bench.Scoreboard;
-import cutline.lab.bench.Shape;
-import cutline.lab.bench.Step;
+import cutline.lab.Count;
+import cutline.lab.DataOptions;
+import cutline.lab.LabTool;
 import cutline.lab.load.Tollmere;
 import cutline.lab.sandbox.Checkout;
 import cutline.lab.sandbox.ClusterSpec;
@@ -31,7 +25,7 @@ import picocli.CommandLine.Option;
 
 /** {@code cutline lab bench}, which {@code scripts/bench} runs. */
 @Command(name = "bench", description = "Times backup and restore on fresh seeded clusters, and checks every result.")
-final class BenchCommand implements Callable<Integer> {
+public final class BenchCommand implements Callable<Integer>, LabTool {
     private static final long MIB = 1 << 20;
 
     /** The contenders. */

@@ -1,4 +1,4 @@
-package cutline.lab.fleet;
+package cutline.tools.fleet;
 
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.model.InsertOneModel;

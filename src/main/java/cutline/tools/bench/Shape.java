@@ -1,4 +1,4 @@
-package cutline.lab.bench;
+package cutline.tools.bench;
 
 import com.google.common.base.Ascii;
 import cutline.lab.load.Tollmere;

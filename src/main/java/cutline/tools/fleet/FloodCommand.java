@@ -1,4 +1,4 @@
-package cutline.lab.fleet;
+package cutline.tools.fleet;
 
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -18,8 +18,8 @@ import cutline.cli.ClusterOption;
 import cutline.cli.input.Converters;
 import cutline.cli.output.Json;
 import cutline.cli.output.Output;
-import cutline.lab.bench.Shape;
 import cutline.lab.load.Tollmere;
+import cutline.tools.bench.Shape;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

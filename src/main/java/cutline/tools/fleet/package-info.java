@@ -1,5 +1,5 @@
 /** Wiring, loading and measuring a cluster that spans many hosts, whose processes {@code scripts/fleet} starts. */
 @NullMarked
-package cutline.lab.fleet;
+package cutline.tools.fleet;
 
 import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,6 @@
-package cutline.lab.fleet;
+package cutline.tools.fleet;
 
+import cutline.lab.LabTool;
 import picocli.CommandLine.Command;
 
 /** {@code cutline lab fleet}. */
@@ -13,4 +14,4 @@ import picocli.CommandLine.Command;
             WatchCommand.class,
             TimelineCommand.class
         })
-public final class FleetCommand {}
+public final class FleetCommand implements LabTool {}

@@ -1,4 +1,4 @@
-package cutline.lab.bench;
+package cutline.tools.bench;
 
 import java.nio.file.Path;
 

@@ -1,4 +1,4 @@
-package cutline.lab.bench;
+package cutline.tools.bench;
 
 import cutline.lab.load.Tollmere;
 import cutline.lab.sandbox.ClusterSpec;

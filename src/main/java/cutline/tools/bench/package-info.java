@@ -1,5 +1,5 @@
 /** Times Cutline and its peers on fresh seeded clusters, and has the judge check every restore. */
 @NullMarked
-package cutline.lab.bench;
+package cutline.tools.bench;
 
 import org.jspecify.annotations.NullMarked;
