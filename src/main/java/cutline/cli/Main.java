@@ -11,6 +11,7 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -99,6 +100,7 @@ public final class Main {
                 .toList();
         CommandLine root = new CommandLine(new Main());
         (named.isEmpty() || ABOUT_OTHER_COMMANDS.contains(firstWord) ? COMMANDS : named).forEach(root::addSubcommand);
+        Optional.ofNullable(root.getSubcommands().get("lab")).ifPresent(LabCommand::addTools);
         return root;
     }
 
