@@ -39,7 +39,8 @@ Until then the times are withheld; afterwards all of them are offered. It is the
 Withholding must work when the cluster's own store is away during the restore. Dirty spans already had that property: the restore notes them in the cluster, and the leading group's log holder copies them to the ledger before it stores any later time.
 So the mark is an empty dirty span with a name. It is never removed to say "done"; the window works that out from the group's bases, so a late copy cannot bring it back. A withdrawal was tried on paper first. With a cause it starts a new image at once, and without one nothing would end it.
 
-If the log lacks the record, or the source cannot be read five times running, the times are withdrawn as wrong, and the existing machinery copies the group.
+If the log lacks the record, or the source cannot be read five times running, the times are withdrawn as wrong, and the existing machinery copies the group. An outage of the other store
+first counted among those five, so a few minutes of it lost the times for good. It is now waited out for an hour, in which a backup still copies from the cluster.
 
 ## What else had to know
 

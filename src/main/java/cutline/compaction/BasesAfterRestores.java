@@ -1,5 +1,8 @@
 package cutline.compaction;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.time.Duration;
 import cutline.archive.Archive;
 import cutline.archive.AwaitedBase;
 import cutline.archive.Base;
@@ -28,10 +31,14 @@ import java.util.stream.Stream;
 final class BasesAfterRestores {
     private static final int MOST_FAILURES_IN_A_ROW = 5;
 
+    /** Giving up loses the times since the switch for good, so another store's outage is waited out for this long. */
+    private static final Duration LONGEST_OUTAGE = Duration.ofHours(1);
+
     private final Archive archive;
     private final RunReader reader;
     private final Function<StoreAddress, Archive> otherStores;
     private int failures;
+    private @Nullable ClusterTime outageBegan;
 
     /**
      * A base that is still awaited.
@@ -65,19 +72,33 @@ final class BasesAfterRestores {
         return pending.stream().min(Comparator.comparing(Pending::time));
     }
 
-    /** Runs one step of writing that base. An outage of another store must not end this group's compaction. */
-    void attempt(Pending pending, Runnable step) {
+    /**
+     * Runs one step of writing that base. An outage of another store must not end this group's compaction.
+     *
+     * @param now the end of the group's log
+     */
+    void attempt(Pending pending, ClusterTime now, Runnable step) {
+        Optional<Failure> outage = pending.fills().stream()
+                .flatMap(logged -> Stream.ofNullable(logged.fill().from()))
+                .distinct()
+                .flatMap(other -> outageOf(other).stream())
+                .findFirst();
+        if (outage.isPresent()) {
+            outageBegan = Objects.requireNonNullElse(outageBegan, now);
+            if (now.instant().isAfter(outageBegan.instant().plus(LONGEST_OUTAGE))) {
+                outageBegan = null;
+                giveUp(pending, outage.get());
+            }
+            throw outage.get();
+        }
+        outageBegan = null;
         try {
-            pending.fills().stream()
-                    .flatMap(logged -> Stream.ofNullable(logged.fill().from()))
-                    .distinct()
-                    .forEach(this::requireAnswer);
             step.run();
             failures = 0;
         } catch (Failure failure) {
             if (++failures >= MOST_FAILURES_IN_A_ROW) {
                 failures = 0;
-                pending.awaited().giveUp(archive, pending.time(), String.valueOf(failure.getMessage()));
+                giveUp(pending, failure);
             }
             throw failure;
         }
@@ -135,11 +156,16 @@ final class BasesAfterRestores {
         }
     }
 
-    private void requireAnswer(StoreAddress other) {
+    private void giveUp(Pending pending, Failure cause) {
+        pending.awaited().giveUp(archive, pending.time(), String.valueOf(cause.getMessage()));
+    }
+
+    private Optional<Failure> outageOf(StoreAddress other) {
         try {
             otherStores.apply(other).ledger().read();
-        } catch (StoreUnavailable e) {
-            throw new Failure(other.describe() + " does not answer: " + e.getMessage(), e);
+            return Optional.empty();
+        } catch (StoreUnavailable | Failure e) {
+            return Optional.of(new Failure(other.describe() + " does not answer: " + e.getMessage(), e));
         }
     }
 }

@@ -4,6 +4,7 @@ import static cutline.compaction.ModelGroup.PLAIN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import cutline.store.StoreUnavailable;
 import cutline.archive.Archive;
 import cutline.archive.AwaitedBase;
 import cutline.archive.Base;
@@ -41,8 +42,9 @@ class HistoryAcrossFilesTest {
     private final Archive archive = new Archive(store);
     private final ModelGroup model = new ModelGroup(archive, PLAIN, new Random(1), 600);
     private final MemoryStore otherStore = new MemoryStore();
-    private final Compactor compactor = new Compactor(archive, PLAIN, 1, 50_000, 3, _ -> new Archive(otherStore));
+    private final Compactor compactor = new Compactor(archive, PLAIN, 1, 50_000, 3, _ -> openOther());
     private final List<ClusterTime> times = new ArrayList<>();
+    private boolean otherIsAway;
 
     @BeforeEach
     void backUp() {
@@ -186,6 +188,46 @@ class HistoryAcrossFilesTest {
     }
 
     @Test
+    void aBackupThatOvertakesTheImportLeavesNoHole() {
+        restoreFromOther(true);
+        model.done("overtaking", model.copy("overtaking", 1));
+        write();
+        compactor.retain();
+        compactor.retain();
+
+        compactor.settle();
+
+        assertAllExact();
+        assertThat(archive.view().withdrawn()).isEmpty();
+    }
+
+    @Test
+    void anOutageOfTheOtherStoreLeavesNoHole() {
+        restoreFromOther(true);
+        otherIsAway = true;
+        for (int attempt = 0; attempt < 50; attempt++) {
+            assertThatThrownBy(compactor::writeBase).hasMessageContaining("does not answer");
+            model.advance(60, 1);
+        }
+
+        otherIsAway = false;
+        compactor.settle();
+
+        assertAllExact();
+    }
+
+    @Test
+    void oneThatLastsForHoursLeavesAHoleUntilTheNextImage() {
+        ClusterTime clean = restoreFromOther(true);
+        otherIsAway = true;
+        assertThatThrownBy(compactor::writeBase).isInstanceOf(Failure.class);
+        model.advance(2 * 3_600, 10);
+        assertThatThrownBy(compactor::writeBase).isInstanceOf(Failure.class);
+
+        assertHoleUntilTheNextImage(clean);
+    }
+
+    @Test
     void anOtherStoreThatHasGoneLeavesAHoleUntilTheNextImage() {
         ClusterTime clean = restoreFromOther(true);
         otherStore.list("").forEach(object -> otherStore.delete(object.key()));
@@ -274,6 +316,13 @@ class HistoryAcrossFilesTest {
         archive.ledger().unpin(operation);
         times.add(model.now());
         return model.now();
+    }
+
+    private Archive openOther() {
+        if (otherIsAway) {
+            throw new StoreUnavailable("connection refused", null);
+        }
+        return new Archive(otherStore);
     }
 
     private void write() {
