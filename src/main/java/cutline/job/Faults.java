@@ -1,5 +1,6 @@
 package cutline.job;
 
+import java.util.regex.Pattern;
 import com.google.common.base.Throwables;
 import com.mongodb.MongoException;
 import com.mongodb.MongoSecurityException;
@@ -11,6 +12,9 @@ import java.util.concurrent.CancellationException;
 
 /** Tells what a server, a store or a disk did from what can only be a fault of the program or of its installation. */
 public final class Faults {
+    /** The driver appends this to the server's own message and code, which say all that an operator needs. */
+    private static final Pattern WHOLE_REPLY = Pattern.compile("\\.? The full response is \\{.*}", Pattern.DOTALL);
+
     private Faults() {}
 
     /** The message of such an error says all. Any other is logged with its stack trace. */
@@ -29,6 +33,6 @@ public final class Faults {
         }
         return thrown instanceof Error || thrown.getMessage() == null
                 ? Throwables.getRootCause(thrown).toString()
-                : thrown.getMessage();
+                : WHOLE_REPLY.matcher(thrown.getMessage()).replaceFirst("");
     }
 }
