@@ -11,14 +11,15 @@ something else, and at no noticeable cost.
 
 | Option | Shows | Why not, or why |
 |---|---|---|
-| Fill a probe collection, `fsync`, and read the member's files | Everything | It forces a checkpoint on a serving member, needs another privilege, and reads files that are changing |
+| Fill a probe collection, `fsync`, and read the member's files | Everything, for edge cases | **Chosen, second.** At first rejected: it forces a checkpoint on a serving member, needs another privilege, and reads files that are changing |
 | Start the member's `mongod` on a scratch folder | Everything | A second or more, and Cutline would run a server that nobody allowed |
 | After the swap, read a sample through each index | Most | The files are in place by then |
 | A pipeline over literal documents, with `$_internalIndexKey` and `$_internalKeyStringValue` | Which keys a document makes, their bytes, and a partial filter's verdict | **Chosen, first.** It stores nothing and needs no privilege. All three releases have both expressions |
-| Read staging's own index files while the member is stopped for the swap | Everything, for the few documents in staging | **Chosen, second.** The server has just checkpointed, and each member judges for itself |
+| Read staging's own index files while the member is stopped for the swap | Everything, for the few documents in staging | **Chosen, third.** The server has just checkpointed, and each member judges for itself |
 
-Only the last two were built. Neither is enough alone. The pipeline shows no type bits or record ids, and refuses
-descending fields. The files show all of it, but only when the restore has already committed itself to this route.
+None is enough alone. The pipeline shows no type bits or record ids, and refuses descending fields. Staging's files
+show all of it, but only when the restore has already committed itself to this route. With those two alone, wrong type
+bits or an unknown format failed the restore, in a disaster, and someone had to start it again as a load.
 
 ## The first check: fall back
 
@@ -30,7 +31,21 @@ server. If it is the one on `_id`, the collection is loaded. A server that rejec
 For three indexes and 1,000 documents of 1 KB it took 0.28 to 0.34 s in a new JVM and about 0.12 s in a warm one (three runs
 each, on 8.0 over loopback, sending whole documents, and without reading them from the store).
 
-## The second check: refuse
+## The second check: fall back on type bits and formats
+
+Beside its build, each member's agent puts the edge cases into a numbered and a clustered collection, each with an
+ascending, a descending and a unique index. It sends `fsync`, and reads the files with the code that the swap uses. Any
+difference, or a table setting that is not known, has the group's collections loaded.
+
+| Question | Answer |
+|---|---|
+| Why in `local`, and on every member? | Members can differ during an upgrade. A secondary can write there, nothing reaches the oplog, and no commit point is awaited |
+| Is it safe to read a running server's files? | A checkpoint's pages stand until the next has ended, and each address holds its page's checksum. So a reading can fail but not mislead, and it is tried three times |
+| What does the checkpoint cost? | The server takes one each minute anyway, and another at the restart. The build does not wait for it |
+| Why not fall back for one index? | The probe's indexes are not the collection's. A difference here is in the encoder that all share |
+| What if the check cannot be run? | The member goes on without it. The third check is the safeguard; this one only saves the restore |
+
+## The third check: refuse
 
 Staging already held a few *witnesses*: real documents that make the server set the multikey flags. Now the first small
 document with each type of value in each field of each index is a witness too. So this sample is drawn from all the data, not
@@ -45,7 +60,8 @@ server's own. A difference fails the restore with nothing changed, and says to u
 |---|---|
 | Another seed for hashed keys | That index is built by the server. The others are written |
 | Every number's first byte off by one | The collection is loaded |
-| A long's type bits say double | The member refuses its files, and the restore fails |
+| A long's type bits say double | The collection is loaded. Without the second check, the member refuses its files and the restore fails |
+| Another format version for unique indexes | The collection is loaded |
 
 ## False alarms
 

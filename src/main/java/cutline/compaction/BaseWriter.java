@@ -87,7 +87,8 @@ public final class BaseWriter {
         }
         try {
             Runnable piece = () -> writePiece(plan.get(), view);
-            pending.ifPresentOrElse(awaited -> afterRestores.attempt(awaited, view.log().settled(), piece), piece);
+            pending.ifPresentOrElse(
+                    awaited -> afterRestores.attempt(awaited, view.log().settled(), piece), piece);
         } catch (Failure unreadable) {
             // A layer may have been merged away since the rewrite began. The next try looks its sources up again.
             rewrite = null;

@@ -1,8 +1,5 @@
 package cutline.compaction;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.time.Duration;
 import cutline.archive.Archive;
 import cutline.archive.AwaitedBase;
 import cutline.archive.Base;
@@ -16,12 +13,15 @@ import cutline.past.GroupAt;
 import cutline.run.RunReader;
 import cutline.store.StoreAddress;
 import cutline.store.StoreUnavailable;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when one group's {@link AwaitedBase}s are written, and lets go of their sources afterwards. Each is for the first

@@ -5,7 +5,9 @@ import cutline.bson.Fields;
 import cutline.bson.RawDocument;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.bson.BsonArray;
@@ -21,7 +23,7 @@ import org.bson.types.Decimal128;
 import org.bson.types.ObjectId;
 
 /** Documents that put a value from each branch of the key format, and each shape of array, at an index's paths. */
-final class EdgeDocuments {
+public final class EdgeDocuments {
     private static final String OTHER_TYPES = """
             [{$minKey: 1}, {$maxKey: 1}, null, {$undefined: true}, true, false, '', 'text', 'a\\u0000b', '\\u00e9',
              {$symbol: 's'}, {$oid: '0123456789abcdef00ff00ff'}, {$date: -1}, {$date: 1800000000000},
@@ -55,6 +57,31 @@ final class EdgeDocuments {
     private static final List<BsonValue> VALUES = values();
 
     private EdgeDocuments() {}
+
+    /** With each value at each path of these indexes, as far as we can make its entries for them all. */
+    public static List<byte[]> indexableBy(List<BsonDocument> specs) {
+        Set<String> paths = new LinkedHashSet<>();
+        specs.forEach(spec -> paths.addAll(spec.getDocument("key").keySet()));
+        List<byte[]> documents = at(paths);
+        for (BsonDocument spec : specs) {
+            documents = onlyIndexable(spec, documents);
+        }
+        return documents;
+    }
+
+    static List<byte[]> onlyIndexable(BsonDocument spec, List<byte[]> documents) {
+        List<byte[]> indexable = new ArrayList<>();
+        IndexEntries entries = new IndexEntries(List.of(spec), (_, _) -> {});
+        for (byte[] document : documents) {
+            entries.add(document, 0, 1);
+            if (entries.givenUp(0).isEmpty()) {
+                indexable.add(document);
+            } else {
+                entries = new IndexEntries(List.of(spec), (_, _) -> {});
+            }
+        }
+        return indexable;
+    }
 
     /** Many cannot be indexed, as when they have an array at a hashed path. */
     static List<byte[]> at(Collection<String> dottedPaths) {

@@ -34,8 +34,8 @@ import org.bson.RawBsonDocument;
  * Asks one server which keys it makes of some documents, and compares their bytes with ours. The documents travel in a
  * pipeline, so nothing is stored and no privilege is needed. Thread-safe.
  *
- * <p>A pipeline shows neither type bits, record ids nor descending fields. Those are compared in each member's own
- * files, before it takes ours. See journal/sample-check.md.
+ * <p>A pipeline shows neither type bits, record ids nor descending fields. Each member compares those in its own
+ * files. See journal/sample-check.md.
  */
 public final class SampleCheck {
     private static final int MOST_SHOWN = 80;
@@ -107,7 +107,7 @@ public final class SampleCheck {
 
     private Optional<String> onEdges(BsonDocument spec) {
         return edgeVerdicts.computeIfAbsent(
-                spec, _ -> compare(spec, onlyWritable(spec, EdgeDocuments.at(pathsOf(spec)))));
+                spec, _ -> compare(spec, EdgeDocuments.onlyIndexable(spec, EdgeDocuments.at(pathsOf(spec)))));
     }
 
     /** Without the fields that the index does not read. 8.3 refuses a time series' compressed columns in a pipeline. */
@@ -143,20 +143,6 @@ public final class SampleCheck {
                 operand.asArray().forEach(branch -> addFilterPaths(branch.asDocument(), paths));
             }
         });
-    }
-
-    private static List<byte[]> onlyWritable(BsonDocument spec, List<byte[]> documents) {
-        List<byte[]> writable = new ArrayList<>();
-        IndexEntries entries = new IndexEntries(List.of(spec), (_, _) -> {});
-        for (byte[] document : documents) {
-            entries.add(document, 0, 1);
-            if (entries.givenUp(0).isEmpty()) {
-                writable.add(document);
-            } else {
-                entries = new IndexEntries(List.of(spec), (_, _) -> {});
-            }
-        }
-        return writable;
     }
 
     private Optional<String> compare(BsonDocument spec, List<byte[]> documents) {

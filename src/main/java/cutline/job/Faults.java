@@ -1,6 +1,5 @@
 package cutline.job;
 
-import java.util.regex.Pattern;
 import com.google.common.base.Throwables;
 import com.mongodb.MongoException;
 import com.mongodb.MongoSecurityException;
@@ -9,6 +8,7 @@ import cutline.store.MissingObject;
 import cutline.store.StoreUnavailable;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CancellationException;
+import java.util.regex.Pattern;
 
 /** Tells what a server, a store or a disk did from what can only be a fault of the program or of its installation. */
 public final class Faults {

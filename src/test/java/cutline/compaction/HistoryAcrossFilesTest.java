@@ -4,7 +4,6 @@ import static cutline.compaction.ModelGroup.PLAIN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import cutline.store.StoreUnavailable;
 import cutline.archive.Archive;
 import cutline.archive.AwaitedBase;
 import cutline.archive.Base;
@@ -27,6 +26,7 @@ import cutline.run.Runs;
 import cutline.selfcheck.FillSourceCheck;
 import cutline.store.MemoryStore;
 import cutline.store.StoreAddress;
+import cutline.store.StoreUnavailable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;

@@ -15,6 +15,8 @@ class FaultsTest {
 
         String described = Faults.describe(new MongoCursorNotFoundException(7, reply, new ServerAddress("east1", 1)));
 
-        assertThat(described).contains("CursorNotFound", "cursor id 7 not found").endsWith("east1:1");
+        assertThat(described)
+                .contains("CursorNotFound", "cursor id 7 not found")
+                .endsWith("east1:1");
     }
 }

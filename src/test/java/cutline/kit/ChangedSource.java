@@ -27,8 +27,15 @@ public record ChangedSource(String file, String original, String replacement) {
 
     /** Lays the whole program out in {@code folder} as a package has it, and returns its launcher. */
     public Path buildInto(Path folder) throws IOException {
+        return buildInto(folder, this);
+    }
+
+    /** The same, with changes to several files. */
+    public static Path buildInto(Path folder, ChangedSource... changes) throws IOException {
         Path classes = Files.createDirectory(folder.resolve("classes"));
-        compileInto(classes);
+        for (ChangedSource change : changes) {
+            change.compileInto(classes);
+        }
         Path app = Files.createDirectory(folder.resolve("app"));
         Path jar = Files.copy(Checkout.root().resolve("target/cutline.jar"), app.resolve("cutline.jar"));
         try (FileSystem inJar = FileSystems.newFileSystem(jar);

@@ -22,6 +22,10 @@ class WrongEncoderIT {
     static final Lab LAB = new Lab();
 
     private static final int COUNT = 500;
+    private static final ChangedSource OTHER_TYPE_BITS =
+            new ChangedSource("index/KeyEncoder.java", "LONG_BITS = 0b01;", "LONG_BITS = 0b10;");
+    private static final ChangedSource NO_FORMAT_CHECK =
+            new ChangedSource("restore/files/member/FormatVerdict.java", "ATTEMPTS = 3;", "ATTEMPTS = 0;");
 
     private final Sandbox sandbox =
             LAB.sandboxWithoutAgents(ClusterSpec.replicaSet().members(1));
@@ -43,7 +47,8 @@ class WrongEncoderIT {
 
     @Test
     void aCollectionWhoseIdsHaveOtherKeysIsLoaded() throws IOException {
-        Snapshot good = backUpAndDamage(new ChangedSource("index/NumberEncoder.java", "ZERO = 41;", "ZERO = 42;"));
+        Snapshot good = backUpAndDamage(
+                new ChangedSource("index/NumberEncoder.java", "ZERO = 41;", "ZERO = 42;"), NO_FORMAT_CHECK);
 
         restoring.restore(good);
 
@@ -54,9 +59,20 @@ class WrongEncoderIT {
 
     /** No pipeline shows type bits, so it takes the member's own files to find this. */
     @Test
-    void filesWithOtherTypeBitsAreNeverTaken() throws IOException {
-        Snapshot good =
-                backUpAndDamage(new ChangedSource("index/KeyEncoder.java", "LONG_BITS = 0b01;", "LONG_BITS = 0b10;"));
+    void otherTypeBitsLeadToALoad() throws IOException {
+        assertLoaded(OTHER_TYPE_BITS, "where Cutline makes");
+    }
+
+    @Test
+    void soDoesAnUnknownFormat() throws IOException {
+        assertLoaded(
+                new ChangedSource("index/IndexSpec.java", "UNIQUE_FORMAT = 14;", "UNIQUE_FORMAT = 13;"),
+                "which Cutline does not write");
+    }
+
+    @Test
+    void aMemberThatWasNotCheckedInTimeStillRefusesSuchFiles() throws IOException {
+        Snapshot good = backUpAndDamage(OTHER_TYPE_BITS, NO_FORMAT_CHECK);
         Snapshot damaged = restoring.judge().now();
 
         Cli.Result failed = restoring.attempt(good);
@@ -66,12 +82,22 @@ class WrongEncoderIT {
         assertRight(damaged);
     }
 
-    private Snapshot backUpAndDamage(ChangedSource fault) throws IOException {
+    private void assertLoaded(ChangedSource fault, String reason) throws IOException {
+        Snapshot good = backUpAndDamage(fault);
+
+        restoring.restore(good);
+
+        assertRight(good);
+        assertThat(loggedInserts()).isEqualTo(COUNT);
+        assertThat(events().replaceAll("\\s+", " ")).contains("loading its collections", reason);
+    }
+
+    private Snapshot backUpAndDamage(ChangedSource... faults) throws IOException {
         Node member = sandbox.cluster().members().getFirst();
         Child agent = new Child(
                 "agent",
                 List.of(
-                        fault.buildInto(LAB.newFolder()).toString(),
+                        ChangedSource.buildInto(LAB.newFolder(), faults).toString(),
                         "agent",
                         "--node=" + member.uri(),
                         "--listen=off",

@@ -23,6 +23,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.bson.BsonDocument;
 
 /** A member's data folder as its agent reaches it. The agent may be paused or killed before any change to it. */
@@ -141,6 +143,20 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
     @Override
     public List<String> restores() {
         return List.copyOf(member.folder.files.keySet());
+    }
+
+    @Override
+    public Future<Optional<String>> checkFormat() {
+        CompletableFuture<Optional<String>> verdict = new CompletableFuture<>();
+        world.scheduler.spawn(() -> {
+            world.sleep(world.upToSeconds(3));
+            if (member.serves()) {
+                verdict.complete(Optional.of("another format").filter(_ -> world.strikes(world.lastingErrors / 4)));
+            } else {
+                verdict.completeExceptionally(FakeReplicaSet.lost());
+            }
+        });
+        return verdict;
     }
 
     @Override

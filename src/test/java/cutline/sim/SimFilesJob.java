@@ -35,7 +35,11 @@ record SimFilesJob(World world, SimProcess process, String id) implements Job, S
             FilesRows rows = new FilesRows(process.control, id, world.config().group);
             rows.buildRequest()
                     .fix(() -> new BuildRequest(new StoreAddress("", "", null), ClusterTime.MIN, null, List.of()));
-            new GroupAdoption(id, rows, this, heldLease, process).adopt(id.hashCode() % 4 == 0);
+            GroupAdoption adoption = new GroupAdoption(id, rows, this, heldLease, process);
+            adoption.awaitFormatChecks().ifPresent(difference -> {
+                throw new Failure("it would be loaded: " + difference);
+            });
+            adoption.adopt(id.hashCode() % 4 == 0);
         }
         end(true);
     }

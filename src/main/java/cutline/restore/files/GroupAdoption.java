@@ -48,6 +48,24 @@ public final class GroupAdoption {
         this.began = clock.uptime();
     }
 
+    /** Why the group's collections must be loaded after all. It waits only for members that are there to be checked. */
+    public Optional<String> awaitFormatChecks() {
+        while (true) {
+            List<Standing> members = observe(group.membership());
+            Optional<String> difference = members.stream()
+                    .filter(member -> member.is(Stage.UNSUITED))
+                    .map(Standing::describe)
+                    .findFirst();
+            boolean pending = members.stream()
+                    .filter(member -> member.member().up() && member.member().attended())
+                    .anyMatch(member -> member.is(Stage.CHECKING) && !member.hasStalled());
+            if (difference.isPresent() || !pending) {
+                return difference;
+            }
+            pause("building files");
+        }
+    }
+
     /** The group's first finished build. */
     public BuiltFiles awaitBuilt() {
         Membership membership = group.membership();
@@ -128,7 +146,7 @@ public final class GroupAdoption {
 
     /** A delayed member takes its files when it reaches the tripwire, which may be hours away. */
     private static boolean isAwaited(Standing member) {
-        return !member.member().delayed() && !member.is(Stage.UNABLE) && !member.hasStalled();
+        return !member.member().delayed() && !member.isUnable() && !member.hasStalled();
     }
 
     private void forgiveThoseWaiting(List<Standing> members, RestartOrder restarts) {
@@ -209,7 +227,7 @@ public final class GroupAdoption {
         List<Standing> voters =
                 members.stream().filter(member -> member.member().votes()).toList();
         List<Standing> lost = voters.stream()
-                .filter(member -> member.is(Stage.UNABLE) || member.silence().compareTo(GIVE_UP_AFTER) > 0)
+                .filter(member -> member.isUnable() || member.silence().compareTo(GIVE_UP_AFTER) > 0)
                 .toList();
         if (voters.size() - lost.size() < membership.majority()) {
             throw new Failure("no majority of the members can take the files ("

@@ -1,5 +1,6 @@
 package cutline.restore.files;
 
+import com.google.common.collect.Lists;
 import cutline.archive.Group;
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
@@ -103,8 +104,16 @@ final class GroupFiles {
             return new Unwritten(List.of());
         }
         Map<String, Map<String, String>> distrusted = checkSamples(copies);
-        BuiltFiles built = adoption(new MongoStagedGroup(job, group, copies, null, _ -> {}))
-                .awaitBuilt();
+        GroupAdoption adoption = adoption(new MongoStagedGroup(job, group, copies, null, _ -> {}));
+        Optional<String> otherFormat = adoption.awaitFormatChecks();
+        if (otherFormat.isPresent()) {
+            job.heldLease()
+                    .post("loading its collections, as a member's files are not as Cutline writes them: "
+                            + otherFormat.get());
+            return new Unwritten(
+                    Lists.transform(copies, copy -> copy.planned().source().uuid()));
+        }
+        BuiltFiles built = adoption.awaitBuilt();
         return new Unwritten(Parallel.map(
                         Hosts.SIDE_BY_SIDE,
                         copies,

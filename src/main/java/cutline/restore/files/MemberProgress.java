@@ -28,6 +28,10 @@ final class MemberProgress {
             return report.stage() == stage;
         }
 
+        boolean isUnable() {
+            return is(Stage.UNABLE) || is(Stage.UNSUITED);
+        }
+
         boolean hasStalled() {
             return silence.compareTo(STALLED_AFTER) > 0 || absence.compareTo(ABSENT_AFTER) > 0;
         }
@@ -49,7 +53,7 @@ final class MemberProgress {
         this.clock = clock;
     }
 
-    /** A member that has not reported counts as building. */
+    /** A member that has not reported counts as having just begun. */
     List<Standing> observe(List<DataMember> members, List<MemberReport> reports) {
         return members.stream()
                 .map(member -> standing(
@@ -57,7 +61,7 @@ final class MemberProgress {
                         reports.stream()
                                 .filter(report -> report.host().equals(member.host()))
                                 .findAny()
-                                .orElse(new MemberReport(member.host(), Stage.BUILDING, 0, 0, 0, 0, ""))))
+                                .orElse(new MemberReport(member.host(), Stage.CHECKING, 0, 0, 0, 0, ""))))
                 .toList();
     }
 

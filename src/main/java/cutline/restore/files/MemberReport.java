@@ -11,6 +11,8 @@ package cutline.restore.files;
 public record MemberReport(
         String host, Stage stage, long bytesDone, long bytesTotal, long steps, long round, String note) {
     public enum Stage {
+        /** It is building, and does not yet know whether its server's files are as we write them. */
+        CHECKING,
         BUILDING,
         /** It has files with the group's digest. It waits for the tripwire to be laid and committed on its member. */
         BUILT,
@@ -22,6 +24,8 @@ public record MemberReport(
         VERIFIED,
         /** This member cannot adopt, and holds no built files. The others may go on without it. */
         UNABLE,
+        /** The same, because its server's files are not as we write them. If there is still time, all is loaded instead. */
+        UNSUITED,
         /** The restore must fail: the build has, or files that the member has taken are wrong. */
         FAILED,
         /** The same, but because the target cannot hold what the backup has. */

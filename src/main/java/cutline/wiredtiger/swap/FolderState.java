@@ -13,6 +13,7 @@ import cutline.wiredtiger.EntrySum;
 import cutline.wiredtiger.EntryVisitor;
 import cutline.wiredtiger.TableConfig;
 import cutline.wiredtiger.TableReader;
+import cutline.wiredtiger.TableSum;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -78,11 +79,20 @@ public final class FolderState {
         return entry(namespace).map(entry -> StoredCollection.of(entry.getDocument("md")));
     }
 
-    /** The sum of its documents' sizes. It reads them all. */
-    public long valueBytes(String namespace) {
+    /** Why we cannot write the collection's records as this member has them, if we cannot. */
+    public Optional<String> whyNotRecords(String namespace) {
+        return config(fileOf(recordsIdent(namespace))).whyNotRecords();
+    }
+
+    public Optional<String> whyNotIndex(String namespace, String index, int formatVersion) {
+        return config(fileOf(indexIdent(namespace, index))).whyNotIndex(formatVersion);
+    }
+
+    /** It reads all of the collection. */
+    public TableSum recordSum(String namespace) {
         EntrySum sum = new EntrySum();
         scanRecords(namespace, sum);
-        return sum.total().valueBytes();
+        return sum.total();
     }
 
     /** Empty also if there is no such collection. It reads all of the collection. */

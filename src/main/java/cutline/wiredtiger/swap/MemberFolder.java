@@ -23,6 +23,14 @@ public final class MemberFolder {
         return barrier.isUp();
     }
 
+    /**
+     * The last checkpoint of a server that may be running. Its next one can make any reading fail, but not go wrong, as
+     * each page's address has its checksum.
+     */
+    public FolderState readUnlocked() {
+        return FolderState.read(path);
+    }
+
     /** Empty if a server or another agent has the folder, or no server has ever used it. It does not wait. */
     public Optional<LockedFolder> tryLock() {
         return MongodLock.tryAcquire(path).map(lock -> new LockedFolder(path, lock, barrier));

@@ -99,8 +99,7 @@ final class TableSwap {
         }
         replacement.indexes().forEach((name, index) -> {
             String indexIdent = state.indexIdent(namespace, name);
-            Optional<String> whyNot =
-                    state.config(FolderState.fileOf(indexIdent)).whyNotIndex(index.formatVersion());
+            Optional<String> whyNot = state.whyNotIndex(namespace, name, index.formatVersion());
             addTable("index " + name + " of " + namespace, indexIdent, index.table(), whyNot);
         });
         sizes.put(

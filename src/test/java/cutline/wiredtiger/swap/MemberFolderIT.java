@@ -245,7 +245,8 @@ class MemberFolderIT {
                     visitor -> state.scanRecords(from, visitor));
             AtomicInteger documents = new AtomicInteger();
             state.scanRecords(from, (_, _, _, _, _, _) -> documents.incrementAndGet());
-            return new Replacement(to, documents.get(), state.valueBytes(from), compressor, records, indexes);
+            return new Replacement(
+                    to, documents.get(), state.recordSum(from).valueBytes(), compressor, records, indexes);
         }
     }
 

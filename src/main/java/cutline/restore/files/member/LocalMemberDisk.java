@@ -27,6 +27,8 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -53,6 +55,7 @@ public final class LocalMemberDisk implements MemberDisk {
     private final Path data;
     private final Path side;
     private final MemberFolder folder;
+    private final FormatCheck format;
     private final String compressor;
     private final Server server;
     private final Function<String, Optional<PeerGroup>> peers;
@@ -63,6 +66,7 @@ public final class LocalMemberDisk implements MemberDisk {
         this.data = setup.dataPath();
         this.side = data.resolve(SIDE_FOLDER);
         this.folder = new MemberFolder(data);
+        this.format = new FormatCheck(server, folder);
         this.compressor = setup.compressor();
         this.server = server;
         this.peers = peers;
@@ -122,6 +126,11 @@ public final class LocalMemberDisk implements MemberDisk {
                 .filter(name -> !name.startsWith(ASIDE_PREFIX))
                 .sorted()
                 .toList();
+    }
+
+    @Override
+    public Future<Optional<String>> checkFormat() {
+        return CompletableFuture.supplyAsync(format::difference, Thread::startVirtualThread);
     }
 
     @Override

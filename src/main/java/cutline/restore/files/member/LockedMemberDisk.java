@@ -58,7 +58,8 @@ final class LockedMemberDisk implements MemberDisk.Locked {
     @Override
     public boolean hasBallast(String operation) {
         Name tripwire = Tripwire.name(operation);
-        return collection(tripwire).isPresent() && state().valueBytes(tripwire.toString()) > BALLASTED_BYTES;
+        return collection(tripwire).isPresent()
+                && state().recordSum(tripwire.toString()).valueBytes() > BALLASTED_BYTES;
     }
 
     @Override

@@ -10,6 +10,7 @@ import cutline.wiredtiger.swap.StoredCollection;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Future;
 
 /**
  * A member's data folder, and the side folder within it that holds each restore's files. Whoever empties the one empties the
@@ -78,6 +79,9 @@ public interface MemberDisk {
 
     /** The restores that have anything in the side folder, oldest first. */
     List<String> restores();
+
+    /** Starts a {@link FormatCheck} of the running server. The result is why it cannot take our files. */
+    Future<Optional<String>> checkFormat();
 
     RunningBuild build(String operation, BuildRequest request);
 

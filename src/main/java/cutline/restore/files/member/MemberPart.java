@@ -23,12 +23,14 @@ import org.jspecify.annotations.Nullable;
  * never from the stage before, since a member can be emptied, synced afresh or given an old disk at any time.
  *
  * <pre>
+ * CHECKING    its {@link FormatCheck} is running, beside its build
  * BUILDING    it has no files yet
  * BUILT       it has files, and the tripwire is not committed on it
  * READY       it has files and the committed tripwire, and waits for its turn to stop
  * RESTARTING  from then until it serves again; see {@link MemberRestart}
  * VERIFIED    its own build had the group's digest, it has no ballast, and it passed {@link AdoptionChecks}
  * UNABLE      it may not be restarted, its build differs from the group's, or its restarts did not help
+ * UNSUITED    its server's files are not as we write them
  * FAILED      the build or the check failed
  * REFUSED     the build found that the target cannot hold the documents
  * </pre>
@@ -48,9 +50,11 @@ final class MemberPart implements AutoCloseable {
     private final MemberDisk disk;
     private final MemberRestart restart;
     private final MemberBuild build;
+    private final FormatVerdict format;
     private final MemberReporter reporter;
     private @Nullable BuildRequest request;
     private @Nullable AdoptionOrder order;
+    private boolean checking;
     private boolean agreed;
     private boolean kept;
     private Optional<String> verifiedRun = Optional.empty();
@@ -64,6 +68,7 @@ final class MemberPart implements AutoCloseable {
         this.disk = setting.disk();
         this.restart = restart;
         this.build = new MemberBuild(operation, disk, clock);
+        this.format = new FormatVerdict(disk);
         this.reporter = new MemberReporter(setting.host(), rows, disk, clock);
     }
 
@@ -111,6 +116,14 @@ final class MemberPart implements AutoCloseable {
         AdoptionOrder ordered = order;
         boolean serving = member.filter(Condition::serving).isPresent();
         reporter.observe(member, ordered);
+        // Once staging is ready it is too late to load instead.
+        checking = ordered == null && serving && !format.advance();
+        if (format.difference().isPresent()) {
+            build.close();
+            disk.discard(operation);
+            reporter.end(Stage.UNSUITED, format.difference().get());
+            return;
+        }
         if (restart.isUnderWay() || (member.isEmpty() && reporter.isIn(Stage.RESTARTING))) {
             reporter.enter(Stage.RESTARTING, "");
         } else if (ordered != null
@@ -118,7 +131,7 @@ final class MemberPart implements AutoCloseable {
             advanceAtTripwire(wanted, ordered, member.orElseThrow());
         } else if (disk.hasBuilt(operation) || ordered == null || serving || build.isRunning()) {
             if (prepareFiles(wanted)) {
-                reporter.enter(Stage.BUILT, "");
+                reporter.enter(checking ? Stage.CHECKING : Stage.BUILT, "");
             }
         } else if (!reporter.isIn(Stage.RESTARTING)) {
             // It may have taken its files already, or be copying a member that has.
@@ -176,7 +189,7 @@ final class MemberPart implements AutoCloseable {
         try {
             boolean finished = build.advance(wanted);
             reporter.observe(build.progress());
-            reporter.enter(Stage.BUILDING, build.note());
+            reporter.enter(checking ? Stage.CHECKING : Stage.BUILDING, build.note());
             return finished;
         } catch (Failure failure) {
             reporter.end(
