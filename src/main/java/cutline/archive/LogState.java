@@ -14,14 +14,16 @@ import org.jspecify.annotations.Nullable;
  * @param storedBytes the size of every slice ever stored
  * @param after what the log was settled through before its last slice; null from an older release
  * @param clock null from an older release
+ * @param notedAfter every later change has its {@link cutline.oplog.LogNotes}; an older release writes none, and drops this
  */
 public record LogState(
         List<Epoch> epochs,
         @Nullable LogPosition position,
         long storedBytes,
         @Nullable ClusterTime after,
-        @Nullable LogClock clock) {
-    public static final LogState EMPTY = new LogState(List.of(), null, 0, null, null);
+        @Nullable LogClock clock,
+        @Nullable ClusterTime notedAfter) {
+    public static final LogState EMPTY = new LogState(List.of(), null, 0, null, null, null);
 
     /** Whether it is running, and not yet settled through {@code time}. */
     public boolean isBehind(ClusterTime time) {
@@ -54,7 +56,7 @@ public record LogState(
                 .limit(1)
                 .map(epoch -> new Epoch(epoch.number(), epoch.start(), epoch.settled(), List.of(), epoch.endReason()))
                 .toList();
-        return new LogState(last, position, storedBytes, after, null);
+        return new LogState(last, position, storedBytes, after, null, null);
     }
 
     /** The last one stays, as the next takes its number from it. */
@@ -62,7 +64,7 @@ public record LogState(
         List<Epoch> kept = epochs.stream()
                 .filter(epoch -> !epoch.settled().isBefore(floor) || epoch.equals(epochs.getLast()))
                 .toList();
-        return new LogState(kept, position, storedBytes, after, clock);
+        return new LogState(kept, position, storedBytes, after, clock, notedAfter);
     }
 
     public long nextEpochNumber() {
@@ -74,10 +76,15 @@ public record LogState(
         List<Epoch> updated = new ArrayList<>(epochs);
         updated.removeIf(earlier -> earlier.number() == epoch.number());
         updated.add(epoch);
-        return new LogState(updated, newPosition, storedBytes + moreBytes, settled(), clock);
+        return new LogState(updated, newPosition, storedBytes + moreBytes, settled(), clock, notedAfter);
     }
 
     public LogState with(@Nullable LogClock reading) {
-        return new LogState(epochs, position, storedBytes, after, reading);
+        return new LogState(epochs, position, storedBytes, after, reading, notedAfter);
+    }
+
+    /** For a holder that started after {@code time}. An earlier holder's time stands. */
+    public LogState notingAfter(ClusterTime time) {
+        return new LogState(epochs, position, storedBytes, after, clock, notedAfter == null ? time : notedAfter);
     }
 }

@@ -72,6 +72,11 @@ public final class ClusterLog {
         return List.copyOf(groups.values());
     }
 
+    /** The time in the span after which every group's log has its {@link cutline.oplog.LogNotes}. */
+    ClusterTime notedAfter() {
+        return groups.values().stream().map(GroupLog::notedAfter).reduce(span.from(), ClusterTime::max);
+    }
+
     GroupLog group(String shard) {
         return requireNonNull(groups.get(shard));
     }

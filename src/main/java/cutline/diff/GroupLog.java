@@ -1,5 +1,7 @@
 package cutline.diff;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.base.Suppliers;
 import cutline.archive.Group;
 import cutline.archive.GroupView;
@@ -32,6 +34,7 @@ public final class GroupLog {
     private final Group group;
     private final Supplier<GroupAt> start;
     private final Span span;
+    private final GroupView view;
     private final RunSet runs;
     private final Supplier<List<CatalogChange>> catalogChanges = Suppliers.memoize(this::readCatalogChanges);
 
@@ -48,6 +51,7 @@ public final class GroupLog {
     GroupLog(RunReader reader, GroupView view, Span span, Supplier<GroupAt> start) {
         this.reader = reader;
         this.group = view.group();
+        this.view = view;
         this.start = start;
         // A shard's log ends when it is removed.
         this.span = new Span(
@@ -63,6 +67,13 @@ public final class GroupLog {
     /** This group's share of the span. */
     Span span() {
         return span;
+    }
+
+    /** The time in the span after which the log has its {@link cutline.oplog.LogNotes}. */
+    ClusterTime notedAfter() {
+        return requireNonNullElse(view.log().notedAfter(), ClusterTime.MAX)
+                .max(span.from())
+                .min(span.to());
     }
 
     List<RunRef> runs(KeyRange range) {

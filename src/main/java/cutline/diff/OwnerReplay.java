@@ -37,7 +37,7 @@ final class OwnerReplay extends AbstractIterator<Write> implements Cursor<Write>
 
     /** What one shard has held since {@code time}. */
     @SuppressWarnings("ArrayRecordComponent")
-    private record Copy(int shard, ClusterTime time, byte[] bytes) {}
+    private record Copy(int shard, ClusterTime time, byte[] bytes, boolean inDoubt) {}
 
     /**
      * @param sorted for each document its {@link #opening}, its images at the fold's start and its later versions, all
@@ -103,34 +103,36 @@ final class OwnerReplay extends AbstractIterator<Write> implements Cursor<Write>
                 && versions.peek().key().equals(document)) {
             Version version = versions.next();
             int shard = (int) (version.ordinal() & ((1 << SHARD_BITS) - 1));
-            byte[] after = apply(take(shard), version);
-            if (after != null) {
-                copies.add(new Copy(shard, time, after));
-            }
+            apply(
+                    take(shard),
+                    shard,
+                    new Version(document, time, version.ordinal() >>> SHARD_BITS, version.kind(), version.body()));
         }
     }
 
-    private byte @Nullable [] take(int shard) {
+    private @Nullable Copy take(int shard) {
         for (int i = 0; i < copies.size(); i++) {
             if (copies.get(i).shard() == shard) {
-                return copies.remove(i).bytes();
+                return copies.remove(i);
             }
         }
         return null;
     }
 
-    private byte @Nullable [] apply(byte @Nullable [] before, Version version) {
-        if (before == null && version.kind() == Kind.DIFF) {
-            throw fold.unfoldable(
-                    version.key(),
-                    "it changed at " + version.time().describe()
-                            + ", but the store holds no whole version of it to apply that to");
+    private void apply(@Nullable Copy before, int shard, Version version) {
+        boolean isDiff = version.kind() == Kind.DIFF;
+        if (before == null && isDiff) {
+            throw fold.unfounded(version.key(), version.time());
         }
         try {
-            return PostImage.of(before, version);
+            PostImage image = PostImage.after(before == null ? null : before.bytes(), version);
+            byte[] after = image.copy();
+            if (after != null) {
+                boolean inDoubt = image.isAmbiguous() || (before != null && isDiff && before.inDoubt());
+                copies.add(new Copy(shard, version.time(), after, inDoubt));
+            }
         } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
-            throw fold.unfoldable(
-                    version.key(), "its change at " + version.time().describe() + " is not understood (" + e + ")");
+            throw fold.notUnderstood(version.key(), version.time(), e);
         }
     }
 
@@ -153,6 +155,9 @@ final class OwnerReplay extends AbstractIterator<Write> implements Cursor<Write>
 
     private void compareAt(Key document, ClusterTime time) {
         List<Copy> now = ownedAt(time);
+        if (Iterables.any(now, Copy::inDoubt)) {
+            throw fold.ambiguous(document, time);
+        }
         List<Copy> left = without(owned, now);
         List<Copy> came = without(now, owned);
         boolean twin = owned.size() > 1 || now.size() > 1;

@@ -43,6 +43,24 @@ public record Fold(ClusterTime from, ClusterTime time, Function<UUID, String> na
         return read(MergedVersions.of(List.of(sorted)), Corrections.NONE).states();
     }
 
+    public Unfoldable unfounded(Key key, ClusterTime changed) {
+        return unfoldable(
+                key,
+                "it changed at " + changed.describe()
+                        + ", but the store holds no whole version of it to apply that to");
+    }
+
+    public Unfoldable ambiguous(Key key, ClusterTime changed) {
+        return unfoldable(
+                key,
+                "it repeats a field or misnumbers an array, so the oplog does not say what its update at "
+                        + changed.describe() + " left. Earlier times are not affected");
+    }
+
+    public Unfoldable notUnderstood(Key key, ClusterTime changed, RuntimeException cause) {
+        return unfoldable(key, "its change at " + changed.describe() + " is not understood (" + cause + ")");
+    }
+
     /** The message shows no part of the key, which is a document's {@code _id}. */
     public Unfoldable unfoldable(Key key, String problem) {
         return new Unfoldable(

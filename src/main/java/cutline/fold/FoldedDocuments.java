@@ -165,16 +165,10 @@ public final class FoldedDocuments implements AutoCloseable {
         }
         // A collection that was made on a standalone member is in no oplog, and its later DDL must not stop the others.
         if (unfounded != null && unfounded != Kind.DDL) {
-            throw fold.unfoldable(
-                    versions.key(),
-                    "it changed at " + new ClusterTime(unfoundedAt).describe()
-                            + ", but the store holds no whole version of it to apply that to");
+            throw fold.unfounded(versions.key(), new ClusterTime(unfoundedAt));
         }
         if (document.exists() && document.isAmbiguous()) {
-            throw fold.unfoldable(
-                    versions.key(),
-                    "it repeats a field or misnumbers an array, so the oplog does not say what its update at "
-                            + new ClusterTime(ambiguousAt).describe() + " left. Earlier times are not affected");
+            throw fold.ambiguous(versions.key(), new ClusterTime(ambiguousAt));
         }
         return false;
     }
@@ -234,9 +228,7 @@ public final class FoldedDocuments implements AutoCloseable {
         try {
             document.apply(kind, versions.ordinal(), body, offset, length);
         } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
-            throw fold.unfoldable(
-                    versions.key(),
-                    "its change at " + new ClusterTime(versions.time()).describe() + " is not understood (" + e + ")");
+            throw fold.notUnderstood(versions.key(), new ClusterTime(versions.time()), e);
         }
         unfounded = null;
     }

@@ -33,10 +33,15 @@ public final class PostImage {
 
     /** Null after a delete. Only a diff or a DDL command needs the document {@code before} it. */
     public static byte @Nullable [] of(byte @Nullable [] before, Version change) {
+        return after(before, change).copy();
+    }
+
+    /** The same, for a caller that must know whether the result {@linkplain #isAmbiguous is in doubt}. */
+    public static PostImage after(byte @Nullable [] before, Version change) {
         PostImage image = new PostImage();
         image.show(before);
         image.apply(change.kind(), change.ordinal(), change.body(), 0, change.body().length);
-        return image.copy();
+        return image;
     }
 
     boolean exists() {
@@ -44,7 +49,7 @@ public final class PostImage {
     }
 
     /** Whether a diff since the last whole version was {@linkplain Diff#isAmbiguous ambiguous}. */
-    boolean isAmbiguous() {
+    public boolean isAmbiguous() {
         return ambiguous;
     }
 
@@ -61,7 +66,7 @@ public final class PostImage {
     }
 
     /** In an array that nothing will change. One that is a whole array and not the patched one is so already. */
-    byte @Nullable [] copy() {
+    public byte @Nullable [] copy() {
         return bytes == null || (bytes != patched && length == bytes.length)
                 ? bytes
                 : Arrays.copyOfRange(bytes, offset, offset + length);

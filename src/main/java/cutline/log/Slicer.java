@@ -13,6 +13,7 @@ import cutline.chain.ChainWriter;
 import cutline.job.HeldLease;
 import cutline.mongo.Coordinators;
 import cutline.oplog.Decision;
+import cutline.oplog.LogNotes;
 import cutline.oplog.OplogDecoder;
 import cutline.run.Cursor;
 import cutline.run.RunRef;
@@ -46,6 +47,7 @@ final class Slicer implements AutoCloseable {
     private final AmbiguousUpdates ambiguous;
     private final ClusterTime storedThrough;
     private final OplogDecoder decoder;
+    private final LogNotes notes = new LogNotes(this::add);
     private final Sorter sorter = new Sorter(2 * SLICE_BYTES);
     private final InFlight<Upload> storing = new InFlight<>(SLICES_AT_ONCE, this::append);
     private @Nullable LogPosition toMeet;
@@ -75,7 +77,7 @@ final class Slicer implements AutoCloseable {
         this.wrongTimes = wrongTimes;
         this.clocks = new ClockWatch(chain.state().clock(), storedThrough);
         List<Decision> early = resumeAt == null ? null : resumeAt.decidedEarly();
-        this.decoder = new OplogDecoder(storedThrough, early == null ? List.of() : early, ambiguous);
+        this.decoder = new OplogDecoder(storedThrough, early == null ? List.of() : early, ambiguous, notes);
     }
 
     void accept(byte[] entry) {
@@ -153,6 +155,7 @@ final class Slicer implements AutoCloseable {
                 clocks.reading(),
                 clocks.takeWrongTimes(),
                 new ArrayList<>());
+        notes.endSlice(Oplog.timeOf(lastEntry));
         Cursor<Version> sorted = sorter.sorted();
         heldBytes = 0;
         UnaryOperator<Cursor<Version>> resolved = ambiguous.endSlice();
@@ -172,7 +175,8 @@ final class Slicer implements AutoCloseable {
         List<RunRef> runs = upload.runs();
         LogState state = chain.state()
                 .with(upload.epoch(), upload.end(), RunRef.storedBytes(runs))
-                .with(upload.clock());
+                .with(upload.clock())
+                .notingAfter(storedThrough);
         if (!upload.wrongTimes().isEmpty()) {
             // Before the link that would make those times restorable.
             wrongTimes.add(upload.wrongTimes());

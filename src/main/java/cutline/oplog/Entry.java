@@ -18,6 +18,7 @@ final class Entry {
 
     private String op = "";
     private String namespace = "";
+    private boolean fromMigrate;
     private long term;
     private long multiOpType;
     private long transactionNumber;
@@ -38,6 +39,7 @@ final class Entry {
                 case "o2" -> target = field;
                 case "ts" -> time = new ClusterTime(field.longValue());
                 case "t" -> term = field.longValue();
+                case "fromMigrate" -> fromMigrate = field.isTrue();
                 case "lsid" -> session = field;
                 case "txnNumber" -> transactionNumber = field.longValue();
                 case "multiOpType" -> multiOpType = field.longValue();
@@ -74,6 +76,11 @@ final class Entry {
         return session != null;
     }
 
+    /** Whether the server wrote it to move a range or to clear away orphans, so that no client saw a change. */
+    boolean isFromMigration() {
+        return fromMigrate;
+    }
+
     boolean namesCollection() {
         return collection != null;
     }
@@ -108,6 +115,11 @@ final class Entry {
 
     void checkBatchKind() {
         Preconditions.checkArgument(multiOpType <= APPLIED_SEPARATELY, "unknown multiOpType %s", multiOpType);
+    }
+
+    /** For a batch: whether a client's transaction made it, and not the server's own grouping of writes. */
+    boolean isOfTransaction() {
+        return session != null && !standsAlone();
     }
 
     /** Batches without a session share one name, as their entries are never interleaved. */

@@ -10,13 +10,15 @@ import cutline.fold.CatalogEntry;
 import cutline.run.Key;
 import cutline.run.Version;
 import cutline.run.Version.Kind;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.Consumer;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
+import org.bson.BsonType;
 import org.bson.BsonValue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the operations that take effect at one time into versions, numbered in order. A shape that it does not know
@@ -25,6 +27,7 @@ import org.bson.BsonValue;
 final class EntryChanges {
     private static final byte[] NO_BODY = {};
     private static final int DIFF_FORMAT = 2;
+    private static final String UNDO_FENCE = "admin." + Namespaces.UNDO_FENCE;
     private static final String TRIPWIRE = "admin." + Namespaces.TRIPWIRE_PREFIX;
 
     /** These change neither documents nor finished indexes. A dropped database's collections are logged one by one. */
@@ -38,28 +41,65 @@ final class EntryChanges {
             "setMultikeyMetadata");
 
     private final ClusterTime time;
-    private final Consumer<Version> out;
     private final DiffListener diffs;
+    private List<Version> versions = new ArrayList<>();
+    private List<Version> clientWrites = new ArrayList<>();
+    private @Nullable String undo;
     private long ordinal;
 
-    EntryChanges(ClusterTime time, Consumer<Version> out, DiffListener diffs) {
+    EntryChanges(ClusterTime time, DiffListener diffs) {
         this.diffs = diffs;
         this.time = time;
-        this.out = out;
     }
 
-    void add(Entry entry) {
+    EntryEffects decode(Entry entry) {
+        add(entry, false);
+        EntryEffects effects = new EntryEffects(versions, clientWrites, undo);
+        versions = new ArrayList<>();
+        clientWrites = new ArrayList<>();
+        undo = null;
+        return effects;
+    }
+
+    private void add(Entry entry, boolean inMigration) {
+        boolean migrating = inMigration || entry.isFromMigration();
         switch (entry.op()) {
             case "n" -> {}
-            case "c" -> addCommand(entry);
+            case "c" -> addCommand(entry, migrating);
             case "i", "u", "d" -> {
                 if (Namespaces.isBackedUp(entry.namespace())) {
                     addWrite(entry);
+                    if (!migrating && isOfUser(entry.namespace())) {
+                        clientWrites.add(versions.getLast());
+                    }
+                } else if (entry.namespace().equals(UNDO_FENCE)) {
+                    noteUndo(entry.object());
                 } else if (entry.op().equals("u") && entry.namespace().startsWith(TRIPWIRE)) {
                     addFills(entry.object());
                 }
             }
             default -> throw new IllegalArgumentException("unknown op '" + entry.op() + "' on " + entry.namespace());
+        }
+    }
+
+    private static boolean isOfUser(String namespace) {
+        int dot = namespace.indexOf('.');
+        return Namespaces.isUserCollection(namespace.substring(0, dot), namespace.substring(dot + 1));
+    }
+
+    /** {@code written} is a whole document, or an update whose diff has sections of fields. */
+    private void noteUndo(RawDocument written) {
+        Field mark = written.find(Namespaces.UNDO_FIELD);
+        Field diff = written.find("_id") == null ? written.find("diff") : null;
+        if (diff != null) {
+            for (Field section : diff.document()) {
+                if (section.name().equals("u") || section.name().equals("i")) {
+                    mark = mark != null ? mark : section.document().find(Namespaces.UNDO_FIELD);
+                }
+            }
+        }
+        if (mark != null && mark.type() == BsonType.STRING) {
+            undo = mark.string().replaceFirst("/.*", "");
         }
     }
 
@@ -95,18 +135,18 @@ final class EntryChanges {
             // An operation within a batch has no time of its own.
             boolean replayable = entry.time().equals(time) && !entry.hasSession();
             Version version = new Version(key, time, replayable ? Version.REPLAYABLE : ordinal++, Kind.DIFF, diff);
-            out.accept(version);
+            versions.add(version);
             diffs.accept(version, entry.namespace(), entry.target());
         }
     }
 
-    private void addCommand(Entry entry) {
+    private void addCommand(Entry entry, boolean migrating) {
         Field first = entry.object().first();
         String name = first.name();
         if (name.equals("applyOps")) {
             entry.checkBatchKind();
             for (Field operation : first.document()) {
-                add(new Entry(operation.document()));
+                add(new Entry(operation.document()), migrating);
             }
         } else if (name.equals("renameCollection")) {
             addRename(entry, entry.object().decode());
@@ -174,6 +214,6 @@ final class EntryChanges {
     }
 
     private void emit(Key key, Kind kind, byte[] body) {
-        out.accept(new Version(key, time, ordinal++, kind, body));
+        versions.add(new Version(key, time, ordinal++, kind, body));
     }
 }

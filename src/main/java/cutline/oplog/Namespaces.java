@@ -14,6 +14,12 @@ public final class Namespaces {
     /** The update that arms a tripwire sets this field, which is the only thing in it that the log keeps. */
     public static final String FILLS_FIELD = "fills";
 
+    /** Each of an undo's transactions writes to this collection of {@code admin}. */
+    public static final String UNDO_FENCE = "cutline.undo";
+
+    /** That write sets this field to the undo's id, a slash and anything. The log keeps the id. */
+    public static final String UNDO_FIELD = "undo";
+
     /** Starts the name of the collection that holds a time series. */
     public static final String BUCKETS_PREFIX = "system.buckets.";
 

@@ -4,12 +4,12 @@ import com.google.common.collect.Maps;
 import cutline.base.ClusterTime;
 import cutline.bson.RawDocument;
 import cutline.run.Version;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.bson.BSONException;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +28,7 @@ public final class OplogDecoder implements AutoCloseable {
 
     private final ClusterTime emitAfter;
     private final DiffListener diffs;
+    private final @Nullable LogNotes notes;
     private final Map<String, OpenTransaction> open = new HashMap<>();
     private final Map<ClusterTime, Decision> decidedEarly = new TreeMap<>();
     private ClusterTime last = ClusterTime.MIN;
@@ -40,10 +41,13 @@ public final class OplogDecoder implements AutoCloseable {
 
     /** {@code decidedEarly} is what {@link #decidedEarly} gave at {@code emitAfter}. */
     public OplogDecoder(ClusterTime emitAfter, List<Decision> decidedEarly) {
-        this(emitAfter, decidedEarly, DiffListener.NONE);
+        this(emitAfter, decidedEarly, DiffListener.NONE, null);
     }
 
-    public OplogDecoder(ClusterTime emitAfter, List<Decision> decidedEarly, DiffListener diffs) {
+    /** {@code notes} is told of every write that is emitted. */
+    public OplogDecoder(
+            ClusterTime emitAfter, List<Decision> decidedEarly, DiffListener diffs, @Nullable LogNotes notes) {
+        this.notes = notes;
         this.diffs = diffs;
         this.emitAfter = emitAfter;
         decidedEarly.forEach(decision -> this.decidedEarly.put(decision.prepared(), decision));
@@ -89,7 +93,7 @@ public final class OplogDecoder implements AutoCloseable {
                                 transaction.isPrepared() && transaction.last().equals(decision.prepared())))
                 .forEach((name, transaction) -> {
                     if (commitTime != null) {
-                        emit(transaction, commitTime, out);
+                        emit(name, transaction, commitTime, out);
                     }
                     decidedEarly.put(decision.prepared(), decision);
                     forget(name);
@@ -123,7 +127,11 @@ public final class OplogDecoder implements AutoCloseable {
 
     private void acceptWhole(Entry entry, Consumer<Version> out) {
         if (isNew(entry)) {
-            decode(entry, diffs).forEach(out);
+            EntryEffects effects = decode(entry, diffs);
+            emit(effects, out);
+            if (notes != null && entry.command().equals("applyOps") && entry.isOfTransaction()) {
+                notes.noteTransaction(entry.transaction(), entry.time(), 0, effects, true);
+            }
         }
     }
 
@@ -179,14 +187,29 @@ public final class OplogDecoder implements AutoCloseable {
             transaction.flaw().ifPresent(flaw -> {
                 throw new NotUnderstood(entry.time(), flaw);
             });
-            emit(transaction, effective, out);
+            emit(entry.transaction(), transaction, effective, out);
         }
         forget(entry.transaction());
     }
 
-    private void emit(OpenTransaction transaction, ClusterTime effective, Consumer<Version> out) {
-        EntryChanges changes = new EntryChanges(effective, out, diffs);
-        transaction.forEachEntry(part -> changes.add(new Entry(RawDocument.of(part))));
+    private void emit(String name, OpenTransaction transaction, ClusterTime effective, Consumer<Version> out) {
+        EntryChanges changes = new EntryChanges(effective, diffs);
+        AtomicInteger entries = new AtomicInteger();
+        transaction.forEachEntry(part -> {
+            Entry entry = new Entry(RawDocument.of(part));
+            EntryEffects effects = changes.decode(entry);
+            emit(effects, out);
+            if (notes != null && entry.isOfTransaction()) {
+                notes.noteTransaction(name, effective, entries.getAndIncrement(), effects, false);
+            }
+        });
+    }
+
+    private void emit(EntryEffects effects, Consumer<Version> out) {
+        effects.versions().forEach(out);
+        if (notes != null) {
+            notes.count(effects);
+        }
     }
 
     private OpenTransaction transactionOf(Entry entry) {
@@ -204,14 +227,12 @@ public final class OplogDecoder implements AutoCloseable {
         return started;
     }
 
-    private static List<Version> decode(Entry entry, DiffListener diffs) {
-        List<Version> versions = new ArrayList<>();
+    private static EntryEffects decode(Entry entry, DiffListener diffs) {
         try {
-            new EntryChanges(entry.time(), versions::add, diffs).add(entry);
+            return new EntryChanges(entry.time(), diffs).decode(entry);
         } catch (IllegalArgumentException | BSONException e) {
             throw new NotUnderstood(entry.time(), String.valueOf(e.getMessage()));
         }
-        return versions;
     }
 
     private boolean isNew(Entry entry) {

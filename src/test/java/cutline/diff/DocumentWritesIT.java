@@ -2,10 +2,15 @@ package cutline.diff;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoCollection;
+import com.mongodb.client.model.Filters;
+import com.mongodb.client.model.Updates;
 import cutline.archive.Archive;
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
+import cutline.bson.SortKey;
 import cutline.diff.RandomHistory.Seen;
 import cutline.kit.Lab;
 import cutline.lab.sandbox.ClusterSpec;
@@ -16,10 +21,14 @@ import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
 import cutline.store.Stores;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.bson.BsonInt32;
+import org.bson.Document;
 import org.bson.RawBsonDocument;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeAll;
@@ -88,6 +97,45 @@ class DocumentWritesIT {
                             .filter(write -> write.key().compareTo(middle) > 0)
                             .toList()));
         }
+    }
+
+    @Test
+    void aTransactionIsWholeAcrossShards() {
+        MongoCollection<Document> accounts = client.getDatabase("a").getCollection("accounts");
+        sandbox.cluster().admin(Document.parse("{shardCollection: 'a.accounts', key: {_id: 'hashed'}}"));
+        accounts.insertMany(
+                IntStream.range(0, 20).mapToObj(id -> new Document("_id", id)).toList());
+        ClusterTime before = history.now();
+        try (ClientSession session = client.startSession()) {
+            for (int from = 0; from < 20; from += 2) {
+                int first = from;
+                session.withTransaction(() -> List.of(
+                        accounts.updateOne(session, Filters.eq(first), Updates.inc("cents", -1)),
+                        accounts.updateOne(session, Filters.eq(first + 1), Updates.inc("cents", 1))));
+                accounts.updateOne(Filters.eq(first), Updates.inc("visits", 1));
+            }
+        }
+        accounts.deleteMany(new Document());
+        ClusterTime after = history.now();
+        sandbox.awaitRestorable(after);
+        try (ObjectStore store = openStore()) {
+            LoggedTransactions transactions = new LoggedTransactions(
+                    ClusterLog.of(new Archive(store).view(), new RunReader(store), new Span(before, after)));
+            assertThat(transactions.unrecorded()).isEmpty();
+            assertThat(transactions.read().toList())
+                    .map(each -> each.keys().stream()
+                            .sorted()
+                            .map(Key::id)
+                            .map(HexFormat.of()::formatHex)
+                            .toList())
+                    .isEqualTo(IntStream.range(0, 10)
+                            .mapToObj(n -> List.of(idInHex(2 * n), idInHex(2 * n + 1)))
+                            .toList());
+        }
+    }
+
+    private static String idInHex(int id) {
+        return HexFormat.of().formatHex(SortKey.of(new BsonInt32(id)));
     }
 
     private static void compare(ObjectStore store, Span span) {

@@ -1,0 +1,71 @@
+package cutline.diff;
+
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
+import cutline.archive.Span;
+import cutline.base.Budget;
+import cutline.base.ClusterTime;
+import cutline.base.Parallel;
+import cutline.oplog.LoggedTransaction;
+import cutline.run.Cursor;
+import cutline.run.KeyRange;
+import cutline.run.RunRef;
+import cutline.run.Sorter;
+import cutline.run.Version;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** The transactions that took effect in a span, each put together from every group's part. */
+public final class LoggedTransactions {
+    private static final long PIECE_BYTES = 16 << 20;
+    private static final int GROUPS_AT_ONCE = 8;
+
+    private final ClusterLog log;
+
+    public LoggedTransactions(ClusterLog log) {
+        this.log = log;
+    }
+
+    /** The start of the span, if an older release logged some of it. There {@link #read} may miss transactions, or parts. */
+    public Optional<Span> unrecorded() {
+        ClusterTime noted = log.notedAfter();
+        return noted.isAfter(log.span().from())
+                ? Optional.of(new Span(log.span().from().next(), noted))
+                : Optional.empty();
+    }
+
+    /** Oldest first. Only one is in memory at a time. */
+    public Cursor<LoggedTransaction> read() {
+        KeyRange range = LoggedTransaction.range(log.span().from(), log.span().to());
+        List<RunRef> runs = Parallel.map(ClusterLog.GROUPS_AT_ONCE, log.groups(), group -> group.runs(range)).stream()
+                .flatMap(List::stream)
+                .toList();
+        return Cursor.concat(range.cutAt(log.reader().splitPoints(runs, range, PIECE_BYTES)), this::read);
+    }
+
+    private Cursor<LoggedTransaction> read(KeyRange piece) {
+        try (Sorter sorter = new Sorter(Budget.shareOfProcess(32))) {
+            Parallel.forEach(GROUPS_AT_ONCE, log.groups(), group -> {
+                try (Cursor<Version> parts = group.versions(piece)) {
+                    parts.forEachRemaining(part -> {
+                        synchronized (sorter) {
+                            sorter.add(part);
+                        }
+                    });
+                }
+            });
+            Cursor<Version> sorted = sorter.sorted();
+            PeekingIterator<Version> parts = Iterators.peekingIterator(sorted);
+            return Cursor.until(() -> parts.hasNext() ? join(parts) : null, sorted::close);
+        }
+    }
+
+    private static LoggedTransaction join(PeekingIterator<Version> parts) {
+        List<Version> same = new ArrayList<>(List.of(parts.next()));
+        while (parts.hasNext() && parts.peek().key().equals(same.getFirst().key())) {
+            same.add(parts.next());
+        }
+        return LoggedTransaction.of(same);
+    }
+}

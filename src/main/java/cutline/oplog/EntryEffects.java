@@ -1,0 +1,16 @@
+package cutline.oplog;
+
+import cutline.run.Version;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one oplog entry does.
+ *
+ * @param clientWrites those of {@code versions} that write to a user's collection, and are no part of a migration
+ * @param undo the id of the undo whose transaction this is part of
+ */
+record EntryEffects(
+        List<Version> versions,
+        List<Version> clientWrites,
+        @Nullable String undo) {}

@@ -1,0 +1,53 @@
+package cutline.oplog;
+
+import cutline.base.ClusterTime;
+import cutline.run.Key;
+import cutline.run.Version;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Consumer;
+
+/**
+ * Keeps what the oplog says and versions do not: which writes share a transaction, and which are a client's. It writes that
+ * as versions of made-up collections. No catalog names those, so every fold, an older release's too, passes over them.
+ */
+public final class LogNotes {
+    private final Consumer<Version> out;
+    private final Map<Key, SummaryWriter> summaries = new HashMap<>();
+
+    public LogNotes(Consumer<Version> out) {
+        this.out = out;
+    }
+
+    /** Gives out the summaries of what has been decoded since the last call. {@code lastEntry} tells slices apart. */
+    public void endSlice(ClusterTime lastEntry) {
+        summaries
+                .values()
+                .forEach(summary -> summary.versions(lastEntry.value()).forEach(out));
+        summaries.clear();
+    }
+
+    void count(EntryEffects effects) {
+        for (Version write : effects.clientWrites()) {
+            UUID collection = write.key().collection();
+            long second = write.time().seconds();
+            summaries
+                    .computeIfAbsent(
+                            WriteSummary.key(WriteSummary.TOTALS, second, collection),
+                            _ -> new SummaryWriter(second, collection))
+                    .add(write);
+        }
+    }
+
+    /** {@code whole} says that the transaction has no other entry, on this group or another. */
+    void noteTransaction(String name, ClusterTime time, int entry, EntryEffects effects, boolean whole) {
+        if (effects.undo() != null || effects.clientWrites().size() > (whole ? 1 : 0)) {
+            List<Key> keys = effects.clientWrites().stream().map(Version::key).toList();
+            LoggedTransaction.named(name, time, effects.undo(), keys)
+                    .versions(entry)
+                    .forEach(out);
+        }
+    }
+}
