@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.Supplier;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,7 @@ public final class Agent implements AutoCloseable {
     /** What the agent was started with. */
     record Setup(
             ConnectionString node,
+            LoginWatch login,
             Path stateDir,
             String version,
             Supervision supervision,
@@ -48,13 +50,8 @@ public final class Agent implements AutoCloseable {
             return node.getHosts().getFirst();
         }
 
-        /** On a connection of its own. */
         void logIn() {
-            if (node.getCredential() != null) {
-                try (Connector fresh = new Connector(node)) {
-                    fresh.direct(address()).run(Server.ADMIN, Server.command("ping"));
-                }
-            }
+            login.prove(login.get());
         }
     }
 
@@ -66,21 +63,25 @@ public final class Agent implements AutoCloseable {
     private volatile @Nullable GroupService service;
     private volatile String waitingFor = "its member";
 
+    /** @param node is asked again and again, for a changed login. Nothing else in it is followed */
     public Agent(
-            ConnectionString node,
+            Supplier<ConnectionString> node,
             Path stateDir,
             String version,
             Supervision supervision,
             @Nullable DownloadSharing sharing) {
-        this.setup = new Setup(node, stateDir, version, supervision, sharing);
+        ConnectionString first = node.get();
+        this.setup = new Setup(first, new LoginWatch(first, node), stateDir, version, supervision, sharing);
     }
 
     /** Returns once {@link #close} is called. */
     public void run() {
         thread = Thread.currentThread();
         TemporaryFolder.prefer(setup.stateDir().resolve("tmp"));
-        try (Connector connector = new Connector(setup.node());
+        try (LoginWatch login = setup.login();
+                Connector connector = new Connector(setup.node(), login);
                 MemberDutyThread files = new MemberDutyThread(setup, connector, clock)) {
+            login.start();
             files.start();
             while (true) {
                 Optional<GroupService> found = findGroup(connector, files);

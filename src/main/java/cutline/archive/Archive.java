@@ -12,7 +12,9 @@ import java.util.stream.Stream;
 
 /** Where each thing lives in a store. */
 public record Archive(ObjectStore store) {
-    private static final String LEDGER = "ledger";
+    public static final String LEDGER = "ledger";
+    public static final String OUTCOMES = "outcomes/";
+
     private static final String WITHDRAWALS = "withdrawn";
     private static final StoredForm<Outcome> OUTCOME = StoredForm.of(Outcome.class);
 
@@ -123,6 +125,6 @@ public record Archive(ObjectStore store) {
     }
 
     private static String outcomeKey(String backup) {
-        return "outcomes/" + backup;
+        return OUTCOMES + backup;
     }
 }

@@ -160,10 +160,13 @@ public final class ArchiveView {
         archive.wrongTimes().requireMeaningful(time, this);
         if (!window().contains(time)) {
             refuseIfWithdrawn(time);
-            throw new Refused(time.describe() + " cannot be restored: "
-                    + window().nearest(time)
-                            .map(nearest -> whyNot(time) + "; the nearest time that can is " + nearest.describe())
-                            .orElse("the store holds no finished backup"));
+            throw new Refused(
+                    Refused.Kind.TIME,
+                    time.describe() + " cannot be restored: "
+                            + window().nearest(time)
+                                    .map(nearest ->
+                                            whyNot(time) + "; the nearest time that can is " + nearest.describe())
+                                    .orElse("the store holds no finished backup"));
         }
         return window().groupsAt(time).stream()
                 .map(group -> group(group.id()).orElseThrow())
@@ -176,15 +179,17 @@ public final class ArchiveView {
                 .filter(each -> each.contains(time))
                 .findFirst();
         if (withdrawal.isPresent()) {
-            throw new Refused("%s is withdrawn for %s (%s); %s'cutline withdraw --reverse' puts it back"
-                    .formatted(
-                            time.describe(),
-                            withdrawal.get().scope(),
-                            withdrawal.get().reason(),
-                            window().nearest(time)
-                                    .map(nearest ->
-                                            "the nearest time that can be restored is " + nearest.describe() + ", and ")
-                                    .orElse("")));
+            throw new Refused(
+                    Refused.Kind.TIME,
+                    "%s is withdrawn for %s (%s); %s'cutline withdraw --reverse' puts it back"
+                            .formatted(
+                                    time.describe(),
+                                    withdrawal.get().scope(),
+                                    withdrawal.get().reason(),
+                                    window().nearest(time)
+                                            .map(nearest -> "the nearest time that can be restored is "
+                                                    + nearest.describe() + ", and ")
+                                            .orElse("")));
         }
     }
 

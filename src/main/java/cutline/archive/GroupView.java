@@ -102,8 +102,8 @@ public final class GroupView {
     public Sources sourcesAt(ClusterTime time) {
         Base base = coverage()
                 .baseFor(time)
-                .orElseThrow(
-                        () -> new Refused("group " + group.name() + " has no image and log for " + time.describe()));
+                .orElseThrow(() -> new Refused(
+                        Refused.Kind.TIME, "group " + group.name() + " has no image and log for " + time.describe()));
         return sources(base, time);
     }
 

@@ -90,8 +90,10 @@ public final class Ledger {
     public void pin(List<String> names, ClusterTime time) {
         update(state -> {
             if (time.isBefore(state.floor())) {
-                throw new Refused(time.describe() + " has expired; nothing is kept from before "
-                        + state.floor().describe());
+                throw new Refused(
+                        Refused.Kind.TIME,
+                        time.describe() + " has expired; nothing is kept from before "
+                                + state.floor().describe());
             }
             return state.withPins(Stream.concat(
                             state.pins().stream(), names.stream().map(name -> new Pin(name, time)))

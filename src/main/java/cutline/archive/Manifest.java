@@ -55,6 +55,26 @@ public final class Manifest {
         this.head = store.reread(this::readHead);
     }
 
+    private Manifest(ObjectStore store, String key, byte[] whole) {
+        this.store = store;
+        this.key = key;
+        this.head = headOf(whole);
+    }
+
+    /** Throws {@link Damaged} unless {@code bytes} are all of a sound manifest. */
+    public static Manifest whole(ObjectStore store, String key, byte[] bytes) {
+        Manifest manifest = new Manifest(store, key, bytes);
+        long end = manifest.head.firstPageOffset();
+        for (Page page : manifest.pages()) {
+            manifest.decode(RUNS, bytes, end, page.length());
+            end += page.length();
+        }
+        if (end != bytes.length) {
+            throw new Damaged(key, "its length is not what its table says");
+        }
+        return manifest;
+    }
+
     public static byte[] encode(List<RunRef> runs) {
         List<RunRef> sorted =
                 runs.stream().sorted(Comparator.comparing(RunRef::firstKey)).toList();
@@ -108,7 +128,10 @@ public final class Manifest {
     }
 
     private Head readHead() {
-        byte[] start = store.getRange(key, 0, HEAD_BYTES);
+        return headOf(store.getRange(key, 0, HEAD_BYTES));
+    }
+
+    private Head headOf(byte[] start) {
         int tableBytes = Ints.fromByteArray(bytesAt(start, 0, Integer.BYTES));
         return new Head(start, Integer.BYTES + tableBytes, decode(TABLE, start, Integer.BYTES, tableBytes));
     }

@@ -57,8 +57,10 @@ public record Sources(
     }
 
     static Refused outOfReach(Fill fill) {
-        return new Refused("the documents that restore " + fill.operation() + " brought from " + fill.from()
-                + " are not in this store for that time; 'cutline list' shows the times that are");
+        return new Refused(
+                Refused.Kind.TIME,
+                "the documents that restore " + fill.operation() + " brought from " + fill.from()
+                        + " are not in this store for that time; 'cutline list' shows the times that are");
     }
 
     public boolean mayHoldWrongIds() {

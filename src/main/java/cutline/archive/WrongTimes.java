@@ -60,6 +60,7 @@ public final class WrongTimes {
         if (time.equals(ClusterTime.endOfSecond(time.instant()))) {
             read().stream().filter(span -> span.contains(time)).findAny().ifPresent(span -> {
                 throw new Refused(
+                        Refused.Kind.TIME,
                         ("%s has no one meaning: a server's clock was wrong, and cluster time was not the time"
                                         + " of day from %s to %s.%s%s")
                                 .formatted(

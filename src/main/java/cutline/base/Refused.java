@@ -1,8 +1,28 @@
 package cutline.base;
 
-/** A request that was turned down before anything changed: a conflict, or a time that cannot be restored. */
+/** A request that was turned down before anything changed. */
 public final class Refused extends Failure {
+    /** What a script can act on. */
+    public enum Kind {
+        /** Another operation holds the lock, so the same request may pass later. */
+        CONFLICT,
+        /** The time or backup cannot be restored. */
+        TIME,
+        OTHER
+    }
+
+    private final Kind kind;
+
     public Refused(String reason) {
+        this(Kind.OTHER, reason);
+    }
+
+    public Refused(Kind kind, String reason) {
         super(reason);
+        this.kind = kind;
+    }
+
+    public Kind kind() {
+        return kind;
     }
 }

@@ -1,5 +1,6 @@
 package cutline.cli;
 
+import com.google.common.base.Suppliers;
 import com.mongodb.ConnectionString;
 import cutline.agent.Agent;
 import cutline.agent.HeapTrimmer;
@@ -7,6 +8,7 @@ import cutline.cli.input.MongoUris;
 import cutline.cli.input.WrongUsage;
 import cutline.restore.files.member.Supervision;
 import java.nio.file.Path;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,6 +29,15 @@ final class AgentCommand implements Runnable {
             description = "The mongod that it stands beside. Default: $CUTLINE_NODE.")
     @Nullable
     String node;
+
+    @Option(
+            names = NodeFile.OPTION,
+            paramLabel = "FILE",
+            defaultValue = "${env:CUTLINE_NODE_FILE}",
+            description = "A file with that URI. The agent follows changes to its login, with no restart."
+                    + " Default: $CUTLINE_NODE_FILE.")
+    @Nullable
+    String nodeFile;
 
     @Option(
             names = "--state-dir",
@@ -97,11 +108,22 @@ final class AgentCommand implements Runnable {
         return new Supervision.StartCommand(startCommand);
     }
 
-    private ConnectionString member() {
+    private Supplier<ConnectionString> member() {
+        boolean typed = node != null && !node.isBlank();
+        if (nodeFile != null && !nodeFile.isBlank()) {
+            if (typed) {
+                throw new WrongUsage("give --node (CUTLINE_NODE) or --node-file (CUTLINE_NODE_FILE), not both");
+            }
+            NodeFile file = new NodeFile(Path.of(nodeFile.strip()));
+            return () -> requireOneHost(file.read());
+        }
         if (node == null) {
             throw new WrongUsage("which mongod? Give --node mongodb://HOST:PORT, or set CUTLINE_NODE");
         }
-        ConnectionString uri = MongoUris.parse("--node", node);
+        return Suppliers.ofInstance(requireOneHost(MongoUris.parse("--node", node)));
+    }
+
+    private static ConnectionString requireOneHost(ConnectionString uri) {
         if (uri.isSrvProtocol() || uri.getHosts().size() != 1) {
             throw new WrongUsage(
                     "--node names the one mongod that this agent stands beside, not its whole replica set");

@@ -36,6 +36,9 @@ final class BackupCommand implements Callable<Integer> {
     boolean noWait;
 
     @Mixin
+    LockWait lockWait;
+
+    @Mixin
     ClusterOption cluster;
 
     @Mixin
@@ -56,7 +59,7 @@ final class BackupCommand implements Callable<Integer> {
         try (Cluster connected = cluster.connect()) {
             Control control = connected.control();
             StoreAddress store = Failovers.outlast(control::requireSettings).store();
-            String id = start(control, new BackupRequest(full, bytesPerSecond));
+            String id = lockWait.outlast(output, () -> start(control, new BackupRequest(full, bytesPerSecond)));
             if (noWait) {
                 return Outcomes.running(output, id, null);
             }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.UnmatchedArgumentException;
 
@@ -40,7 +41,7 @@ final class Errors {
             wrong.getCommandLine().usage(err);
             return ExitStatus.WRONG_USAGE;
         }
-        report("failed", withoutTypedPasswords(wrong));
+        report(null, withoutTypedPasswords(wrong));
         if (!UnmatchedArgumentException.printSuggestions(wrong, err) && isStrayWord(wrong)) {
             err.println("A value that has spaces or a * in it goes in quotes.");
         }
@@ -52,7 +53,7 @@ final class Errors {
         if (System.getenv(DEBUG_VARIABLE) != null) {
             err.print(withoutPasswords(Throwables.getStackTraceAsString(thrown)));
         }
-        report(thrown instanceof Refused ? "refused" : "failed", explain(thrown));
+        report(thrown instanceof Refused refused ? refused.kind() : null, explain(thrown));
         return switch (thrown) {
             case Refused _ -> ExitStatus.REFUSED;
             case WrongUsage _, InvalidFilter _ -> ExitStatus.WRONG_USAGE;
@@ -136,10 +137,13 @@ final class Errors {
         return wrong instanceof UnmatchedArgumentException unmatched && !unmatched.isUnknownOption();
     }
 
-    private void report(String state, String message) {
+    private void report(Refused.@Nullable Kind refusal, String message) {
         String reason = withoutPasswords(message);
-        err.println("cutline: " + (state.equals("refused") ? "refused: " : "") + reason);
-        BsonDocument outcome = Outcomes.json(null, state, null, reason, 0, 0);
+        err.println("cutline: " + (refusal == null ? "" : "refused: ") + reason);
+        BsonDocument outcome = Outcomes.json(null, refusal == null ? "failed" : "refused", null, reason, 0, 0);
+        if (refusal != null) {
+            Outcomes.addRefusal(outcome, refusal);
+        }
         out.printOnlyValue(Json.plain(outcome));
     }
 }

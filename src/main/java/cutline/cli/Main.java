@@ -54,6 +54,7 @@ public final class Main {
             WithdrawCommand.class,
             DeleteCommand.class,
             PruneCommand.class,
+            CopyCommand.class,
             KeyCommand.class,
 
             // Watching

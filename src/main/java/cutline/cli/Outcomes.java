@@ -2,6 +2,7 @@ package cutline.cli;
 
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
+import cutline.base.Refused;
 import cutline.base.SystemClock;
 import cutline.base.Units;
 import cutline.bson.Fields;
@@ -16,6 +17,7 @@ import cutline.store.StoreAddress;
 import cutline.store.Stores;
 import java.util.Optional;
 import org.bson.BsonDocument;
+import org.bson.BsonString;
 import org.jspecify.annotations.Nullable;
 
 /** How {@code backup}, {@code restore} and {@code wait} end. Each method prints and returns the exit status. */
@@ -88,7 +90,13 @@ public final class Outcomes {
 
     static BsonDocument json(Result result) {
         String state = result.done() ? "done" : result.refused() ? "refused" : "failed";
-        return json(result.id(), state, result.time(), result.reason(), result.bytesRead(), result.bytesStored());
+        BsonDocument json =
+                json(result.id(), state, result.time(), result.reason(), result.bytesRead(), result.bytesStored());
+        return !result.done() && result.refused() ? addRefusal(json, Refused.Kind.OTHER) : json;
+    }
+
+    static BsonDocument addRefusal(BsonDocument json, Refused.Kind kind) {
+        return json.append("refusal", new BsonString(Json.label(kind)));
     }
 
     static BsonDocument json(

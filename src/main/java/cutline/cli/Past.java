@@ -48,22 +48,24 @@ final class Past {
     static ClusterTime newest(ArchiveView view) {
         List<Span> spans = view.window().spans();
         if (spans.isEmpty() && !view.withdrawn().isEmpty()) {
-            throw new Refused("every stored time is withdrawn ("
-                    + view.withdrawn().getLast().reason() + "); see 'cutline list'");
+            throw new Refused(
+                    Refused.Kind.TIME,
+                    "every stored time is withdrawn ("
+                            + view.withdrawn().getLast().reason() + "); see 'cutline list'");
         }
         if (spans.isEmpty()) {
-            throw new Refused("the store holds no finished backup; run 'cutline backup'");
+            throw new Refused(Refused.Kind.TIME, "the store holds no finished backup; run 'cutline backup'");
         }
         return spans.getLast().to();
     }
 
     static ClusterTime timeOfBackup(LedgerState ledger, String id) {
         Outcome backup = ledger.backup(id.strip())
-                .orElseThrow(
-                        () -> new Refused("the store has no finished backup " + id + "; 'cutline list' shows them"));
+                .orElseThrow(() -> new Refused(
+                        Refused.Kind.TIME, "the store has no finished backup " + id + "; 'cutline list' shows them"));
         ClusterTime time = backup.time();
         if (time == null) {
-            throw new Refused("backup " + id + " failed: " + backup.reason());
+            throw new Refused(Refused.Kind.TIME, "backup " + id + " failed: " + backup.reason());
         }
         return time;
     }

@@ -114,6 +114,9 @@ final class RestoreCommand implements Callable<Integer> {
     boolean noWait;
 
     @Mixin
+    LockWait lockWait;
+
+    @Mixin
     StoreOption store;
 
     @Mixin
@@ -129,45 +132,47 @@ final class RestoreCommand implements Callable<Integer> {
         StoreAddress from = store.from().orElse(null);
         try (Cluster cluster = store.cluster().connect();
                 OpenStores stores = new OpenStores()) {
-            Restores restores = Restores.forOne(cluster, stores, new SystemClock());
-            Checked checked = Failovers.outlast(() -> {
-                if (!dryRun) {
-                    restores.requireIdle();
-                }
-                Request asked = request(restores, from);
-                DesiredState desired = restores.check(asked);
-                RestoreScope.requireExisted(desired, undoPoint(restores, from, asked.time()));
-                if (asked.method() != Request.Method.DOCUMENTS) {
-                    Preflight.checkAsClient(hosts(restores), asked, desired, restores.clock());
-                }
-                return new Checked(asked, desired);
-            });
-            boolean unseen = yes && !dryRun;
-            if (unseen) {
-                LedgerState source = restores.source(from).contents();
-                SideEffects.notRestored(checked.request(), checked.desired(), source)
-                        .forEach(omitted -> output.note("Not restored: " + omitted + "."));
+            return lockWait.outlast(output, () -> attempt(Restores.forOne(cluster, stores, new SystemClock()), from));
+        }
+    }
+
+    private int attempt(Restores restores, @Nullable StoreAddress from) {
+        Checked checked = Failovers.outlast(() -> {
+            if (!dryRun) {
+                restores.requireIdle();
             }
-            if (unseen && method != Method.AUTO) {
-                RestoreMethod.of(checked.request().method())
-                        .requireRoom(
-                                () -> Failovers.outlast(() -> restores.preview(checked.request(), checked.desired())));
-                return run(restores, checked.request());
+            Request asked = request(restores, from);
+            DesiredState desired = restores.check(asked);
+            RestoreScope.requireExisted(desired, undoPoint(restores, from, asked.time()));
+            if (asked.method() != Request.Method.DOCUMENTS) {
+                Preflight.checkAsClient(hosts(restores), asked, desired, restores.clock());
             }
-            Forecast forecast = Failovers.outlast(() -> forecast(restores, checked));
-            Request request = checked.request().by(forecast.method());
-            if (unseen) {
-                output.note(RestorePlan.route(forecast));
-                return run(restores, request);
-            }
-            RestorePlan plan = Failovers.outlast(() -> plan(restores, request, checked.desired(), forecast));
-            if (dryRun) {
-                output.result(plan.json(), plan.text());
-                return ExitStatus.DONE;
-            }
-            plan.confirm(output);
+            return new Checked(asked, desired);
+        });
+        boolean unseen = yes && !dryRun;
+        if (unseen) {
+            LedgerState source = restores.source(from).contents();
+            SideEffects.notRestored(checked.request(), checked.desired(), source)
+                    .forEach(omitted -> output.note("Not restored: " + omitted + "."));
+        }
+        if (unseen && method != Method.AUTO) {
+            RestoreMethod.of(checked.request().method())
+                    .requireRoom(() -> Failovers.outlast(() -> restores.preview(checked.request(), checked.desired())));
+            return run(restores, checked.request());
+        }
+        Forecast forecast = Failovers.outlast(() -> forecast(restores, checked));
+        Request request = checked.request().by(forecast.method());
+        if (unseen) {
+            output.note(RestorePlan.route(forecast));
             return run(restores, request);
         }
+        RestorePlan plan = Failovers.outlast(() -> plan(restores, request, checked.desired(), forecast));
+        if (dryRun) {
+            output.result(plan.json(), plan.text());
+            return ExitStatus.DONE;
+        }
+        plan.confirm(output);
+        return run(restores, request);
     }
 
     private Forecast forecast(Restores restores, Checked checked) {

@@ -26,6 +26,11 @@ public record Control(Table table, CappedTables cappedTables) {
         return new Rows<>(table, "dirty", DirtyMark.class);
     }
 
+    /** Named by the copy's address. */
+    public Rows<CopyReport> copies() {
+        return new Rows<>(table, "copy/", CopyReport.class);
+    }
+
     /** Named by host. */
     public Rows<AgentInfo> agents() {
         return new Rows<>(table, "agent/", AgentInfo.class);

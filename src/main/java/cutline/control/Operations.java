@@ -129,7 +129,7 @@ public final class Operations {
 
     private void requireEnded(Operation other) {
         if (!hasEnded(other.id())) {
-            throw new Refused(other.describe() + " is running; wait for it, or cancel it");
+            throw new Refused(Refused.Kind.CONFLICT, other.describe() + " is running; wait for it, or cancel it");
         }
     }
 }

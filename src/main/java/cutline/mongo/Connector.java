@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.bson.UuidRepresentation;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,7 @@ public final class Connector implements AutoCloseable {
     private static final Pattern TIMEOUT_OPTION = Pattern.compile("(?i)(?<=[?&;])timeoutMS=[^&;]*[&;]?");
 
     private final ConnectionString uri;
-    private final @Nullable MongoCredential credential;
+    private final Supplier<@Nullable MongoCredential> login;
     private final Tls tls;
     private final Gossip gossip = new Gossip();
     private final Map<String, Server> servers = new ConcurrentHashMap<>();
@@ -43,21 +44,26 @@ public final class Connector implements AutoCloseable {
 
     /** Logs in with {@code credential} rather than as the URI says. */
     public Connector(ConnectionString uri, @Nullable MongoCredential credential) {
+        this(uri, () -> credential);
+    }
+
+    /** Connects anew whenever {@code login} changes. */
+    public Connector(ConnectionString uri, Supplier<@Nullable MongoCredential> login) {
         this.uri = uri.getTimeout() == null
                 ? uri
                 : new ConnectionString(
                         TIMEOUT_OPTION.matcher(uri.getConnectionString()).replaceAll(""));
-        this.credential = credential;
+        this.login = login;
         this.tls = Tls.of(uri);
     }
 
     /** One with the same login, for connections that are to be closed sooner. */
     public Connector another() {
-        return new Connector(uri, credential);
+        return new Connector(uri, login);
     }
 
     public boolean logsIn() {
-        return credential != null;
+        return login.get() != null;
     }
 
     /** The addresses in the URI. */
@@ -101,7 +107,10 @@ public final class Connector implements AutoCloseable {
 
     private Server server(String name, Consumer<ClusterSettings.Builder> target) {
         return servers.computeIfAbsent(
-                name, _ -> new Server(new RenewedClient(() -> MongoClients.create(settings(target))), gossip));
+                name,
+                _ -> new Server(
+                        new RenewedClient(login, credential -> MongoClients.create(settings(target, credential))),
+                        gossip));
     }
 
     /** A URI only offers compressors to the server, so one whose library is not here can be left out. */
@@ -111,7 +120,8 @@ public final class Connector implements AutoCloseable {
                 .toList();
     }
 
-    private MongoClientSettings settings(Consumer<ClusterSettings.Builder> target) {
+    private MongoClientSettings settings(
+            Consumer<ClusterSettings.Builder> target, @Nullable MongoCredential credential) {
         MongoClientSettings.Builder settings = MongoClientSettings.builder().applyConnectionString(uri);
         if (credential != null) {
             settings.credential(credential);

@@ -5,6 +5,7 @@ import cutline.archive.Pin;
 import cutline.store.ObjectStore;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Objects that nothing stored names any more, and that nothing will name again. */
 public final class Garbage {
@@ -26,6 +27,19 @@ public final class Garbage {
     /** True if it is all gone. While one of its pins stands, nothing is deleted. */
     public boolean tryDelete(Archive archive, DeletePace pace) {
         return !isPinned(archive) && pace.delete(archive.store(), keys.under(""));
+    }
+
+    public Garbage except(Predicate<String> wanted) {
+        NumberedKeys rest = keys.notIn(new NumberedKeys());
+        rest.removeIf("", wanted);
+        return new Garbage(rest, pins);
+    }
+
+    /** Without what {@code other} has under the same key. */
+    public Garbage goneFrom(ObjectStore other) {
+        NumberedKeys held = new NumberedKeys();
+        keys.blockPrefixes().forEach(prefix -> other.forEachUnder(prefix, object -> held.add(object.key())));
+        return new Garbage(keys.notIn(held), pins);
     }
 
     /** Sizes are not kept, so this lists again wherever there is garbage. */

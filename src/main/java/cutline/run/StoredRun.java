@@ -32,6 +32,11 @@ public final class StoredRun {
         return Cursor.of(Iterators.concat(Iterators.transform(index.blocks().iterator(), this::read)), () -> {});
     }
 
+    /** Throws {@link Damaged} if any byte has changed. It decompresses nothing. */
+    public void checkSums() {
+        index.blocks().forEach(block -> block.check(ref().object(), bytes, 0));
+    }
+
     /** Throws {@link Damaged} unless the blocks are sound and in order, and the index and filter describe them. */
     public void check() {
         Version last = null;

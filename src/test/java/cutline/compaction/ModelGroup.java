@@ -28,6 +28,7 @@ import cutline.run.RunWriter;
 import cutline.run.Runs;
 import cutline.run.Version;
 import cutline.run.Version.Kind;
+import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -210,7 +211,11 @@ public final class ModelGroup {
     }
 
     public void assertExact(Sources sources) {
-        long folded = new GroupAt(archive.store(), sources)
+        assertExact(archive.store(), sources);
+    }
+
+    public void assertExact(ObjectStore store, Sources sources) {
+        long folded = new GroupAt(store, sources)
                         .documents(KeyRange.of(Runs.collection(
                                 liveFrom.floorEntry(sources.time()).getValue())))
                         .toList()

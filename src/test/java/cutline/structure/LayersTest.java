@@ -40,6 +40,7 @@ class LayersTest {
             "backup",
             "retention",
             "compaction",
+            "copy",
             "inspect",
             "restore",
             "agent",

@@ -1,0 +1,22 @@
+package cutline.control;
+
+import cutline.base.ClusterTime;
+import cutline.store.StoreAddress;
+import java.time.Duration;
+import java.time.Instant;
+
+/**
+ * How far {@code cutline copy} has brought a second store.
+ *
+ * @param through the newest time that can be restored from it; {@link ClusterTime#MIN} if there is none
+ */
+public record CopyReport(StoreAddress to, ClusterTime through) {
+    public boolean isRestorable() {
+        return through.isAfter(ClusterTime.MIN);
+    }
+
+    /** How much would be lost if only the copy were left. */
+    public Duration lag(Instant now) {
+        return Duration.ofSeconds(Math.max(0, now.getEpochSecond() - through.seconds()));
+    }
+}

@@ -1,0 +1,60 @@
+package cutline.copy;
+
+import cutline.archive.Archive;
+import cutline.archive.GroupView;
+import cutline.chain.Chain;
+import cutline.chain.Link;
+import cutline.copy.Documents.Document;
+import cutline.store.ObjectStore;
+import java.util.Arrays;
+import java.util.Optional;
+
+/** Proves that a copy is an earlier state of its source. So a wipe does not spread, and two histories never mix. */
+final class CommonHistory {
+    private CommonHistory() {}
+
+    /** {@code copied} must have been read before {@code now}. */
+    static void require(Archive source, StoreState now, Archive copy, StoreState copied) {
+        copied.records().newest().forEach((folder, key) -> {
+            // Keys count down.
+            String newest = now.records().newest().get(folder);
+            if (newest == null || newest.compareTo(key) > 0 || differs(source.store(), copy.store(), key)) {
+                throw Documents.diverged(key);
+            }
+        });
+        // No version of the ledger is ever deleted.
+        copied.records()
+                .ledger()
+                .filter(key -> source.store().list(key, 1).isEmpty())
+                .ifPresent(key -> {
+                    throw Documents.diverged(key);
+                });
+        source.store().each(now.view().groups(), group -> {
+            String id = group.group().id();
+            // A run that was cut short may have left layers of a group that the copy's ledger lacks.
+            GroupView held = copied.view()
+                    .group(id)
+                    .orElseGet(() -> copy.group(group.group(), copied.view().ledger()));
+            requireOn(source.log(id), group.logTail(), copy.store(), held.logTail());
+            requireOn(source.layers(id), group.layersTail(), copy.store(), held.layersTail());
+            return id;
+        });
+    }
+
+    private static void requireOn(Chain<?, ?> chain, Link<?, ?> tail, ObjectStore copy, Link<?, ?> copiedTail) {
+        String key = chain.linkKey(copiedTail.index());
+        // A stale seal may have landed where the source has deleted that link.
+        if (copiedTail.index() > tail.index()
+                || (copiedTail.index() >= 0
+                        && differs(chain.store(), copy, key)
+                        && !Chain.isSeal(chain.store(), key))) {
+            throw Documents.diverged(key);
+        }
+    }
+
+    private static boolean differs(ObjectStore source, ObjectStore copy, String key) {
+        Optional<byte[]> own = Documents.readIfSound(source, key).map(Document::bytes);
+        Optional<byte[]> copied = Documents.readIfSound(copy, key).map(Document::bytes);
+        return own.isPresent() && copied.isPresent() && !Arrays.equals(own.get(), copied.get());
+    }
+}

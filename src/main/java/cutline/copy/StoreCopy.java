@@ -1,0 +1,162 @@
+package cutline.copy;
+
+import com.google.common.collect.Sets;
+import cutline.archive.Archive;
+import cutline.archive.GroupView;
+import cutline.base.ClusterTime;
+import cutline.base.Damaged;
+import cutline.base.Failure;
+import cutline.base.Parallel;
+import cutline.base.Refused;
+import cutline.base.Units;
+import cutline.copy.Documents.Document;
+import cutline.retention.DeletePace;
+import cutline.retention.Garbage;
+import cutline.store.MissingObject;
+import cutline.store.ObjectStore;
+import cutline.store.StoreUnavailable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Brings a copy up to date with its source, which it only reads. It keeps no state and takes no lock.
+ *
+ * <p>A pass takes one {@link StoreState} of the source and copies the slots that it names. If compaction has removed some
+ * meanwhile, a new pass follows, with less to do. Only a whole pass is published, and in an order that leaves the copy
+ * restorable after each write: see {@link #publish}.
+ */
+public final class StoreCopy {
+    private static final int GROUPS_AT_ONCE = 8;
+    private static final int MOST_PASSES = 100;
+
+    private final Archive source;
+    private final Archive copy;
+    private final Watcher watcher;
+
+    /** Whoever runs the copy. */
+    public interface Watcher {
+        void progress(long bytesDone, long bytesFound);
+
+        void warn(String message);
+
+        /** Every time in the copy has expired in the source. Throw to keep them. */
+        void beforeReplacing(ClusterTime copyEnd, ClusterTime sourceFloor);
+    }
+
+    /** Counts the runs and manifests that were copied, and the runs' bytes. */
+    public record Copied(long objects, long bytes) {}
+
+    public StoreCopy(Archive source, Archive copy, Watcher watcher) {
+        this.source = source;
+        this.copy = copy;
+        this.watcher = watcher;
+    }
+
+    public Copied run() {
+        try (Transfers transfers = new Transfers(source.store(), copy.store(), watcher::progress)) {
+            Set<String> unreadableBefore = Set.of();
+            for (int pass = 0; pass < MOST_PASSES; pass++) {
+                StoreState copied = StoreState.of(copy);
+                List<String> ended = NewOutcomes.ended(source);
+                StoreState now = StoreState.of(source);
+                check(now, copied);
+                source.erasures().copyTo(copy.erasures());
+                List<GroupCopy> groups = Parallel.map(
+                        GROUPS_AT_ONCE, now.view().groups(), group -> copyData(group, now, copied, transfers));
+                Set<String> unreadable = groups.stream()
+                        .flatMap(group -> group.unreadable().stream())
+                        .collect(Collectors.toSet());
+                if (unreadableBefore.containsAll(unreadable)) {
+                    groups.forEach(group -> acceptDamage(group, now));
+                    List<Garbage> garbage = isLookedOver(now, copied) ? garbage(copied) : List.of();
+                    publish(groups, NewOutcomes.of(source, ended, now.view().ledger(), copy), now, copied);
+                    delete(garbage);
+                    return new Copied(transfers.objects(), transfers.bytes());
+                }
+                unreadableBefore = unreadable;
+            }
+            throw new Failure("the store changes faster than it is copied. What was copied is kept for the next run");
+        }
+    }
+
+    private void check(StoreState now, StoreState copied) {
+        now.view().ledger().requireWritable();
+        CommonHistory.require(source, now, copy, copied);
+        if (now.view().ledger().lastDone().isEmpty()) {
+            throw new Refused("the store holds no finished backup, so there is nothing to copy");
+        }
+        ClusterTime floor = now.view().ledger().floor();
+        copied.newestTime().filter(end -> end.isBefore(floor)).ifPresent(end -> watcher.beforeReplacing(end, floor));
+    }
+
+    /**
+     * The records change a few times an hour. Only then is all of the copy looked over, for objects that it has lost and
+     * for garbage, so that a frequent run costs no more than what is new.
+     */
+    private static boolean isLookedOver(StoreState now, StoreState copied) {
+        return !now.records().equals(copied.records());
+    }
+
+    private GroupCopy copyData(GroupView group, StoreState now, StoreState copied, Transfers transfers) {
+        Optional<GroupView> before = copied.view().group(group.group().id());
+        List<String> manifests = new ArrayList<>(now.manifests(group));
+        if (!isLookedOver(now, copied)) {
+            before.ifPresent(own -> manifests.removeAll(Sets.newHashSet(copied.manifests(own))));
+        }
+        long copiedLogLink = before.map(own -> own.logTail().index()).orElse(-1L);
+        GroupCopy part = new GroupCopy(source, copy.store(), group, copiedLogLink, transfers);
+        part.copyData(manifests);
+        return part;
+    }
+
+    /** What two passes could not read is damaged. The copy may lack it only if it will not offer the times that need it. */
+    private void acceptDamage(GroupCopy group, StoreState now) {
+        if (group.unreadable().isEmpty()) {
+            return;
+        }
+        String damage = "the store has lost or damaged " + Units.some(group.unreadable());
+        if (!now.admitsDamageIn(group.group())) {
+            throw new Failure(
+                    damage + ", so the copy stays as it was. 'cutline verify' withdraws the times that are affected");
+        }
+        watcher.warn(damage + "; the copy withdraws the same times as the store");
+    }
+
+    /**
+     * Layers come before the ledger, which may drop an image that only they replace. The withdrawals come after it, as they
+     * forget what is below its floor. Logs come last, because they alone add times to the window, and the dirty spans and
+     * withdrawals of those times must be there by then.
+     */
+    private void publish(List<GroupCopy> groups, NewOutcomes outcomes, StoreState now, StoreState copied) {
+        ObjectStore store = copy.store();
+        List<Document> versions = now.records().readNewerThan(copied.records(), source.store());
+
+        outcomes.awaited().forEach(outcome -> outcome.writeTo(store));
+        Parallel.forEach(ObjectStore.SIDE_BY_SIDE_CALLS, groups, GroupCopy::publishLayers);
+        versions.forEach(version -> copied.records().advance(store, version));
+        Parallel.forEach(ObjectStore.SIDE_BY_SIDE_CALLS, outcomes.others(), outcome -> outcome.writeTo(store));
+        Parallel.forEach(ObjectStore.SIDE_BY_SIDE_CALLS, groups, GroupCopy::publishLog);
+    }
+
+    /** A copy that cannot be tidied is still brought up to date. */
+    private List<Garbage> garbage(StoreState copied) {
+        try {
+            return Parallel.map(
+                    GROUPS_AT_ONCE, copied.view().groups(), group -> CopyGarbage.of(source.store(), copy, group));
+        } catch (Damaged | MissingObject e) {
+            watcher.warn("old objects stay in the copy for now: " + e.getMessage());
+            return List.of();
+        }
+    }
+
+    private void delete(List<Garbage> garbage) {
+        try {
+            Parallel.forEach(GROUPS_AT_ONCE, garbage, some -> some.tryDelete(copy, DeletePace.ofCommand()));
+        } catch (StoreUnavailable e) {
+            watcher.warn("old objects stay in the copy for now: " + e.getMessage());
+        }
+    }
+}

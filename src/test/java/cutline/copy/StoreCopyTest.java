@@ -1,0 +1,292 @@
+package cutline.copy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import cutline.archive.Archive;
+import cutline.archive.ArchiveView;
+import cutline.archive.BadHistory;
+import cutline.archive.Base;
+import cutline.archive.Manifest;
+import cutline.archive.Span;
+import cutline.archive.Withdrawal;
+import cutline.base.ClusterTime;
+import cutline.base.Failure;
+import cutline.base.Refused;
+import cutline.chain.Chain;
+import cutline.compaction.Compactor;
+import cutline.compaction.ModelGroup;
+import cutline.store.MemoryStore;
+import cutline.store.ObjectStore;
+import cutline.store.ObjectStore.Listed;
+import cutline.store.StoreUnavailable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class StoreCopyTest {
+    private static final int STEP_SECONDS = 8 * 3600;
+
+    private final MemoryStore sourceStore = new MemoryStore();
+    private final WatchedCopy copyStore = new WatchedCopy();
+    private final Archive source = new Archive(sourceStore);
+    private final Archive copy = new Archive(copyStore);
+    private final ModelGroup group = new ModelGroup(source, ModelGroup.PLAIN, new Random(1), 40);
+    private final Compactor compactor = new Compactor(source, ModelGroup.PLAIN, 1, 8_000);
+    private final List<String> warnings = new ArrayList<>();
+    /** Times in a dirty span or withdrawn, from before the source's log reached them. */
+    private final List<ClusterTime> neverOffered = new ArrayList<>();
+
+    private boolean mayReplace;
+    private int backups;
+
+    /** Writes take turns, so that {@code afterChange} sees every state that a kill could leave. */
+    private static final class WatchedCopy extends MemoryStore {
+        Consumer<String> afterChange = _ -> {};
+        final MemoryStore mirror = new MemoryStore();
+
+        @Override
+        public synchronized boolean putIfAbsent(String key, byte[] bytes) {
+            boolean created = super.putIfAbsent(key, bytes);
+            mirror.putIfAbsent(key, bytes);
+            afterChange.accept(key);
+            return created;
+        }
+
+        @Override
+        public synchronized void delete(String key) {
+            super.delete(key);
+            mirror.delete(key);
+            afterChange.accept(key);
+        }
+    }
+
+    @Test
+    void theCopyIsExactAfterEveryWriteThroughKillsCompactionAndExpiry() {
+        Random random = new Random(1);
+        fullBackup();
+        run();
+        for (int round = 0; round < 10; round++) {
+            live(random, 2 + random.nextInt(6));
+            ClusterTime had = newest(copy);
+            copyStore.afterChange = key -> {
+                if (!key.contains(Chain.SLOTS) || random.nextInt(20) == 0) {
+                    assertExactAndReaches(had);
+                }
+                if (random.nextInt(12) == 0) {
+                    throw new StoreUnavailable("killed", null);
+                }
+            };
+            runUntilNotKilled();
+            assertThat(copy.view().window().spans())
+                    .isEqualTo(source.view().window().spans());
+        }
+        copyStore.afterChange = _ -> {};
+        assertThat(source.ledger().read().floor().seconds()).isGreaterThan(ModelGroup.START);
+        backup();
+        run();
+
+        assertThat(slots(copyStore)).isEqualTo(slots(sourceStore));
+        assertExactAndReaches(newest(source));
+    }
+
+    @Test
+    void whatCompactionRemovesDuringAPassIsReplacedByAnother() {
+        fullBackup();
+        for (int slice = 0; slice < 100; slice++) {
+            group.advance(120, 10);
+        }
+        AtomicBoolean first = new AtomicBoolean(true);
+        copyStore.afterChange = _ -> {
+            if (first.getAndSet(false)) {
+                compactor.settle();
+            }
+        };
+        run();
+
+        assertExactAndReaches(group.now());
+        assertThat(warnings).isEmpty();
+    }
+
+    @Test
+    void aRunCostsOnlyWhatIsNew() {
+        fullBackup();
+        live(new Random(1), 6);
+        run();
+        assertThat(run().objects()).isZero();
+
+        group.advance(2, 5);
+        sourceStore.resetCounts();
+        assertThat(run().objects()).isOne();
+        assertThat(sourceStore.bytesRead()).isLessThan(15_000);
+    }
+
+    @Test
+    void aWipeDoesNotSpreadAndAnotherHistoryIsNotMixedIn() {
+        fullBackup();
+        live(new Random(1), 6);
+        run();
+        List<Listed> before = copyStore.list("");
+        sourceStore.list("").forEach(object -> sourceStore.delete(object.key()));
+        assertThatThrownBy(this::run).isInstanceOf(Refused.class).hasMessageContaining("not from this store's history");
+
+        ModelGroup again = new ModelGroup(source, ModelGroup.PLAIN, new Random(2), 40);
+        again.storeSomeHours();
+        again.advance(2, 1);
+        again.done("later");
+        assertThatThrownBy(this::run).isInstanceOf(Refused.class).hasMessageContaining("not from this store's history");
+        assertThat(copyStore.list("")).isEqualTo(before);
+    }
+
+    @Test
+    void aCopyThatWouldLoseEveryTimeAsksFirst() {
+        fullBackup();
+        run();
+        ClusterTime had = newest(copy);
+        live(new Random(1), 24);
+        assertThatThrownBy(this::run).hasMessage("kept");
+        assertExactAndReaches(had);
+
+        mayReplace = true;
+        run();
+        assertExactAndReaches(group.now());
+    }
+
+    @Test
+    void damageIsNotCopiedAndStopsTheCopyUntilItsTimesAreWithdrawn() {
+        fullBackup();
+        run();
+        ClusterTime had = newest(copy);
+        group.advance(2, 5);
+        Base image = fullBackup();
+        String run =
+                new Manifest(sourceStore, image.manifest()).runs().getFirst().object();
+        byte[] bytes = sourceStore.require(run);
+        bytes[10] ^= 1;
+        sourceStore.overwrite(run, bytes);
+
+        assertThatThrownBy(this::run).isInstanceOf(Failure.class).hasMessageContaining(run);
+        assertThat(newest(copy)).isEqualTo(had);
+
+        BadHistory bad = new BadHistory(ModelGroup.PLAIN.id(), BadHistory.Kind.DAMAGED, had, image.time());
+        source.withdrawals().report(bad, null, "damaged", had.instant());
+        group.advance(2, 5);
+        fullBackup();
+        run();
+        assertThat(warnings).singleElement().asString().contains(run);
+        assertThat(copyStore.get(run)).isEmpty();
+        assertExactAndReaches(group.now());
+    }
+
+    @Test
+    void whatTheCopyHasLostIsCopiedAgain() {
+        Base image = fullBackup();
+        run();
+        List<String> runs = new Manifest(sourceStore, image.manifest())
+                .runs().stream().map(run -> run.object()).toList();
+        copyStore.delete(runs.getFirst());
+        copyStore.overwrite(runs.getLast(), new byte[3]);
+        backup();
+
+        assertThat(run().objects()).isEqualTo(2);
+        assertExactAndReaches(group.now());
+    }
+
+    private void live(Random random, int steps) {
+        for (int step = 0; step < steps; step++) {
+            group.advance(STEP_SECONDS, 10);
+            switch (random.nextInt(6)) {
+                case 0 -> fullBackup();
+                case 1 -> {
+                    source.ledger().beginDirty("restore-" + group.now(), group.now());
+                    neverOffered.add(group.now().next());
+                    group.advance(5, 3);
+                    source.ledger().endDirty(group.now());
+                }
+                case 2 -> {
+                    ClusterTime bad = group.now().next();
+                    source.withdrawals().withdraw(new Withdrawal(group.now(), bad, null, "wrong", bad.instant(), null));
+                    neverOffered.add(bad);
+                    group.advance(5, 3);
+                }
+                default -> {}
+            }
+            if (step % 2 == 1) {
+                backup();
+                compactor.settle();
+            }
+        }
+        group.advance(2, 3);
+        group.advance(2, 3);
+    }
+
+    private Base fullBackup() {
+        String id = "backup-" + backups++;
+        Base image = group.copy(id, 3);
+        group.done(id, image);
+        return image;
+    }
+
+    private void backup() {
+        group.done("backup-" + backups++);
+    }
+
+    private void assertExactAndReaches(ClusterTime time) {
+        ArchiveView view = new Archive(copyStore.mirror).view();
+        assertThat(view.window().contains(time))
+                .as("%s is still restorable", time)
+                .isTrue();
+        assertThat(neverOffered).noneMatch(view.window()::contains);
+        List<Span> spans = view.window().spans();
+        for (ClusterTime each :
+                List.of(spans.getFirst().from(), time, spans.getLast().to())) {
+            group.assertExact(copyStore.mirror, view.groupsAt(each).getFirst().sourcesAt(each));
+        }
+    }
+
+    private void runUntilNotKilled() {
+        for (int runs = 0; runs < 200; runs++) {
+            try {
+                run();
+                return;
+            } catch (StoreUnavailable killed) {
+                // The next run goes on from there.
+            }
+        }
+        throw new AssertionError("no run finished");
+    }
+
+    private StoreCopy.Copied run() {
+        return new StoreCopy(source, copy, new StoreCopy.Watcher() {
+                    @Override
+                    public void progress(long bytesDone, long bytesFound) {}
+
+                    @Override
+                    public void warn(String message) {
+                        warnings.add(message);
+                    }
+
+                    @Override
+                    public void beforeReplacing(ClusterTime copyEnd, ClusterTime sourceFloor) {
+                        if (!mayReplace) {
+                            throw new Refused("kept");
+                        }
+                    }
+                })
+                .run();
+    }
+
+    private static ClusterTime newest(Archive archive) {
+        return archive.view().window().spans().getLast().to();
+    }
+
+    private static List<String> slots(ObjectStore store) {
+        return store.list("").stream()
+                .filter(object -> object.key().contains(Chain.SLOTS) && object.size() > 0)
+                .map(Listed::key)
+                .toList();
+    }
+}
