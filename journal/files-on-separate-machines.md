@@ -40,7 +40,8 @@ and the switch 2 to 3. The slow start is the largest loss, and its cause was not
 I expected sharing to win here, as it does behind a capped link on one machine ([shared-download.md](../docs/shared-download.md)). Two members did finish in 35 s, against 39 to 45. The third fell behind, lost its peers when they
 finished and closed their ports, and took 60 s. A restore waits for its slowest member, so sharing stays off by default. A finished build should go on serving what it holds.
 
-The check of free disk asked for 12.9 GB where about 5 were used, and refused one run that would have fitted.
+The check of free disk asked for 12.9 GB where about 5 were used, and refused one run that would have fitted. To save time it sampled only collections above 8 GB, and took the others to be
+incompressible. It now samples those too before it refuses.
 
 ## Beside it, one machine
 On 32 idle cores with the 2 GB reference job, three runs each in turn: files 11.9, 12.5 and 11.9 s; mongorestore 22.7, 23.0 and 24.5; the previous release's load 27.7, 21.5 and 22.1. That is 1.9 times

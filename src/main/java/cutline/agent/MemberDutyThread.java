@@ -40,6 +40,7 @@ final class MemberDutyThread implements AutoCloseable {
     private final Thread thread = Thread.ofPlatform().daemon().name("member").unstarted(this::run);
     private volatile @Nullable MemberSetup setup;
     private volatile @Nullable String obstacle;
+    private volatile boolean restartResumesExpiry;
     private volatile @Nullable MemberDuty duty;
     private volatile MemberDuty.Sighting sighting = MemberDuty.Sighting.NOTHING;
     private @Nullable MemberSetup dutyIsFor;
@@ -73,6 +74,8 @@ final class MemberDutyThread implements AutoCloseable {
                 state.remember(agent.address(), found);
                 setup = found;
             }
+            restartResumesExpiry =
+                    MemberInspection.restartResumesExpiry(context.member().server());
             obstacle = null;
         } catch (Refused refusal) {
             obstacle = refusal.getMessage();
@@ -89,11 +92,13 @@ final class MemberDutyThread implements AutoCloseable {
     FileAccess access() {
         MemberSetup known = setup;
         return known == null || obstacle != null
-                ? new FileAccess(obstacle == null ? "its agent has not yet found its data folder" : obstacle, 0, null)
+                ? new FileAccess(
+                        obstacle == null ? "its agent has not yet found its data folder" : obstacle, 0, null, false)
                 : new FileAccess(
                         null,
                         new File(known.dataFolder()).getUsableSpace(),
-                        sharing().map(DownloadSharing::address).orElse(null));
+                        sharing().map(DownloadSharing::address).orElse(null),
+                        restartResumesExpiry);
     }
 
     List<String> warnings() {

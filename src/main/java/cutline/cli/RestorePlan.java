@@ -99,7 +99,8 @@ record RestorePlan(Request request, String cluster, Forecast forecast, Map<Strin
                 : "Restarts: " + Units.some(forecast.restarted())
                         + ", once each and before live data changes. While the"
                         + " cluster is in use they take turns, and each shard has one election. A member that is down or"
-                        + " delayed must take its files later, or be synced afresh.\n";
+                        + " delayed must take its files later, or be synced afresh. What was set with"
+                        + " setParameter, such as a stopped TTL monitor, is lost.\n";
     }
 
     private String changeStreams() {

@@ -60,11 +60,13 @@ public record AgentInfo(
      * @param whyNot null if the agent may restart the member, can write its data folder and knows its table formats
      * @param freeBytes on the data folder's filesystem
      * @param sharesAt the {@code HOST:PORT} at which its builds share their download, if they do
+     * @param restartResumesExpiry whether the member's TTL monitor was stopped at run time, which a restart undoes
      */
     public record FileAccess(
             @Nullable String whyNot,
             long freeBytes,
-            @Nullable String sharesAt) {}
+            @Nullable String sharesAt,
+            boolean restartResumesExpiry) {}
 
     public boolean supports(String feature) {
         return abilities != null && abilities.supports().contains(feature);

@@ -25,6 +25,7 @@ public final class DiskNeed {
     /** Below this, a sample would cost a restore more time than a rough answer costs disk. */
     private static final long SAMPLED_BYTES = 8L << 30;
 
+    private static final int MOST_SAMPLED = 500;
     private static final double USUAL_INDEX_SHARE = 0.1;
     private static final int EMPTY_TABLE_BYTES = 16 << 10;
     private static final int ENTRY_OVERHEAD_BYTES = 4;
@@ -42,12 +43,15 @@ public final class DiskNeed {
 
     private DiskNeed() {}
 
-    public static long estimate(ClusterAt cluster, List<CollectionRequest> requests) {
-        return estimate(cluster, requests, SAMPLED_BYTES);
+    /** An answer above {@code freeBytes} refuses the restore, so it rests on samples of every collection that matters. */
+    public static long estimate(ClusterAt cluster, List<CollectionRequest> requests, long freeBytes) {
+        List<SourceCollection> sources = SourceCollection.allOf(requests, cluster);
+        long rough = sampling(cluster, sources, SAMPLED_BYTES);
+        return rough <= freeBytes ? rough : sampling(cluster, sources, Math.min(SAMPLED_BYTES, rough / MOST_SAMPLED));
     }
 
-    static long estimate(ClusterAt cluster, List<CollectionRequest> requests, long sampledBytes) {
-        List<Need> needs = SourceCollection.allOf(requests, cluster).stream()
+    private static long sampling(ClusterAt cluster, List<SourceCollection> sources, long sampledBytes) {
+        List<Need> needs = sources.stream()
                 .map(source -> need(
                         source,
                         source.estimatedBytes() < sampledBytes

@@ -5,11 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.AgentSpec;
+import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.Sandbox;
 import cutline.store.KeyFile;
 import java.nio.file.Path;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.bson.Document;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -94,6 +99,19 @@ class FilesElsewhereIT {
         String backup = cli.json("backup").getString("id");
         Snapshot then = target.judge().now();
         target.client().getDatabase("vault").drop();
+
+        Node member = sandbox.cluster().members().getFirst();
+        Supplier<String> plan =
+                () -> cli.run("restore", "--backup", backup, "--dry-run").out().replaceAll("\\s+", " ");
+        Consumer<Boolean> setExpiry = on -> {
+            member.admin(new Document("setParameter", 1).append("ttlMonitorEnabled", on));
+            // A new agent looks at once.
+            sandbox.startAgent(member, AgentSpec.beside(member).with(KeyFile.VARIABLE, key.toString()));
+        };
+        setExpiry.accept(false);
+        Await.until("the plan to spare the TTL monitor", () -> plan.get().contains("would start its TTL monitor"));
+        setExpiry.accept(true);
+        Await.until("the plan to choose files", () -> plan.get().contains("Route: files"));
 
         Cli.Result result = cli.run("restore", "--backup", backup, "--yes").succeeded();
 

@@ -6,9 +6,12 @@ import cutline.bson.Fields;
 import cutline.control.AgentInfo;
 import cutline.control.AgentInfo.FileAccess;
 import cutline.control.LiveAgents;
+import cutline.filebuild.CollectionRequest;
+import cutline.filebuild.DiskNeed;
 import cutline.index.Writable;
 import cutline.mongo.Endpoint;
 import cutline.mongo.Server;
+import cutline.past.ClusterAt;
 import java.util.List;
 import java.util.Optional;
 
@@ -55,13 +58,17 @@ public final class FilesReadiness {
         });
     }
 
-    /** Refuses what an operator may choose by name, but a default must not: a member that may be left behind. */
+    /** Refuses what an operator may choose by name, but a default must not: a member that may be left behind, or whose restart would delete documents. */
     public static void requireHarmless(LiveAgents agents, List<String> members) {
         for (AgentInfo agent : agents.all()) {
             String setting =
                     agent.abilities() == null ? null : agent.abilities().memberSetting();
             if (setting != null && holdsData(agent)) {
                 throw new Refused("--method files would be faster, but see " + agent.host() + ": " + setting);
+            }
+            if (access(agent).filter(FileAccess::restartResumesExpiry).isPresent()) {
+                throw new Refused("--method files would be faster, but a restart of " + agent.host()
+                        + " would start its TTL monitor, which has been stopped");
             }
         }
         List<String> attended = hosts(agents.all());
@@ -83,10 +90,13 @@ public final class FilesReadiness {
         return !agent.memberState().equals("ARBITER");
     }
 
-    /** {@code agents} are those of one group. */
-    public static void requireDisk(LiveAgents agents, long needed) {
+    /** {@code agents} are those of the group that would build {@code requests}. */
+    public static void requireDisk(LiveAgents agents, ClusterAt past, List<CollectionRequest> requests) {
+        long leastFree =
+                agents.all().stream().mapToLong(FilesReadiness::freeBytes).min().orElse(Long.MAX_VALUE);
+        long needed = DiskNeed.estimate(past, requests, leastFree);
         for (AgentInfo agent : agents.all()) {
-            long free = access(agent).map(FileAccess::freeBytes).orElse(Long.MAX_VALUE);
+            long free = freeBytes(agent);
             if (free < needed) {
                 throw cannot("it needs about " + Units.bytes(needed) + " beside the data of " + agent.host()
                         + ", which has " + Units.bytes(free) + " free");
@@ -96,6 +106,10 @@ public final class FilesReadiness {
 
     public static Refused cannot(String reason) {
         return new Refused("a restore by files is not possible: " + reason);
+    }
+
+    private static long freeBytes(AgentInfo agent) {
+        return access(agent).map(FileAccess::freeBytes).orElse(Long.MAX_VALUE);
     }
 
     private static Optional<FileAccess> access(AgentInfo agent) {

@@ -11,7 +11,6 @@ import cutline.control.Rows;
 import cutline.filebuild.BuildRequest;
 import cutline.filebuild.BuiltFiles;
 import cutline.filebuild.CollectionRequest;
-import cutline.filebuild.DiskNeed;
 import cutline.fold.CatalogEntry;
 import cutline.index.Writable;
 import cutline.job.AgentContext;
@@ -156,10 +155,11 @@ final class GroupFiles {
         FilesReadiness.requireOfMembers(
                 new GroupMembers(context, job.heldLease()).survey().members(),
                 context.control().agents().list().stream().map(Row::value).toList());
-        FilesReadiness.requireDisk(
-                FilesReadiness.onShard(LiveAgents.of(context.control()), job.shard()),
-                job.heldLease().waiting(() -> DiskNeed.estimate(job.desired().past(), request.collections())));
-        return request;
+        LiveAgents agents = FilesReadiness.onShard(LiveAgents.of(context.control()), job.shard());
+        return job.heldLease().waiting(() -> {
+            FilesReadiness.requireDisk(agents, job.desired().past(), request.collections());
+            return request;
+        });
     }
 
     /** For each collection, the indexes for which this group's server makes other keys than we do. */

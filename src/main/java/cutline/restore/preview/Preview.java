@@ -11,7 +11,6 @@ import cutline.control.LiveAgents;
 import cutline.diff.ClusterAtHorizon;
 import cutline.diff.CollectionPair;
 import cutline.filebuild.CollectionRequest;
-import cutline.filebuild.DiskNeed;
 import cutline.restore.fence.Hosts;
 import cutline.restore.files.FileChoice;
 import cutline.restore.files.FilePlacement;
@@ -165,8 +164,7 @@ public final class Preview {
         Parallel.forEach(SHARDS_AT_ONCE, desired.placement().targets(), shard -> {
             List<CollectionRequest> requests = placement.requests(written, shard);
             if (!requests.isEmpty()) {
-                FilesReadiness.requireDisk(
-                        FilesReadiness.onShard(agents, shard), DiskNeed.estimate(desired.past(), requests));
+                FilesReadiness.requireDisk(FilesReadiness.onShard(agents, shard), desired.past(), requests);
             }
         });
         return draftOfFiles().finish(Method.FILES, false);

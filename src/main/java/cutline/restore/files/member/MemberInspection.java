@@ -19,6 +19,7 @@ import org.bson.BsonString;
 /** Finds a running member's data folder, and proves that this process could swap files into it. It writes nothing. */
 public final class MemberInspection {
     private static final String DEFAULT_FOLDER = "/data/db";
+    private static final String TTL_MONITOR = "ttlMonitorEnabled";
     private static final String LOCK_FILE = "mongod.lock";
     /** Folders that hold no table, and are often mounted apart. */
     private static final List<String> NO_TABLES = List.of("journal", "diagnostic.data", "lost+found");
@@ -59,6 +60,20 @@ public final class MemberInspection {
             }
             throw refusal;
         }
+    }
+
+    /** Whether its TTL monitor is stopped, but not by its configuration. */
+    public static boolean restartResumesExpiry(Server server) {
+        BsonDocument configured = server.run(Server.ADMIN, Server.command("getCmdLineOpts"))
+                .getDocument("parsed")
+                .getDocument("setParameter", new BsonDocument());
+        // The server keeps each parameter's text as it was given.
+        String atStart =
+                configured.getString(TTL_MONITOR, new BsonString("true")).getValue();
+        return List.of("true", "1").contains(atStart)
+                && !server.run(Server.ADMIN, Server.command("getParameter").append(TTL_MONITOR, BsonBoolean.TRUE))
+                        .getBoolean(TTL_MONITOR)
+                        .getValue();
     }
 
     private static Path requireOwnFolder(Path given, long pid) {
