@@ -8,6 +8,7 @@ import cutline.mongo.Member;
 import cutline.mongo.MemberStatus;
 import cutline.mongo.Server;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.bson.BsonValue;
@@ -22,6 +23,9 @@ final class Fitness implements MemberFitness {
 
     private static final Duration SECOND_CHOICE_WAITS = Duration.ofMillis(400);
     private static final Duration WAIT_PER_SECOND_BEHIND = Duration.ofMillis(100);
+
+    /** Longer than an agent takes to read the board without a ring. */
+    private static final Duration UNTAGGED_WAITS = Duration.ofSeconds(7);
 
     private static final Duration PROBE = Duration.ofSeconds(2);
     private static final String NO_ANSWER = "its member does not answer";
@@ -107,5 +111,10 @@ final class Fitness implements MemberFitness {
         Duration forRole = now.isPrimary() == primaryFirst ? Duration.ZERO : SECOND_CHOICE_WAITS;
         return forRole.plus(forBeingBusy)
                 .plus(WAIT_PER_SECOND_BEHIND.multipliedBy(now.behindMajority().toSeconds()));
+    }
+
+    @Override
+    public Duration waitForTagged(Map<String, String> tags) {
+        return status().filter(now -> now.yieldsTo(tags)).isPresent() ? UNTAGGED_WAITS : Duration.ZERO;
     }
 }

@@ -70,7 +70,8 @@ final class Heartbeat {
                 status.map(MemberStatus::state).orElse("UNREACHABLE"),
                 status.map(MemberStatus::lag).orElse(Duration.ZERO),
                 version,
-                abilities);
+                abilities,
+                status.map(MemberStatus::tags).orElse(null));
         last = context.control().agents().put(info.host(), info, last);
         sentAt = context.clock().uptime();
     }

@@ -106,7 +106,8 @@ final class JobScheduler {
             failIfDeserted(duty, slot, job, obstacle.get());
             return false;
         }
-        if (!slot.isItsTurn(fitness.waitBeforeClaiming(duty.needs() == Needs.NEARBY_PRIMARY, waitForBeingBusy()))) {
+        if (!slot.isItsTurn(fitness.waitBeforeClaiming(duty.needs() == Needs.NEARBY_PRIMARY, waitForBeingBusy())
+                .plus(waitForTagged(duty)))) {
             return true;
         }
         claim(duty, slot, job.get());
@@ -126,6 +127,16 @@ final class JobScheduler {
                     + claimant.group().name() + " can do its part; " + claimant.host() + ": " + obstacle);
             claim(duty, slot, heldLease -> restore.fail(heldLease, failure));
         }
+    }
+
+    private Duration waitForTagged(Duty duty) {
+        ControlSnapshot controlSnapshot = reader.controlSnapshot();
+        Operation operation = controlSnapshot.operation();
+        return operation != null
+                        && operation.kind() == Operation.Kind.BACKUP
+                        && operation.id().equals(duty.job())
+                ? fitness.waitForTagged(controlSnapshot.rules().preferredTags())
+                : Duration.ZERO;
     }
 
     private Duration waitForBeingBusy() {

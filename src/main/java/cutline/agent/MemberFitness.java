@@ -1,6 +1,7 @@
 package cutline.agent;
 
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 
 /** Whether the agent's member is one that the group's work should be read from, and how soon its agent should offer. */
@@ -12,4 +13,9 @@ public interface MemberFitness {
     Optional<String> lastingProblem();
 
     Duration waitBeforeClaiming(boolean primaryFirst, Duration forBeingBusy);
+
+    /** How long it leaves a backup to the peers that have these replica set tags. */
+    default Duration waitForTagged(Map<String, String> tags) {
+        return Duration.ZERO;
+    }
 }

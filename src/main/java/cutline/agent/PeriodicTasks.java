@@ -102,7 +102,11 @@ final class PeriodicTasks implements AutoCloseable {
                 && context.control().settings().replace(row, due).isPresent()) {
             context.control()
                     .cappedTables()
-                    .post("settings", context.member().host(), "history is now kept for " + Units.span(due.retain()));
+                    .audit(
+                            "settings",
+                            context.member().host(),
+                            "history is now kept for " + Units.span(due.retain()),
+                            null);
         }
     }
 

@@ -7,6 +7,7 @@ import cutline.backup.BackupRequest;
 import cutline.backup.MongoSource;
 import cutline.base.NewerRelease;
 import cutline.compaction.CompactionJob;
+import cutline.control.BackupRules;
 import cutline.control.ControlSnapshot;
 import cutline.control.Lease;
 import cutline.control.LiveAgents;
@@ -32,7 +33,8 @@ import org.jspecify.annotations.Nullable;
 public record RequiredJobs(AgentContext context, BooleanSupplier inCluster) {
     /** What the heartbeat advertises. A command checks it before it starts an operation. */
     static final List<String> SUPPORTED = Stream.concat(
-                    Stream.of("backup"), Arrays.stream(Request.Method.values()).map(RequiredJobs::feature))
+                    Stream.of("backup", BackupRules.FEATURE),
+                    Arrays.stream(Request.Method.values()).map(RequiredJobs::feature))
             .toList();
 
     /**

@@ -19,7 +19,7 @@ public record Archive(ObjectStore store) {
     private static final StoredForm<Outcome> OUTCOME = StoredForm.of(Outcome.class);
 
     public Ledger ledger() {
-        return new Ledger(store, LEDGER, backup -> OUTCOME.get(store, outcomeKey(backup)));
+        return new Ledger(store, LEDGER, backup -> OUTCOME.get(store, outcomeKey(backup)), keptBackups());
     }
 
     public Withdrawals withdrawals() {
@@ -28,6 +28,10 @@ public record Archive(ObjectStore store) {
 
     public Erasures erasures() {
         return new Erasures(store);
+    }
+
+    public KeptBackups keptBackups() {
+        return new KeptBackups(store, "kept");
     }
 
     public WrongTimes wrongTimes() {
@@ -54,6 +58,15 @@ public record Archive(ObjectStore store) {
     /** The folder of the chain on which a group copies its image for a backup. */
     public static String imageFolder(String backup, String group) {
         return groupFolder(group) + "/images/" + backup;
+    }
+
+    /** The chain on which a group's base for a {@link KeptBackup} is written. */
+    public Chain<Layers, RunRef> keptBase(String backup, String group) {
+        return new Chain<>(store, keptFolder(backup, group), Layers.EMPTY, RunRef.class);
+    }
+
+    public static String keptFolder(String backup, String group) {
+        return groupFolder(group) + "/kept/" + backup;
     }
 
     /** All of a group's chains are in here, so that one listing shows its garbage. */
@@ -117,7 +130,7 @@ public record Archive(ObjectStore store) {
     }
 
     public GroupView group(Group group, LedgerState ledger) {
-        return new GroupView(this, group, ledger.backups());
+        return new GroupView(this, group, ledger.backups(), ledger.floor());
     }
 
     private static Outcome unreadable(String backup, Instant endedAt) {

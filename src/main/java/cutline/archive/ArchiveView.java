@@ -5,6 +5,7 @@ import cutline.base.ClusterTime;
 import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.store.ObjectStore;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
@@ -21,6 +22,7 @@ public final class ArchiveView {
     private final Supplier<Window> window;
     private final Supplier<List<Withdrawal>> withdrawals;
     private final Predicate<Withdrawal> heeded;
+    private final Supplier<KeptList> kept;
 
     private record Member(Group group, Supplier<GroupView> view) {}
 
@@ -37,6 +39,7 @@ public final class ArchiveView {
             Predicate<Withdrawal> heeded) {
         this.withdrawals = withdrawals;
         this.heeded = heeded;
+        this.kept = Suppliers.memoize(archive.keptBackups()::read);
         this.archive = archive;
         this.ledger = ledger;
         this.members = members;
@@ -95,12 +98,26 @@ public final class ArchiveView {
 
     /** The withdrawals that cover a time which has not expired, each with its end as it stands now. */
     public List<Withdrawal> withdrawn() {
-        return inForce(Stream.concat(withdrawals.get().stream(), withheldBy(AwaitedBase.in(ledger))));
+        return Stream.concat(withdrawnOnRecord().stream(), inForce(withheldBy(AwaitedBase.in(ledger))).stream())
+                .toList();
     }
 
     /** Without those that only wait for an {@link AwaitedBase}, which nobody can put back. */
     public List<Withdrawal> withdrawnOnRecord() {
-        return inForce(withdrawals.get().stream());
+        return withdrawals.get().stream()
+                .map(each -> Withdrawals.ended(each, this))
+                .filter(each -> isAboveFloor(each) || spoilsKeptBackup(each))
+                .toList();
+    }
+
+    /** A missing object of the log does not, as a kept backup has bases of its own. */
+    boolean spoilsKeptBackup(Withdrawal ended) {
+        return !ended.isForDamage()
+                && kept().written().stream().map(KeptBackup::time).anyMatch(ended::contains);
+    }
+
+    private boolean isAboveFloor(Withdrawal ended) {
+        return !ended.isEmpty() && !ended.through().isBefore(ledger.floor());
     }
 
     /** Whether it keeps a time that has not expired out of the window. */
@@ -114,7 +131,7 @@ public final class ArchiveView {
 
     private List<Withdrawal> inForce(Stream<Withdrawal> all) {
         return all.map(each -> Withdrawals.ended(each, this))
-                .filter(each -> !each.isEmpty() && !each.through().isBefore(ledger.floor()))
+                .filter(this::isAboveFloor)
                 .toList();
     }
 
@@ -140,6 +157,45 @@ public final class ArchiveView {
         return window.get();
     }
 
+    public KeptList kept() {
+        return kept.get();
+    }
+
+    /** The kept backups that have left the window, oldest first. */
+    public List<KeptBackup> keptBelowFloor() {
+        return kept().written().stream()
+                .filter(backup -> backup.time().isBefore(ledger.floor()))
+                .toList();
+    }
+
+    /** The one time of each kept backup that is not withdrawn, and then the window. */
+    public List<Span> restorable() {
+        return Stream.concat(offeredKept().map(KeptBackup::span), window().spans().stream())
+                .toList();
+    }
+
+    /** What the bases and layers take, from their records. It leaves out garbage, and the last half minute's slices. */
+    public long storedBytes() {
+        return kept().backups().stream().mapToLong(KeptBackup::storedBytes).sum()
+                + groups().stream()
+                        .flatMap(group -> group.storedBases().stream())
+                        .mapToLong(Base::storedBytes)
+                        .sum()
+                + groups().stream()
+                        .flatMap(group -> group.layers().layers().stream())
+                        .mapToLong(Layer::storedBytes)
+                        .sum();
+    }
+
+    private Stream<KeptBackup> offeredKept() {
+        List<Withdrawal> withdrawn = withdrawnOnRecord().stream()
+                .filter(heeded)
+                .filter(each -> !each.isForDamage())
+                .toList();
+        return keptBelowFloor().stream()
+                .filter(backup -> withdrawn.stream().noneMatch(each -> each.contains(backup.time())));
+    }
+
     public List<GroupView> groups() {
         return groups.get();
     }
@@ -158,7 +214,10 @@ public final class ArchiveView {
     /** The groups that count at {@code time}, the leading one first. Refuses a time that cannot be restored. */
     public List<GroupView> groupsAt(ClusterTime time) {
         archive.wrongTimes().requireMeaningful(time, this);
-        if (!window().contains(time)) {
+        Optional<KeptBackup> keptThen = time.isBefore(ledger.floor())
+                ? offeredKept().filter(backup -> backup.time().equals(time)).findAny()
+                : Optional.empty();
+        if (keptThen.isEmpty() && !window().contains(time)) {
             refuseIfWithdrawn(time);
             throw new Refused(
                     Refused.Kind.TIME,
@@ -168,7 +227,7 @@ public final class ArchiveView {
                                             whyNot(time) + "; the nearest time that can is " + nearest.describe())
                                     .orElse("the store holds no finished backup"));
         }
-        return window().groupsAt(time).stream()
+        return keptThen.map(KeptBackup::groups).orElseGet(() -> window().groupsAt(time)).stream()
                 .map(group -> group(group.id()).orElseThrow())
                 .toList();
     }
@@ -220,7 +279,12 @@ public final class ArchiveView {
     private String whyNot(ClusterTime time) {
         List<Span> spans = window().spans();
         if (time.isBefore(spans.getFirst().from())) {
-            return "it is before the oldest time kept";
+            return offeredKept()
+                    .min(Comparator.comparingLong(
+                            backup -> Math.abs(backup.time().value() - time.value())))
+                    .map(nearest -> "so long ago only single backups are kept, such as " + nearest.id() + " of "
+                            + nearest.time().describe())
+                    .orElse("it is before the oldest time kept");
         }
         if (ledger.dirty().stream().anyMatch(span -> span.contains(time))) {
             return "a restore was changing the cluster then";

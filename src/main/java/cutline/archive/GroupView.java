@@ -23,9 +23,18 @@ public final class GroupView {
     private final Link<Layers, RunRef> layersTail;
     private final Link<LogState, RunRef> logTail;
     private final List<Base> bases;
+    private final ClusterTime floor;
+    private final Supplier<KeptList> kept;
     private final Supplier<List<RunRef>> unmergedSlices;
 
     public GroupView(Archive archive, Group group, List<Outcome> backups) {
+        this(archive, group, backups, ClusterTime.MIN);
+    }
+
+    /** Below {@code floor} it reads kept backups. */
+    GroupView(Archive archive, Group group, List<Outcome> backups, ClusterTime floor) {
+        this.floor = floor;
+        this.kept = Suppliers.memoize(archive.keptBackups()::read);
         this.archive = archive;
         this.manifests = new Manifests(archive.store());
         this.group = group;
@@ -99,7 +108,19 @@ public final class GroupView {
         return new Coverage(group, log.epochs(), bases());
     }
 
+    /** The base that is all there is of {@code time}, if that is a kept backup's and below the floor. */
+    public Optional<Base> keptBaseAt(ClusterTime time) {
+        return time.isBefore(floor)
+                ? kept.get().writtenAt(time).flatMap(backup -> backup.baseOf(group))
+                : Optional.empty();
+    }
+
     public Sources sourcesAt(ClusterTime time) {
+        Optional<List<String>> image = keptBaseAt(time).map(base -> List.of(base.manifest()));
+        if (image.isPresent()) {
+            RunSet noLog = RunSet.of(List.of());
+            return new Sources(RunSet.listedIn(manifests, image.get(), image.get()), time, noLog, time, noLog);
+        }
         Base base = coverage()
                 .baseFor(time)
                 .orElseThrow(() -> new Refused(

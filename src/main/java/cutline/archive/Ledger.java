@@ -22,9 +22,11 @@ import java.util.stream.Stream;
 public final class Ledger {
     private final Sequence<LedgerState> versions;
     private final Function<String, Optional<Outcome>> outcomes;
+    private final KeptBackups kept;
 
-    Ledger(ObjectStore store, String folder, Function<String, Optional<Outcome>> outcomes) {
+    Ledger(ObjectStore store, String folder, Function<String, Optional<Outcome>> outcomes, KeptBackups kept) {
         this.outcomes = outcomes;
+        this.kept = kept;
         this.versions = new Sequence<>(store, folder, StoredForm.of(LedgerState.class));
     }
 
@@ -89,7 +91,7 @@ public final class Ledger {
 
     public void pin(List<String> names, ClusterTime time) {
         update(state -> {
-            if (time.isBefore(state.floor())) {
+            if (time.isBefore(state.floor()) && kept.read().writtenAt(time).isEmpty()) {
                 throw new Refused(
                         Refused.Kind.TIME,
                         time.describe() + " has expired; nothing is kept from before "

@@ -64,10 +64,22 @@ public final class Withdrawals {
         update(all -> LedgerState.without(all, each -> each.cause() != null && causes.contains(each.cause())));
     }
 
-    /** Drops those that ended before the floor. */
+    /** Drops those that ended before the floor. One that spoils a kept backup stays, and its end is fixed. */
     public void forgetExpired(ArchiveView view) {
-        update(all -> LedgerState.without(
-                all, each -> ended(each, view).through().isBefore(view.ledger().floor())));
+        update(all -> all.stream()
+                .flatMap(each -> remainderOf(each, view).stream())
+                .distinct()
+                .toList());
+    }
+
+    private static Optional<Withdrawal> remainderOf(Withdrawal stored, ArchiveView view) {
+        Withdrawal ended = ended(stored, view);
+        return ended.through().isBefore(view.ledger().floor())
+                ? Optional.of(ended)
+                        .filter(view::spoilsKeptBackup)
+                        .map(over -> new Withdrawal(
+                                over.after(), over.through(), over.only(), over.reason(), over.madeAt(), null))
+                : Optional.of(stored);
     }
 
     /** If the group needs a new image, the time after which that must start. */

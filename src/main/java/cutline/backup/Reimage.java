@@ -60,7 +60,7 @@ public final class Reimage {
                     Operation.newId(clock.now()),
                     "the agents, as " + group.name() + " needs a new image",
                     clock.now(),
-                    new BackupRequest(false, 0));
+                    new BackupRequest(false, control.rules().bytesPerSecond()));
             Backups.start(control, backup);
             last = new Started(backup.id(), clock.uptime());
         }

@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import cutline.archive.Archive;
 import cutline.archive.Outcome;
 import cutline.base.Refused;
+import cutline.control.BackupRules;
 import cutline.control.Control;
 import cutline.control.ControlSnapshot;
 import cutline.control.Operation;
@@ -13,8 +14,12 @@ import cutline.control.Schedule;
 import cutline.control.Settings;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts scheduled backups, on the database's clock. The id comes from the tick, so it runs once however many agents
@@ -23,6 +28,7 @@ import java.util.Optional;
 public final class Ticks {
     private static final Duration FULL_EVERY = Duration.ofDays(7);
     private static final Duration CLOCKS_MAY_DIFFER = Duration.ofSeconds(30);
+    private static final String ID_SUFFIX = "scheduled";
     private static final String STARTED_BY = "the schedule";
 
     private final Control control;
@@ -41,18 +47,24 @@ public final class Ticks {
             control.settings().replace(settings, settings.value().after(settings.readAt()));
             return;
         }
-        Optional<Instant> due = Optional.ofNullable(settings).flatMap(Ticks::latestDue);
+        Optional<Instant> due = Optional.ofNullable(settings)
+                .flatMap(row -> latestDue(row, controlSnapshot.rules().fullCopy()));
         if (settings == null || due.isEmpty()) {
             return;
         }
         Instant tick = due.get();
-        String id = Operation.id(tick, "scheduled");
+        String id = Operation.id(tick, ID_SUFFIX);
         if (id.equals(lastPostponed) && controlSnapshot.operation() != null) {
             return;
         }
         try {
             if (control.operations().result(id).isEmpty()) {
-                BackupRequest request = new BackupRequest(needsFull(archive, tick), 0);
+                BackupRequest request = new BackupRequest(
+                        needsFull(
+                                archive.contents().backups(),
+                                controlSnapshot.rules().fullCopy(),
+                                tick),
+                        controlSnapshot.rules().bytesPerSecond());
                 Backups.start(control, Backups.operation(id, STARTED_BY, settings.readAt(), request));
             }
         } catch (Refused refused) {
@@ -68,15 +80,20 @@ public final class Ticks {
                         now -> Objects.equals(now.lastTick(), settings.value().lastTick()) ? now.after(tick) : now);
     }
 
-    private static Optional<Instant> latestDue(Row<Settings> settings) {
-        String expression = settings.value().schedule();
-        if (expression == null) {
-            return Optional.empty();
-        }
-        Schedule schedule = new Schedule(expression);
+    private static Optional<Instant> latestDue(Row<Settings> settings, BackupRules.@Nullable FullCopy full) {
+        Instant from = countsFrom(settings);
+        Optional<Instant> ordinary =
+                Optional.ofNullable(settings.value().schedule()).flatMap(cron -> latest(cron, from, settings.readAt()));
+        Optional<Instant> ofFull = Optional.ofNullable(full)
+                .flatMap(copy -> latest(copy.schedule(), Comparators.max(from, copy.since()), settings.readAt()));
+        return Stream.concat(ordinary.stream(), ofFull.stream()).max(Comparator.naturalOrder());
+    }
+
+    private static Optional<Instant> latest(String cron, Instant after, Instant now) {
+        Schedule schedule = new Schedule(cron);
         Optional<Instant> due = Optional.empty();
-        Optional<Instant> next = schedule.firstAfter(countsFrom(settings));
-        while (next.isPresent() && !next.get().isAfter(settings.readAt())) {
+        Optional<Instant> next = schedule.firstAfter(after);
+        while (next.isPresent() && !next.get().isAfter(now)) {
             due = next;
             next = schedule.firstAfter(next.get());
         }
@@ -87,14 +104,37 @@ public final class Ticks {
         return Objects.requireNonNullElse(settings.value().lastTick(), settings.writtenAt());
     }
 
+    /** A full copy that fails is made up at the next tick. One that is cancelled waits for its next day and hour. */
+    static boolean needsFull(List<Outcome> backups, BackupRules.@Nullable FullCopy full, Instant tick) {
+        if (full == null) {
+            return fullCopies(backups).noneMatch(taken -> taken.plus(FULL_EVERY).isAfter(tick));
+        }
+        // The last full copy may have expired. It was not missed, unless a backup that has not expired says so.
+        Instant known = backups.stream()
+                .filter(backup -> backup.bases().isEmpty() || backup.full())
+                .map(Outcome::endedAt)
+                .min(Comparator.naturalOrder())
+                .orElse(full.since());
+        Stream<Instant> cancelled = backups.stream()
+                .filter(backup -> !backup.isDone()
+                        && !backup.failedByItself()
+                        && backup.id().endsWith(ID_SUFFIX))
+                .map(Outcome::endedAt);
+        Instant settled = Stream.concat(fullCopies(backups), cancelled)
+                .reduce(Comparators.max(full.since(), known), Comparators::max);
+        return new Schedule(full.schedule())
+                .firstAfter(settled)
+                .filter(due -> !due.isAfter(tick))
+                .isPresent();
+    }
+
     /** A backup's cluster time may be ahead of the time of day, and so may the clock of the agent that ended it. */
-    private static boolean needsFull(Archive archive, Instant tick) {
-        return archive.contents().backups().stream()
+    private static Stream<Instant> fullCopies(List<Outcome> backups) {
+        return backups.stream()
                 .filter(Outcome::full)
                 .flatMap(
                         backup -> Optional.ofNullable(backup.time())
                                 .map(time -> Comparators.min(time.instant(), backup.endedAt()))
-                                .stream())
-                .noneMatch(taken -> taken.plus(FULL_EVERY).isAfter(tick));
+                                .stream());
     }
 }

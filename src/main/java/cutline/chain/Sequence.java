@@ -6,8 +6,10 @@ import cutline.base.Damaged;
 import cutline.base.Refused;
 import cutline.store.ObjectStore;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongFunction;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -80,6 +82,19 @@ public final class Sequence<T> {
             store.delete(SPARES + key(index - 1));
         }
         return created;
+    }
+
+    /** Creates the next record, unless it would equal the last. {@code change} runs again whenever another got there first. */
+    public T update(T initial, UnaryOperator<T> change) {
+        while (true) {
+            Optional<Numbered<T>> last = last();
+            T before = last.map(Numbered::value).orElse(initial);
+            T after = change.apply(before);
+            if (Objects.equals(after, before)
+                    || create(last.map(version -> version.index() + 1).orElse(0L), after)) {
+                return after;
+            }
+        }
     }
 
     private Optional<T> getOr(long index, LongFunction<Optional<T>> instead) {

@@ -50,7 +50,7 @@ final class AcceptDirtyCommand implements Runnable {
             } else {
                 Consent.require(output, plan);
             }
-            restores.acceptDirty(User.name());
+            restores.acceptDirty(User.on(restores.cluster()));
             output.result(Json.object("accepted", mixture), "Accepted. Take a backup with 'cutline backup'.");
         }
     }

@@ -45,9 +45,10 @@ final class BackupCommand implements Callable<Integer> {
     Output output;
 
     /** Returns the new backup's id. */
-    static String start(Control control, BackupRequest request) {
+    static String start(Cluster cluster, BackupRequest request) {
+        Control control = cluster.control();
         Instant now = Instant.now();
-        Operation backup = Backups.operation(Operation.newId(now), User.name(), now, request);
+        Operation backup = Backups.operation(Operation.newId(now), User.on(cluster), now, request);
         return Failovers.outlast(() -> {
             Backups.start(control, backup);
             return backup.id();
@@ -59,7 +60,7 @@ final class BackupCommand implements Callable<Integer> {
         try (Cluster connected = cluster.connect()) {
             Control control = connected.control();
             StoreAddress store = Failovers.outlast(control::requireSettings).store();
-            String id = lockWait.outlast(output, () -> start(control, new BackupRequest(full, bytesPerSecond)));
+            String id = lockWait.outlast(output, () -> start(connected, new BackupRequest(full, bytesPerSecond)));
             if (noWait) {
                 return Outcomes.running(output, id, null);
             }

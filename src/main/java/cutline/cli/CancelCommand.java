@@ -73,21 +73,21 @@ final class CancelCommand implements Runnable {
                 yield new StoreOwnership(connected, own, stores.apply(own))
                                 .refusal()
                                 .isPresent()
-                        ? Standing.refuseBackup(control, operation.id(), "cancelled by " + User.name())
-                        : cancelBackup(operation.id(), control, stores.apply(own));
+                        ? Standing.refuseBackup(control, operation.id(), "cancelled by " + User.on(connected))
+                        : cancelBackup(operation.id(), connected, stores.apply(own));
             }
             case RESTORE ->
                 new Restores(
                                 connected,
                                 address -> new StoreOwnership(connected, address, stores.apply(address)).guarded(),
                                 new SystemClock())
-                        .cancel(operation, User.name());
+                        .cancel(operation, User.on(connected));
             case UNKNOWN -> throw new IllegalStateException("no release understands " + operation.describe());
         };
     }
 
-    private static Result cancelBackup(String id, Control control, Archive archive) {
-        Result result = Backups.cancel(control, archive, id, User.name(), Instant.now());
+    private static Result cancelBackup(String id, Cluster connected, Archive archive) {
+        Result result = Backups.cancel(connected.control(), archive, id, User.on(connected), Instant.now());
         if (archive.outcome(id).filter(Outcome::failedByItself).isPresent()) {
             throw new Refused("backup " + id + " failed first: " + result.reason());
         }
@@ -102,6 +102,7 @@ final class CancelCommand implements Runnable {
                     "a newer agent has begun it, so only that release can cancel it: " + unknown.getMessage());
         }
         return control.operations()
-                .finish(new Result(operation.id(), operation.kind(), false, null, "cancelled by " + User.name(), 0, 0));
+                .finish(new Result(
+                        operation.id(), operation.kind(), false, null, "cancelled by " + User.on(connected), 0, 0));
     }
 }

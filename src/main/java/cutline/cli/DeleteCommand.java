@@ -2,6 +2,7 @@ package cutline.cli;
 
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
+import cutline.archive.KeptBackup;
 import cutline.archive.LedgerState;
 import cutline.archive.Span;
 import cutline.base.Units;
@@ -49,10 +50,19 @@ final class DeleteCommand implements Runnable {
         try (ObjectStore opened = store.openToChange()) {
             Archive archive = new Archive(opened);
             Deletion deletion = new Deletion(archive, id.strip());
-            LedgerState before = archive.contents();
+            ArchiveView before = archive.view();
+            // Read now, while the backup is still listed.
+            List<Span> restorable = before.restorable();
+            List<Span> own = before.keptBelowFloor().stream()
+                    .filter(backup -> backup.id().equals(deletion.id()))
+                    .map(KeptBackup::span)
+                    .toList();
             if (dryRun || !yes) {
-                LedgerState after = deletion.without(before);
-                Effect planned = effect(archive, before, after, Removal.predictOfBackup(archive, after, deletion.id()));
+                LedgerState after = deletion.without(before.ledger());
+                Effect planned = effect(
+                        restorable,
+                        Span.without(new ArchiveView(archive, after).restorable(), own),
+                        Removal.predictOfBackup(archive, after, deletion.id()));
                 if (dryRun) {
                     output.result(json(planned), text("Would delete", planned));
                     return;
@@ -60,33 +70,54 @@ final class DeleteCommand implements Runnable {
                 Consent.require(output, text("Would delete", planned));
             }
             LedgerState after = deletion.apply();
-            store.post("delete", "deleted backup " + deletion.id());
-            Effect done = effect(archive, before, after, Removal.ofBackup(archive, deletion.id()));
+            store.post(
+                    "delete",
+                    "deleted backup " + deletion.id() + ", giving up "
+                            + describe(Span.without(restorable, new ArchiveView(archive, after).restorable())));
+            Effect done = effect(
+                    restorable,
+                    Span.without(new ArchiveView(archive, after).restorable(), own),
+                    Removal.ofBackup(archive, deletion.id()));
             output.result(json(done), text("Deleted", done));
         }
     }
 
     private record Effect(long bytesFreed, List<Span> lost, List<Span> kept) {}
 
-    private static Effect effect(Archive archive, LedgerState before, LedgerState after, Removal removal) {
-        List<Span> kept = new ArchiveView(archive, after).window().spans();
-        return new Effect(
-                removal.bytes(),
-                Span.without(new ArchiveView(archive, before).window().spans(), kept),
-                kept);
+    private static Effect effect(List<Span> before, List<Span> after, Removal removal) {
+        return new Effect(removal.bytes(), Span.without(before, after), after);
+    }
+
+    /** Those that can be typed as a time of day, which means the end of a second. */
+    private static long seconds(List<Span> spans) {
+        return spans.stream()
+                .mapToLong(span -> span.to().next().seconds() - span.from().seconds())
+                .sum();
+    }
+
+    private static String describe(List<Span> lost) {
+        return Times.wholeSeconds(lost) + (seconds(lost) == 0 ? "" : " (" + Units.count(seconds(lost), "second") + ")");
     }
 
     private BsonDocument json(Effect effect) {
         return Json.object(
-                "id", id.strip(),
-                "dryRun", dryRun,
-                "bytesFreed", effect.bytesFreed(),
-                "restorable", StatusJson.spans(effect.kept()));
+                "id",
+                id.strip(),
+                "dryRun",
+                dryRun,
+                "bytesFreed",
+                effect.bytesFreed(),
+                "givenUp",
+                StatusJson.spans(effect.lost()),
+                "secondsGivenUp",
+                seconds(effect.lost()),
+                "restorable",
+                StatusJson.spans(effect.kept()));
     }
 
     private String text(String verb, Effect effect) {
         return verb + " backup " + id.strip() + ", freeing " + Units.bytes(effect.bytesFreed())
-                + ".\nGiven up with it: " + Times.wholeSeconds(effect.lost()) + "\nStill restorable: "
+                + ".\nGiven up with it: " + describe(effect.lost()) + "\nStill restorable: "
                 + Times.wholeSeconds(effect.kept());
     }
 }

@@ -78,7 +78,7 @@ final class EventsCommand implements Runnable {
         return table.toString();
     }
 
-    private static BsonDocument json(Event event) {
+    static BsonDocument json(Event event) {
         return Json.object("at", event.at(), "job", event.job(), "source", event.source(), "message", event.message());
     }
 }

@@ -78,7 +78,7 @@ final class ExportCommand implements Runnable {
 
     private void export(Archive archive) {
         ArchiveView view = archive.view();
-        ClusterTime given = backup != null ? Past.timeOfBackup(view.ledger(), backup) : time;
+        ClusterTime given = backup != null ? Past.timeOfBackup(view, backup) : time;
         only.replaceAll(typed -> new TypedName("--only", typed)
                 .among(() -> TypedName.namesAt(view, given == null ? List.of() : List.of(given))));
         ArchiveView narrowed = view.about(only);

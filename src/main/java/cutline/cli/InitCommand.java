@@ -2,11 +2,15 @@ package cutline.cli;
 
 import com.google.common.base.Ascii;
 import cutline.archive.Archive;
+import cutline.archive.ArchiveView;
+import cutline.archive.KeepPolicy;
+import cutline.archive.KeptList;
 import cutline.backup.BackupRequest;
 import cutline.base.Refused;
 import cutline.cli.input.WrongUsage;
 import cutline.cli.output.Output;
 import cutline.control.AgentInfo;
+import cutline.control.BackupRules;
 import cutline.control.Control;
 import cutline.control.LiveAgents;
 import cutline.control.Row;
@@ -40,7 +44,9 @@ import picocli.CommandLine.Option;
             "%nExamples:",
             "  cutline init --store s3://backups/prod",
             "  cutline init --store s3://backups/prod --endpoint http://minio:9000",
-            "  cutline init --schedule '*/30 * * * *' --retain 14d"
+            "  cutline init --schedule '*/30 * * * *' --retain 14d",
+            "  cutline init --keep-daily 30d --keep-weekly 3mo --keep-monthly 7y",
+            "  cutline init --full-schedule 'sun 02:00' --max-rate 50MB --prefer-tag use=backup"
         })
 final class InitCommand implements Runnable {
     private static final Duration USUAL_RETENTION = Duration.ofDays(7);
@@ -79,14 +85,23 @@ final class InitCommand implements Runnable {
 
     @Option(
             names = {"-y", "--yes"},
-            description = "Do not ask before shortening --retain.")
+            description = "Do not ask before shortening --retain or --keep-*.")
     boolean yes;
+
+    @Mixin
+    KeepOptions keep;
+
+    @Mixin
+    CopyOptions copies;
 
     @Mixin
     ClusterOption cluster;
 
     @Mixin
     Output output;
+
+    /** @param startsAgain whether the cluster has been backed up, and the store holds nothing of that */
+    private record Saved(SavedSettings all, boolean startsAgain) {}
 
     @Override
     public void run() {
@@ -97,16 +112,18 @@ final class InitCommand implements Runnable {
                 throw new Refused("MongoDB " + version
                         + " may scan or log in ways that this release of Cutline would misread. " + Release.ADVICE);
             }
-            Settings saved = Failovers.outlast(() -> save(connected));
+            Saved saved = Failovers.outlast(() -> save(connected));
             output.result(
-                    StatusJson.settings(saved),
-                    "Saved: " + StatusScreen.describe(saved) + "\nThe store is "
+                    saved.all().json(),
+                    "Saved: " + saved.all().describe("\n") + "\nThe store is "
                             + (KeyFile.fromEnvironment().isPresent() ? "" : "not ") + "encrypted.\n"
-                            + begin(connected.control(), saved));
+                            + begin(connected, saved));
         }
     }
 
     private void checkOptions() {
+        keep.applyTo(KeepPolicy.NONE);
+        copies.applyTo(BackupRules.NONE, Instant.EPOCH);
         if (url != null) {
             StoreOption.parse(url, endpoint);
         }
@@ -118,7 +135,7 @@ final class InitCommand implements Runnable {
         }
     }
 
-    private Settings save(Cluster connected) {
+    private Saved save(Cluster connected) {
         Control control = connected.control();
         requireKeyIfAgentsHaveOne(control);
         while (true) {
@@ -129,34 +146,68 @@ final class InitCommand implements Runnable {
             if (!old.map(Settings::store).equals(Optional.of(store))) {
                 requireRightToChooseStore(connected);
             }
-            Settings wanted;
+            BackupRules oldRules = control.rules();
+            KeptList oldKept;
+            SavedSettings wanted;
+            boolean isEmpty;
             try (ObjectStore opened = Stores.open(store)) {
                 StoreCheck.requireConditionalWrites(opened);
                 Archive archive = new Archive(opened);
                 archive.ledger().register(Topology.leadingGroup(connected));
-                Instant now = current.map(Row::readAt).orElseGet(Instant::now);
-                wanted = withRetention(changed(old, store), old, archive, now);
+                Instant now = current.map(Row::readAt).orElseGet(Instant::now).truncatedTo(ChronoUnit.SECONDS);
+                ArchiveView history = archive.view();
+                oldKept = history.kept();
+                isEmpty = history.ledger().backups().isEmpty()
+                        && history.ledger().undecided().isEmpty();
+                // A store that has no policy of its own goes on with the last one's.
+                KeepPolicy policy =
+                        keep.applyTo(oldKept.equals(KeptList.EMPTY) ? oldRules.keep() : oldKept.agreedPolicy());
+                BackupRules rules = copies.applyTo(oldRules, now).keeping(policy);
+                if (!rules.equals(oldRules) && !rules.equals(BackupRules.NONE)) {
+                    LiveAgents.of(control).requireSupport(BackupRules.FEATURE);
+                }
+                Settings settings = changed(old, store);
+                RetentionChange retention = retentionChange(settings, old, history, now);
+                KeepChange keeping = new KeepChange(oldKept, !isEmpty, policy, now);
+                confirm(retention, keeping);
                 claim(new StoreOwnership(connected, store, archive));
+                wanted = new SavedSettings(
+                        retention.applyTo(settings),
+                        rules,
+                        archive.keptBackups().update(keeping::applyTo));
             }
             if (url != null) {
                 connected.storeApproval().approve(store);
             }
-            if (control.settings().writeOver(current, Rows.ONLY, wanted).isPresent()) {
-                announce(control, old, wanted);
-                return wanted;
+            if (!wanted.rules().equals(oldRules)) {
+                control.ruleRows().put(Rows.ONLY, wanted.rules());
+            }
+            if (control.settings()
+                    .writeOver(current, Rows.ONLY, wanted.settings())
+                    .isPresent()) {
+                announce(connected, old.map(settings -> new SavedSettings(settings, oldRules, oldKept)), wanted);
+                boolean moved = !old.map(Settings::store).equals(Optional.of(store));
+                return new Saved(
+                        wanted,
+                        isEmpty
+                                && old.filter(Settings::keepLog).isPresent()
+                                && (moved || control.operations().running().isEmpty()));
             }
         }
     }
 
-    private void announce(Control control, Optional<Settings> old, Settings saved) {
-        old.map(Settings::store)
-                .filter(left -> !isSameFolder(left, saved.store()))
+    private void announce(Cluster connected, Optional<SavedSettings> old, SavedSettings saved) {
+        old.map(before -> before.settings().store())
+                .filter(left -> !isSameFolder(left, saved.settings().store()))
                 .ifPresent(left -> output.note("Leaving " + left.describe()
                         + " as it is; --from can still read it, with its own key file if it has one."));
-        String before = old.map(settings -> " (before: " + StatusScreen.describe(settings) + ")")
+        String before = old.map(settings -> " (before: " + settings.describe("; ") + ")")
                 .orElse("");
-        control.cappedTables().post("settings", User.name(), "saved " + StatusScreen.describe(saved) + before);
-        control.cappedTables().ring("settings");
+        connected
+                .control()
+                .cappedTables()
+                .audit("settings", User.on(connected), "saved " + saved.describe("; ") + before, null);
+        connected.control().cappedTables().ring("settings");
     }
 
     /** The first write decides for good whether a store is encrypted, so this comes before it. */
@@ -226,26 +277,33 @@ final class InitCommand implements Runnable {
                 old.shortening());
     }
 
-    private Settings withRetention(Settings settings, Optional<Settings> old, Archive archive, Instant now) {
+    private RetentionChange retentionChange(
+            Settings settings, Optional<Settings> old, ArchiveView history, Instant now) {
         Duration agreed = settings.shortening() == null
                 ? settings.retain()
                 : settings.shortening().retain();
-        RetentionChange change = RetentionChange.of(
-                archive.view(),
+        return RetentionChange.of(
+                history,
                 old.filter(saved -> isSameFolder(saved.store(), settings.store())),
                 Objects.requireNonNullElse(retain, agreed),
-                now.truncatedTo(ChronoUnit.SECONDS));
-        if (change.needsConsent() && yes) {
-            output.note(change.plan());
-        } else if (change.needsConsent()) {
-            Consent.require(output, change.plan());
+                now);
+    }
+
+    private void confirm(RetentionChange retention, KeepChange keeping) {
+        String plan = ((retention.needsConsent() ? retention.plan() + "\n" : "")
+                        + (keeping.needsConsent() ? keeping.plan() : ""))
+                .strip();
+        if (!plan.isEmpty() && yes) {
+            output.note(plan);
+        } else if (!plan.isEmpty()) {
+            Consent.require(output, plan);
             // The settings may have to be read and written again.
             yes = true;
         }
-        return change.applyTo(settings);
     }
 
-    private static @Nullable String cron(String typed) {
+    /** Null for {@code off}. */
+    static @Nullable String cron(String typed) {
         try {
             return Ascii.equalsIgnoreCase(typed.strip(), "off") ? null : new Schedule(typed).toString();
         } catch (IllegalArgumentException wrong) {
@@ -254,7 +312,15 @@ final class InitCommand implements Runnable {
     }
 
     /** Unless a schedule was named, the first backup does not wait for the first tick. */
-    private String begin(Control control, Settings saved) {
+    private String begin(Cluster connected, Saved result) {
+        Settings saved = result.all().settings();
+        if (result.startsAgain()) {
+            output.note(saved.store().describe()
+                    + " holds no backups, so history starts again: nothing from before now can be restored from it.");
+        }
+        if (result.startsAgain() && schedule == null) {
+            return startFirstBackup(connected, result.all().rules());
+        }
         if (saved.schedule() == null) {
             return "No backups are scheduled; 'cutline backup' takes one.";
         }
@@ -262,8 +328,12 @@ final class InitCommand implements Runnable {
             return "The next backup starts at "
                     + new Schedule(saved.schedule()).firstAfter(Instant.now()).orElseThrow() + ".";
         }
+        return startFirstBackup(connected, result.all().rules());
+    }
+
+    private static String startFirstBackup(Cluster connected, BackupRules rules) {
         try {
-            String id = BackupCommand.start(control, new BackupRequest(false, 0));
+            String id = BackupCommand.start(connected, new BackupRequest(false, rules.bytesPerSecond()));
             return "Started the first backup. Follow it with: cutline wait " + id;
         } catch (Refused busy) {
             return "The first backup has to wait: " + busy.getMessage();

@@ -2,6 +2,7 @@ package cutline.cli;
 
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
+import cutline.archive.KeptBackup;
 import cutline.archive.LedgerState;
 import cutline.archive.Outcome;
 import cutline.archive.Span;
@@ -12,6 +13,8 @@ import cutline.cli.input.Times;
 import cutline.cli.output.Columns;
 import cutline.cli.output.Json;
 import cutline.cli.output.Output;
+import cutline.mongo.Cluster;
+import cutline.monitor.TooNew;
 import cutline.store.ObjectStore;
 import java.util.List;
 import java.util.stream.Stream;
@@ -35,10 +38,26 @@ final class ListCommand implements Runnable {
     public void run() {
         try (ObjectStore opened = store.open()) {
             ArchiveView view = new Archive(opened).view();
-            List<Span> spans = view.window().spans();
+            List<Span> tooNew = tooNew(view);
+            List<Span> spans = Span.without(view.restorable(), tooNew);
             output.result(
-                    json(view.ledger(), spans).append("withdrawn", new BsonArray(json(view.withdrawn()))),
-                    backups(view.ledger(), view.withdrawn()) + "\n" + restorable(spans) + withdrawn(view.withdrawn()));
+                    json(view, spans).append("withdrawn", new BsonArray(json(view.withdrawn()))),
+                    backups(view) + "\n" + restorable(Span.without(view.window().spans(), tooNew))
+                            + (tooNew.isEmpty()
+                                    ? ""
+                                    : "\nOnly for a newer MongoDB version than this cluster's: "
+                                            + Times.wholeSeconds(tooNew) + "\n")
+                            + withdrawn(view.withdrawn()));
+        }
+    }
+
+    /** With {@code --from} there is no telling which cluster would restore them. */
+    private List<Span> tooNew(ArchiveView view) {
+        if (store.from().isPresent()) {
+            return List.of();
+        }
+        try (Cluster connected = store.cluster().connect()) {
+            return TooNew.spans(connected, view);
         }
     }
 
@@ -49,18 +68,31 @@ final class ListCommand implements Runnable {
                 .toList();
     }
 
-    private static BsonDocument json(LedgerState ledger, List<Span> spans) {
+    private static BsonDocument json(ArchiveView view, List<Span> spans) {
+        LedgerState ledger = view.ledger();
         Stream<BsonDocument> running =
                 ledger.undecided().stream().map(id -> Outcomes.json(id, "running", null, null, 0, 0));
-        Stream<BsonDocument> ended = ledger.unexpired().stream().map(StatusJson::backup);
+        Stream<BsonDocument> ended = Stream.concat(
+                view.keptBelowFloor().stream().map(backup -> StatusJson.backup(backup, view.kept())),
+                ledger.unexpired().stream().map(StatusJson::backup));
         return Json.object("backups", Stream.concat(ended, running).toList(), "restorable", StatusJson.spans(spans));
     }
 
-    private static String backups(LedgerState ledger, List<Withdrawal> withdrawn) {
+    private static String backups(ArchiveView view) {
+        LedgerState ledger = view.ledger();
+        List<Withdrawal> withdrawn = view.withdrawn();
         if (ledger.backups().isEmpty() && ledger.undecided().isEmpty()) {
             return "This store has no backups. If you expected some, check the prefix in its address.\n";
         }
         Columns table = new Columns().row("BACKUP", "STATE", "TIME", "STORED", "");
+        for (KeptBackup kept : view.keptBelowFloor()) {
+            table.row(
+                    kept.id(),
+                    state(kept.time(), withdrawn),
+                    kept.time().instant(),
+                    Units.bytes(kept.storedBytes()),
+                    "kept until " + view.kept().expiryOf(kept));
+        }
         for (Outcome backup : ledger.unexpired()) {
             ClusterTime time = backup.time();
             if (time == null) {
@@ -68,14 +100,28 @@ final class ListCommand implements Runnable {
             } else {
                 table.row(
                         backup.id(),
-                        withdrawn.stream().anyMatch(each -> each.contains(time)) ? "withdrawn" : "done",
+                        state(time, withdrawn),
                         time.instant(),
                         Units.bytes(backup.bytesStored()),
-                        backup.full() ? "full" : "");
+                        copied(backup));
             }
         }
         ledger.undecided().forEach(id -> table.row(id, "running"));
         return table.toString();
+    }
+
+    private static String state(ClusterTime time, List<Withdrawal> withdrawn) {
+        return withdrawn.stream().anyMatch(each -> each.contains(time)) ? "withdrawn" : "done";
+    }
+
+    /** Deleting a backup that has images can take times from the window. */
+    private static String copied(Outcome backup) {
+        if (backup.full()) {
+            return "full";
+        }
+        return backup.bases().isEmpty()
+                ? ""
+                : "copied " + Units.count(backup.bases().size(), "group");
     }
 
     private static String withdrawn(List<Withdrawal> withdrawn) {

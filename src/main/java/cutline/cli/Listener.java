@@ -27,6 +27,8 @@ final class Listener implements AutoCloseable {
     /** However many are asking, the cluster and the store are read no more often than this. */
     private static final Duration FRESH_FOR = Duration.ofSeconds(2);
 
+    private static final int EVENTS_SHOWN = 100;
+
     private final Optional<MonitorServer> server;
 
     Listener(String typed, Agent agent) {
@@ -85,6 +87,8 @@ final class Listener implements AutoCloseable {
     private static String statusJson(Agent agent) {
         AgentContext context =
                 agent.state().map(AgentState::context).orElseThrow(() -> new Failure(agent.whyNoGroup()));
-        return PageJson.of(new StatusReader(context.cluster(), context.archives(), context.clock()).read());
+        return PageJson.of(
+                new StatusReader(context.cluster(), context.archives(), context.clock()).read(),
+                context.control().cappedTables().audited(EVENTS_SHOWN));
     }
 }

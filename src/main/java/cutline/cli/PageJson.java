@@ -3,6 +3,7 @@ package cutline.cli;
 import cutline.archive.Outcome;
 import cutline.cli.output.Json;
 import cutline.control.AgentInfo;
+import cutline.control.Event;
 import cutline.control.Result;
 import cutline.monitor.GroupStatus;
 import cutline.monitor.Status;
@@ -25,20 +26,26 @@ final class PageJson {
 
     private PageJson() {}
 
-    static String of(Status status) {
+    /** {@code events} are {@linkplain cutline.control.CappedTables#audited audited} ones. */
+    static String of(Status status, List<Event> events) {
         // Longest first, as one cause may quote another.
         List<String> causes = causes(status)
                 .filter(cause -> !cause.isBlank())
                 .distinct()
                 .sorted(Comparator.comparingInt(String::length).reversed())
                 .toList();
-        return Json.plain(without(causes, StatusJson.of(status)).asDocument());
+        BsonDocument page = without(causes, StatusJson.of(status)).asDocument();
+        page.putAll(
+                Json.object("events", events.stream().map(EventsCommand::json).toList()));
+        return Json.plain(page);
     }
 
     private static Stream<String> causes(Status status) {
         return Stream.of(
                         Stream.ofNullable(status.lastResult()).map(Result::reason),
                         status.stored().backups().stream().map(Outcome::reason),
+                        status.stored().kept().backups().stream()
+                                .map(kept -> kept.outcome().reason()),
                         status.groups().stream().flatMap(PageJson::causes))
                 .flatMap(causes -> causes.filter(Objects::nonNull).map(String::valueOf));
     }

@@ -2,7 +2,7 @@ package cutline.cli;
 
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
-import cutline.archive.LedgerState;
+import cutline.archive.KeptBackup;
 import cutline.archive.Outcome;
 import cutline.archive.Span;
 import cutline.base.Clock;
@@ -59,8 +59,9 @@ final class Past {
         return spans.getLast().to();
     }
 
-    static ClusterTime timeOfBackup(LedgerState ledger, String id) {
-        Outcome backup = ledger.backup(id.strip())
+    static ClusterTime timeOfBackup(ArchiveView view, String id) {
+        Outcome backup = view.backup(id.strip())
+                .or(() -> view.kept().backup(id.strip()).map(KeptBackup::outcome))
                 .orElseThrow(() -> new Refused(
                         Refused.Kind.TIME, "the store has no finished backup " + id + "; 'cutline list' shows them"));
         ClusterTime time = backup.time();

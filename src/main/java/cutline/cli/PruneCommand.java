@@ -2,6 +2,8 @@ package cutline.cli;
 
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
+import cutline.archive.KeptBackup;
+import cutline.archive.KeptList;
 import cutline.archive.LedgerState;
 import cutline.archive.Outcome;
 import cutline.archive.Span;
@@ -17,6 +19,7 @@ import cutline.retention.Removal;
 import cutline.store.ObjectStore;
 import cutline.store.Stores;
 import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -46,12 +49,24 @@ final class PruneCommand implements Runnable {
             Archive archive = new Archive(opened);
             ExpiryRule expiry = new ExpiryRule(archive, settings.retain());
             LedgerState before = archive.contents();
+            KeptList keptBefore = archive.keptBackups().read();
             LedgerState after = dryRun ? expiry.expired(before) : expiry.apply();
-            Removal removal = dryRun ? Removal.predict(archive, after) : Removal.ofGarbage(archive);
-            List<String> expired = ids(before).stream()
-                    .filter(id -> !ids(after).contains(id) && !after.undecided().contains(id))
+            KeptList keptAfter =
+                    dryRun ? expiry.kept(keptBefore) : archive.keptBackups().read();
+            Removal removal = dryRun ? Removal.predict(archive, after, keptAfter) : Removal.ofGarbage(archive);
+            List<String> expired = ids(before, keptBefore).stream()
+                    .filter(id -> !ids(after, keptAfter).contains(id)
+                            && !after.undecided().contains(id))
                     .toList();
-            report(expired, removal, new ArchiveView(archive, after).window().spans());
+            if (!dryRun) {
+                audit("pruned " + Units.count(expired.size(), "backup") + " and " + Units.bytes(removal.bytes())
+                        + "; the log now starts at " + after.floor().describe());
+            }
+            List<Span> going = keptBefore.written().stream()
+                    .filter(backup -> expired.contains(backup.id()))
+                    .map(KeptBackup::span)
+                    .toList();
+            report(expired, removal, Span.without(new ArchiveView(archive, after).restorable(), going));
         }
     }
 
@@ -76,6 +91,12 @@ final class PruneCommand implements Runnable {
                 text + "Still restorable: " + Times.wholeSeconds(spans));
     }
 
+    private void audit(String event) {
+        try (Cluster connected = cluster.connect()) {
+            connected.control().cappedTables().audit("delete", User.on(connected), event, null);
+        }
+    }
+
     private Settings settings() {
         try (Cluster connected = cluster.connect()) {
             Settings settings = connected.control().requireSettings();
@@ -86,7 +107,11 @@ final class PruneCommand implements Runnable {
         }
     }
 
-    private static List<String> ids(LedgerState ledger) {
-        return ledger.unexpired().stream().map(Outcome::id).toList();
+    private static List<String> ids(LedgerState ledger, KeptList kept) {
+        return Stream.concat(
+                        kept.backups().stream().map(KeptBackup::id),
+                        ledger.unexpired().stream().map(Outcome::id))
+                .distinct()
+                .toList();
     }
 }

@@ -259,7 +259,7 @@ final class RestoreCommand implements Callable<Integer> {
     private ClusterTime time(Archive source) {
         return when.backup == null
                 ? Objects.requireNonNull(when.time)
-                : Past.timeOfBackup(source.contents(), when.backup);
+                : Past.timeOfBackup(source.viewOnDemand(), when.backup);
     }
 
     private int run(Restores restores, Request request) {
@@ -268,9 +268,9 @@ final class RestoreCommand implements Callable<Integer> {
             restores.requireAgents();
             return request;
         });
-        Operation restore = Restores.operation(request, User.name(), Instant.now());
+        Operation restore = Restores.operation(request, User.on(cluster), Instant.now());
         Failovers.outlast(() -> {
-            cluster.control().operations().start(restore);
+            cluster.control().operations().start(restore, request.describe());
             return restore;
         });
         if (noWait) {

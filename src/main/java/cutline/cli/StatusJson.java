@@ -1,5 +1,7 @@
 package cutline.cli;
 
+import cutline.archive.KeptBackup;
+import cutline.archive.KeptList;
 import cutline.archive.Outcome;
 import cutline.archive.Span;
 import cutline.backup.BackupFinisher;
@@ -9,18 +11,19 @@ import cutline.control.FailedAttempts;
 import cutline.control.Holder;
 import cutline.control.Lease;
 import cutline.control.Operation;
-import cutline.control.Settings;
 import cutline.monitor.Attention;
 import cutline.monitor.Finding;
 import cutline.monitor.GroupStatus;
 import cutline.monitor.Running;
 import cutline.monitor.Status;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.Objects;
+import java.util.stream.Stream;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
+import org.bson.BsonInt64;
 import org.bson.BsonString;
 
 /** The JSON of {@code status} and {@code list}. Scripts and the status page rely on these names. */
@@ -34,11 +37,12 @@ final class StatusJson {
                 "restorable", spans(status.stored().restorable()),
                 "withdrawn", ListCommand.json(status.checks().withdrawn()),
                 "checked", Json.object("store", status.checks().readThrough(), "cluster", status.checks().comparedAt()),
-                "operation", status.running() == null ? null : operation(status.running()),
+                "operation", status.running() == null ? null : operation(status.running(), status.at()),
                 "attention", attention.findings().stream().map(StatusJson::finding).toList(),
                 "groups", status.groups().stream().map(group -> group(group, status, attention)).toList(),
-                "backups", status.stored().backups().stream().map(StatusJson::backup).toList(),
-                "settings", status.settings() == null ? null : settings(status.settings()),
+                "backups", backups(status.stored()),
+                "settings", SavedSettings.of(status).map(SavedSettings::json).orElse(null),
+                "storedBytes", status.stored().error() == null ? status.stored().bytes() : null,
                 "encrypted", (status.settings() == null || status.stored().error() != null) ? null : status.stored().encrypted(),
                 "at", status.at().truncatedTo(ChronoUnit.SECONDS));
         // spotless:on
@@ -56,21 +60,28 @@ final class StatusJson {
                 .append("ended", new BsonString(outcome.endedAt().toString()));
     }
 
+    static BsonDocument backup(KeptBackup backup, KeptList list) {
+        return backup(backup.outcome())
+                .append("bytesStored", new BsonInt64(backup.storedBytes()))
+                .append("keptUntil", new BsonString(list.expiryOf(backup).toString()));
+    }
+
     static BsonDocument finding(Finding finding) {
         return Json.object("level", Json.label(finding.level()), "what", finding.what(), "fix", finding.fix());
     }
 
-    static BsonDocument settings(Settings settings) {
-        // spotless:off
-        return Json.object(
-                "store", settings.store(),
-                "endpoint", settings.store().endpoint(),
-                "schedule", Objects.requireNonNullElse(settings.schedule(), "off"),
-                "retainSeconds", settings.retain().toSeconds());
-        // spotless:on
+    private static List<BsonDocument> backups(Status.Stored stored) {
+        Stream<BsonDocument> kept = stored.kept().written().stream().map(backup -> backup(backup, stored.kept()));
+        Stream<BsonDocument> others = stored.backups().stream()
+                .filter(backup -> stored.kept()
+                        .backup(backup.id())
+                        .filter(KeptBackup::isWritten)
+                        .isEmpty())
+                .map(StatusJson::backup);
+        return Stream.concat(kept, others).toList();
     }
 
-    private static BsonDocument operation(Running running) {
+    private static BsonDocument operation(Running running, Instant now) {
         Operation operation = running.operation();
         // spotless:off
         return Json.object(
@@ -79,6 +90,7 @@ final class StatusJson {
                 "groups", running.parts().stream().map(StatusJson::part).toList(),
                 "startedAt", operation.startedAt(),
                 "startedBy", operation.startedBy(),
+                "secondsLeft", running.timeLeft(now).map(Duration::toSeconds).orElse(null),
                 "doing", running.doing());
         // spotless:on
     }

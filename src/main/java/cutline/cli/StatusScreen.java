@@ -9,7 +9,6 @@ import cutline.cli.input.Times;
 import cutline.cli.output.Columns;
 import cutline.cli.output.Json;
 import cutline.control.Holder;
-import cutline.control.Settings;
 import cutline.monitor.Attention;
 import cutline.monitor.Finding;
 import cutline.monitor.GroupStatus;
@@ -18,7 +17,6 @@ import cutline.monitor.Status;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -52,14 +50,6 @@ final class StatusScreen {
                 .collect(Collectors.joining());
     }
 
-    static String describe(Settings settings) {
-        Settings.Shortening later = settings.shortening();
-        return settings.store().describe() + ", kept " + Units.span(settings.retain())
-                + (later == null ? "" : " (to be kept " + Units.span(later.retain()) + " from " + later.from() + ")")
-                + ", schedule "
-                + Objects.requireNonNullElse(settings.schedule(), "off");
-    }
-
     private static String mark(Finding.Level level) {
         return switch (level) {
             case PROBLEM -> "!!";
@@ -77,7 +67,13 @@ final class StatusScreen {
                     running.operation().kind().label() + " "
                             + running.operation().id() + " for "
                             + since(running.operation().startedAt()));
-            summary.row("", running.doing() + amounts(running.bytesDone(), running.bytesTotal()));
+            summary.row(
+                    "",
+                    running.doing()
+                            + amounts(running.bytesDone(), running.bytesTotal())
+                            + running.timeLeft(status.at())
+                                    .map(left -> ", " + Units.span(left) + " left")
+                                    .orElse(""));
         }
         addRestorable(summary);
         status.stored()
@@ -89,9 +85,10 @@ final class StatusScreen {
                     "store read " + ago(status.checks().readThrough()) + ", compared with cluster "
                             + ago(status.checks().comparedAt()));
         }
-        if (status.settings() != null) {
-            summary.row("Store", describe(status.settings()));
-        }
+        SavedSettings.of(status).ifPresent(saved -> {
+            summary.row("Store", saved.summary());
+            saved.details().forEach(summary::row);
+        });
         if (status.settings() != null && status.stored().error() == null) {
             summary.row("Encrypted", status.stored().encrypted() ? "yes" : "no");
         }

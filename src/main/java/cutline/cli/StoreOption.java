@@ -101,11 +101,21 @@ public final class StoreOption {
         return store;
     }
 
-    /** Adds to the cluster's events. With {@code --from} there is no cluster to tell. */
+    /** See {@link User}. With {@code --from} there is no login. */
+    String user() {
+        if (from().isPresent()) {
+            return User.local();
+        }
+        try (Cluster connected = cluster.connect()) {
+            return User.on(connected);
+        }
+    }
+
+    /** Adds to the cluster's events, for the status page too. With {@code --from} there is no cluster to tell. */
     void post(String job, String event) {
         if (from().isEmpty()) {
             try (Cluster connected = cluster.connect()) {
-                connected.control().cappedTables().post(job, User.name(), event);
+                connected.control().cappedTables().audit(job, User.on(connected), event, null);
             }
         }
     }

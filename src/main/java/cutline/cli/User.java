@@ -1,5 +1,7 @@
 package cutline.cli;
 
+import cutline.mongo.Cluster;
+import cutline.mongo.Login;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 
@@ -7,7 +9,18 @@ import java.net.UnknownHostException;
 public final class User {
     private User() {}
 
-    public static String name() {
+    /** The MongoDB login, if there is one, and the account on this machine. */
+    public static String on(Cluster cluster) {
+        return cluster.connector().logsIn()
+                ? String.join(
+                                ", ",
+                                Failovers.outlast(() -> Login.on(cluster.config()))
+                                        .users()) + " (" + local() + ")"
+                : local();
+    }
+
+    /** For a command that reaches no cluster. */
+    public static String local() {
         String user = System.getProperty("user.name");
         try {
             return user + "@" + InetAddress.getLocalHost().getHostName();

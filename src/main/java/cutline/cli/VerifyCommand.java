@@ -240,9 +240,9 @@ final class VerifyCommand implements Callable<Integer> {
     }
 
     private List<Span> times(ArchiveView view) {
-        ClusterTime time = id == null ? Past.newest(view) : Past.timeOfBackup(view.ledger(), id);
+        ClusterTime time = id == null ? Past.newest(view) : Past.timeOfBackup(view, id);
         view.groupsAt(time); // Refuses a backup whose time can no longer be restored.
-        return id == null ? view.window().spans() : List.of(new Span(time, time));
+        return id == null ? view.restorable() : List.of(new Span(time, time));
     }
 
     private static BsonDocument json(Damage damage) {

@@ -76,7 +76,7 @@ final class WithdrawCommand implements Runnable {
             }
 
             Withdrawal asked = new Withdrawal(
-                    since, last, scope, "by " + User.name(), Instant.now().truncatedTo(ChronoUnit.SECONDS), null);
+                    since, last, scope, "by " + store.user(), Instant.now().truncatedTo(ChronoUnit.SECONDS), null);
             String what = "%s, for %s".formatted(Times.wholeSeconds(asked.span()), asked.scope());
             if (reverse) {
                 requireReversible(asked, stored);
@@ -99,7 +99,7 @@ final class WithdrawCommand implements Runnable {
 
     private void report(ArchiveView view, String done) {
         store.post("withdraw", done);
-        List<Span> spans = view.window().spans();
+        List<Span> spans = view.restorable();
         output.result(
                 Json.object("withdrawn", ListCommand.json(view.withdrawn()), "restorable", StatusJson.spans(spans)),
                 done + ".\nRestorable: " + Times.wholeSeconds(spans));
@@ -123,7 +123,7 @@ final class WithdrawCommand implements Runnable {
         if (asked.through().isAfter(newest)) {
             throw new Refused("the store ends at " + newest.describe() + "; leave out --until to withdraw up to there");
         }
-        List<Span> kept = stored.window().spans().stream()
+        List<Span> kept = stored.restorable().stream()
                 .map(span -> asked.limitedTo(span.from().previous(), span.to()))
                 .filter(part -> !part.isEmpty())
                 .map(Withdrawal::span)

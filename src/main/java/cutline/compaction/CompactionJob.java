@@ -62,11 +62,24 @@ public final class CompactionJob implements Job {
                 PIECE_BYTES,
                 PIECES_AT_ONCE,
                 other -> new Archive(new ReportingStore(context.archive(other).store(), heldLease)));
-        Retention retention = new Retention(reporting, context.group(), heldLease::pause);
+        KeptBaseWriter kept =
+                new KeptBaseWriter(reporting, context.group(), heldLease::progressed, PIECE_BYTES, PIECES_AT_ONCE);
+        Retention retention = new Retention(
+                reporting,
+                context.group(),
+                heldLease::pause,
+                event -> context.control()
+                        .cappedTables()
+                        .audit("retention", context.member().host(), event, null));
         SelfCheck check = new SelfCheck(context, initial.store(), heldLease, this::retain);
         List<Runnable> loops = new ArrayList<>(List.of(
                 () -> repeat(heldLease, check, "merge the log", () -> merger.step(tiers()), () -> tiers().small()),
-                () -> repeat(heldLease, check, "write a new image", bases::step, () -> tiers().small()),
+                () -> repeat(
+                        heldLease,
+                        check,
+                        "write a new image",
+                        () -> bases.step() || kept.step(),
+                        () -> tiers().small()),
                 () -> repeat(
                         heldLease,
                         check,

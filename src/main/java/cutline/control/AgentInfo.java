@@ -3,6 +3,7 @@ package cutline.control;
 import cutline.archive.Group;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param lag how far its member is behind the group's newest write
  * @param version of Cutline
  * @param abilities null from release 0.1.0
+ * @param tags its member's, in the replica set's configuration; null if they are unknown
  */
 public record AgentInfo(
         String host,
@@ -22,7 +24,13 @@ public record AgentInfo(
         String memberState,
         Duration lag,
         String version,
-        @Nullable Abilities abilities) {
+        @Nullable Abilities abilities,
+        @Nullable Map<String, String> tags) {
+    public AgentInfo(
+            String host, Group group, String memberState, Duration lag, String version, @Nullable Abilities abilities) {
+        this(host, group, memberState, lag, version, abilities, null);
+    }
+
     public static final Duration HEARTBEAT = Duration.ofSeconds(15);
     public static final Duration MISSING_AFTER = Duration.ofSeconds(40);
     /** Supported by an agent that was given a key file. */
@@ -67,6 +75,10 @@ public record AgentInfo(
             long freeBytes,
             @Nullable String sharesAt,
             boolean restartResumesExpiry) {}
+
+    public boolean hasTags(Map<String, String> wanted) {
+        return tags != null && tags.entrySet().containsAll(wanted.entrySet());
+    }
 
     public boolean supports(String feature) {
         return abilities != null && abilities.supports().contains(feature);

@@ -22,6 +22,14 @@ public record Control(Table table, CappedTables cappedTables) {
                                 + " To read another cluster's backups, give --from instead"));
     }
 
+    public Rows<BackupRules> ruleRows() {
+        return new Rows<>(table, "rules", BackupRules.class);
+    }
+
+    public BackupRules rules() {
+        return ruleRows().value(Rows.ONLY).orElse(BackupRules.NONE);
+    }
+
     public Rows<DirtyMark> dirtyMark() {
         return new Rows<>(table, "dirty", DirtyMark.class);
     }
@@ -52,9 +60,10 @@ public record Control(Table table, CappedTables cappedTables) {
     public ControlSnapshot controlSnapshot(Group group) {
         Rows<Operation> lock = operations().lock();
         List<Row<BsonDocument>> rows =
-                table.list(List.of(settings().prefix(), lock.prefix(), leases().prefixOf(group)));
+                table.list(List.of(settings().prefix(), ruleRows().prefix(), lock.prefix(), leases().prefixOf(group)));
         return new ControlSnapshot(
                 Iterables.getFirst(settings().among(rows), null),
+                ruleRows().among(rows).stream().map(Row::value).findAny().orElse(BackupRules.NONE),
                 lock.among(rows).stream().map(Row::value).findAny().orElse(null),
                 leases().rows().among(rows));
     }

@@ -7,8 +7,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What one read tells an agent: the settings, the running operation and its own group's leases. */
 public record ControlSnapshot(
-        @Nullable Row<Settings> settings, @Nullable Operation operation, List<Row<Lease>> leases) {
-    public static final ControlSnapshot EMPTY = new ControlSnapshot(null, null, List.of());
+        @Nullable Row<Settings> settings,
+        BackupRules rules,
+        @Nullable Operation operation,
+        List<Row<Lease>> leases) {
+    public static final ControlSnapshot EMPTY = new ControlSnapshot(null, BackupRules.NONE, null, List.of());
 
     public Optional<StoreAddress> store() {
         return Optional.ofNullable(settings).map(row -> row.value().store());

@@ -29,6 +29,11 @@ public final class Operations {
      * finds its own result releases the lock without running.
      */
     public void start(Operation operation) {
+        start(operation, "");
+    }
+
+    /** {@code what} says in the events what was asked for, and must quote no document. */
+    public void start(Operation operation, String what) {
         while (lock.insert(Rows.ONLY, operation).isEmpty()) {
             Optional<Operation> other = running();
             if (other.isEmpty()) {
@@ -41,10 +46,11 @@ public final class Operations {
             release(other.get().id());
         }
         cappedTables.ring("start " + operation.id());
-        cappedTables.post(
+        cappedTables.audit(
                 operation.id(),
                 operation.startedBy(),
-                "started " + operation.kind().label());
+                ("started " + operation.kind().label() + " " + what).strip(),
+                null);
     }
 
     public Optional<Operation> running() {
@@ -88,10 +94,9 @@ public final class Operations {
 
     /** Records the result, unless there is one, and then releases the lock. Returns the result that stands. */
     public Result finish(Result proposed) {
-        Result result = results.insert(proposed.id(), proposed)
-                .map(Row::value)
-                .or(() -> result(proposed.id()))
-                .orElseThrow();
+        Optional<Row<Result>> recorded = results.insert(proposed.id(), proposed);
+        recorded.ifPresent(_ -> cappedTables.audit(proposed.id(), "agents", proposed.summary(), proposed.reason()));
+        Result result = recorded.map(Row::value).or(() -> result(proposed.id())).orElseThrow();
         release(result.id());
         return result;
     }

@@ -28,4 +28,12 @@ public record Result(
             long bytesStored) {
         this(id, kind, done, time, reason, bytesRead, bytesStored, false);
     }
+
+    /** Without the reason. */
+    String summary() {
+        if (!done) {
+            return kind.label() + (refused ? " was refused" : " failed");
+        }
+        return kind.label() + " is done" + (time == null ? "" : ", at " + time.describe());
+    }
 }

@@ -134,9 +134,19 @@ public final class ObjectCheck {
     private static Map<Base, RangeSet<ClusterTime>> uses(GroupView group, List<Span> times) {
         Coverage coverage = group.coverage();
         Map<Base, RangeSet<ClusterTime>> uses = new LinkedHashMap<>();
+        List<Span> logged = new ArrayList<>();
+        for (Span span : times) {
+            group.keptBaseAt(span.from())
+                    .ifPresentOrElse(
+                            base -> uses.put(
+                                    base,
+                                    TreeRangeSet.create(List.of(Range.closedOpen(
+                                            span.from(), span.from().next())))),
+                            () -> logged.add(span));
+        }
         for (Epoch epoch : coverage.epochs()) {
             RangeSet<ClusterTime> left = TreeRangeSet.create();
-            times.forEach(
+            logged.forEach(
                     span -> left.add(Range.closedOpen(span.from(), span.to().next())));
             left.remove(Range.atLeast(epoch.settled().next()));
             for (Base base : coverage.basesIn(epoch).reversed()) {
@@ -171,8 +181,8 @@ public final class ObjectCheck {
             List<Needed> needed = new ArrayList<>();
             Map<Base, RangeSet<ClusterTime>> bases = new LinkedHashMap<>();
             uses.forEach((base, times) -> bases.put(base, TreeRangeSet.create(times)));
-            sources.forEach(source -> group.coverage()
-                    .baseFor(source.at())
+            sources.forEach(source -> group.keptBaseAt(source.at())
+                    .or(() -> group.coverage().baseFor(source.at()))
                     .ifPresent(base -> bases.computeIfAbsent(base, _ -> TreeRangeSet.create())
                             .addAll(source.times())));
             bases.forEach((base, times) -> read(name, times, damage, () -> group.runsOf(base.manifest()))
@@ -192,7 +202,8 @@ public final class ObjectCheck {
         private RangeSet<ClusterTime> needing(ClusterTime oldest, ClusterTime newest) {
             RangeSet<ClusterTime> needing = TreeRangeSet.create();
             uses.forEach((base, times) -> {
-                if (newest.isAfter(base.from())) {
+                if (newest.isAfter(base.from())
+                        && group.keptBaseAt(base.time()).filter(base::equals).isEmpty()) {
                     needing.addAll(times.subRangeSet(Range.atLeast(oldest)));
                 }
             });

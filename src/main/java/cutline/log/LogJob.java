@@ -12,6 +12,7 @@ import cutline.base.ClusterTime;
 import cutline.chain.ChainWriter;
 import cutline.control.DirtySpans;
 import cutline.control.Lease;
+import cutline.control.VersionDrops;
 import cutline.job.AgentContext;
 import cutline.job.HeldLease;
 import cutline.job.Job;
@@ -21,6 +22,7 @@ import cutline.oplog.NotUnderstood;
 import cutline.run.RunRef;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +72,10 @@ public final class LogJob implements Job {
         ClusterTime readFrom = new Oplog(context, heldLease).startOfOpenTransactions();
         // A transaction that the search missed was decided before this no-op, so the epoch does not need it.
         ClusterTime start = NoOp.write(context.place().primary());
+        if (context.group().leads() && !chain.state().epochs().isEmpty()) {
+            // Anything may have happened in the gap.
+            new VersionDrops(context.control()).note(start);
+        }
         List<Membership> shards =
                 tracksShards() ? ShardHistory.readAt(context.member().server(), start) : List.of();
         follow(
@@ -115,6 +121,13 @@ public final class LogJob implements Job {
             List<byte[]> entries = tail.batch();
             if (context.group().leads() && entries.stream().anyMatch(LogJob::mayChangeDirtySpans)) {
                 copyDirtySpans();
+            }
+            if (context.group().leads()) {
+                entries.stream()
+                        .filter(VersionDrops::mayBeIn)
+                        .map(Oplog::timeOf)
+                        .max(Comparator.naturalOrder())
+                        .ifPresent(new VersionDrops(context.control())::note);
             }
             entries.forEach(slicer::accept);
             slicer.learnFrom(coordinators);

@@ -1,13 +1,16 @@
 package cutline.mongo;
 
+import cutline.bson.Fields;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.bson.BsonArray;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
+import org.bson.BsonValue;
 
-/** The actions that a connection's user may take, on some resource or other. */
-public record Login(boolean anonymous, Set<String> actions) {
+/** Who a connection is, each as {@code USER@DB}, and the actions that it may take on some resource or other. */
+public record Login(List<String> users, Set<String> actions) {
     public static Login on(Server server) {
         BsonDocument who = server.run(
                         Server.ADMIN, Server.command("connectionStatus").append("showPrivileges", BsonBoolean.TRUE))
@@ -16,11 +19,19 @@ public record Login(boolean anonymous, Set<String> actions) {
                 .flatMap(privilege -> privilege.asDocument().getArray("actions").stream())
                 .map(action -> action.asString().getValue())
                 .collect(Collectors.toSet());
-        return new Login(who.getArray("authenticatedUsers").isEmpty(), actions);
+        List<String> users = who.getArray("authenticatedUsers").stream()
+                .map(BsonValue::asDocument)
+                .map(user -> Fields.text(user, "user") + "@" + Fields.text(user, "db"))
+                .toList();
+        return new Login(users, actions);
+    }
+
+    public boolean anonymous() {
+        return users.isEmpty();
     }
 
     /** With no user, the server either checks nothing or refuses the first real command. */
     public boolean may(String action) {
-        return anonymous || actions.contains(action) || actions.contains("anyAction");
+        return anonymous() || actions.contains(action) || actions.contains("anyAction");
     }
 }

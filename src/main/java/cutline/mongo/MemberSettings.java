@@ -1,13 +1,21 @@
 package cutline.mongo;
 
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 
 /** One member's entry in its group's configuration. Being hidden, or of low priority, makes no difference to any job. */
-public record MemberSettings(String host, boolean arbiter, long delaySeconds, boolean buildsIndexes, boolean votes) {
+public record MemberSettings(
+        String host,
+        boolean arbiter,
+        long delaySeconds,
+        boolean buildsIndexes,
+        boolean votes,
+        Map<String, String> tags) {
     /** Of every member of the group of {@code server}. */
     public static List<MemberSettings> of(Server server, Duration limit) {
         BsonDocument config = server.run(Server.ADMIN, Server.command("replSetGetConfig"), limit)
@@ -23,7 +31,10 @@ public record MemberSettings(String host, boolean arbiter, long delaySeconds, bo
                 member.getBoolean("arbiterOnly").getValue(),
                 member.getNumber("secondaryDelaySecs", new BsonInt32(0)).longValue(),
                 member.getBoolean("buildIndexes").getValue(),
-                member.getNumber("votes").intValue() > 0);
+                member.getNumber("votes").intValue() > 0,
+                Maps.transformValues(
+                        member.getDocument("tags", new BsonDocument()),
+                        tag -> tag.asString().getValue()));
     }
 
     /** Why what this member holds is not what its group holds, so that it gets no job and is never copied or compared. */
@@ -40,5 +51,9 @@ public record MemberSettings(String host, boolean arbiter, long delaySeconds, bo
     /** Whether it counts towards the majority that a write waits for. */
     public boolean acknowledgesWrites() {
         return votes && !arbiter;
+    }
+
+    public boolean hasTags(Map<String, String> wanted) {
+        return tags.entrySet().containsAll(wanted.entrySet());
     }
 }

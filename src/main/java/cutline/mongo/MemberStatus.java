@@ -84,6 +84,24 @@ public record MemberStatus(
                 .flatMap(MemberSettings::unlikeItsGroup);
     }
 
+    /** Whether this member lacks those tags, and a peer that can be copied has them. */
+    public boolean yieldsTo(Map<String, String> tags) {
+        List<String> preferred = settings.stream()
+                .filter(member ->
+                        member.hasTags(tags) && member.unlikeItsGroup().isEmpty())
+                .map(MemberSettings::host)
+                .toList();
+        return !preferred.isEmpty() && !preferred.contains(host);
+    }
+
+    public Map<String, String> tags() {
+        return settings.stream()
+                .filter(member -> member.host().equals(host))
+                .findAny()
+                .map(MemberSettings::tags)
+                .orElse(Map.of());
+    }
+
     public boolean isPrimary() {
         return state.equals("PRIMARY");
     }

@@ -6,7 +6,9 @@ import com.mongodb.WriteConcern;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.model.CreateCollectionOptions;
+import com.mongodb.client.model.Filters;
 import cutline.base.ClusterTime;
+import cutline.bson.Fields;
 import cutline.control.CappedTables;
 import cutline.control.Event;
 import java.time.Duration;
@@ -18,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
 import org.bson.BsonTimestamp;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +28,8 @@ import org.slf4j.LoggerFactory;
 public final class MongoCappedTables implements CappedTables {
     static final String COMMANDS = "cutline.commands";
     private static final String EVENTS = "cutline.events";
+    private static final String MESSAGE = "message";
+    private static final String SUMMARY = "summary";
     private static final long COMMANDS_BYTES = 16 << 10;
     private static final long EVENTS_BYTES = 8 << 20;
     private static final Duration LIMIT = Duration.ofSeconds(2);
@@ -44,27 +49,46 @@ public final class MongoCappedTables implements CappedTables {
 
     @Override
     public void post(String job, String source, String message) {
-        LOG.info("{}: {}", job, message);
-        // The server fills in an empty timestamp.
+        append(EVENTS, EVENTS_BYTES, logged(job, source, message));
+    }
+
+    @Override
+    public void audit(String job, String source, String summary, @Nullable String detail) {
         append(
                 EVENTS,
                 EVENTS_BYTES,
-                new BsonDocument("at", new BsonTimestamp())
-                        .append("job", new BsonString(job))
-                        .append("source", new BsonString(source))
-                        .append("message", new BsonString(message)));
+                logged(job, source, detail == null ? summary : summary + ": " + detail)
+                        .append(SUMMARY, new BsonString(summary)));
     }
 
     @Override
     public List<Event> events() {
+        return collection(EVENTS).find().map(event -> parse(event, MESSAGE)).into(new ArrayList<>());
+    }
+
+    @Override
+    public List<Event> audited(int count) {
         return collection(EVENTS)
-                .find()
-                .map(event -> new Event(
-                        ClusterTime.of(event.getTimestamp("at")).instant(),
-                        event.getString("job").getValue(),
-                        event.getString("source").getValue(),
-                        event.getString("message").getValue()))
-                .into(new ArrayList<>());
+                .find(Filters.exists(SUMMARY))
+                .sort(Fields.of("$natural", -1))
+                .limit(count)
+                .map(event -> parse(event, SUMMARY))
+                .into(new ArrayList<>())
+                .reversed();
+    }
+
+    private static BsonDocument logged(String job, String source, String message) {
+        LOG.info("{}: {}", job, message);
+        // The server fills in an empty timestamp.
+        return Fields.of("at", new BsonTimestamp(), "job", job, "source", source, MESSAGE, message);
+    }
+
+    private static Event parse(BsonDocument event, String text) {
+        return new Event(
+                ClusterTime.of(event.getTimestamp("at")).instant(),
+                Fields.text(event, "job"),
+                Fields.text(event, "source"),
+                Fields.text(event, text));
     }
 
     private void append(String name, long capBytes, BsonDocument document) {

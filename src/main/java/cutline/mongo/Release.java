@@ -3,6 +3,7 @@ package cutline.mongo;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import cutline.base.Failure;
+import cutline.bson.Fields;
 import java.util.List;
 
 /** A server's version of MongoDB, and what follows from it. */
@@ -29,6 +30,14 @@ public record Release(int major, int minor, int patch) {
                 .map(Integer::valueOf)
                 .toList();
         return new Release(parts.get(0), parts.get(1), parts.get(2));
+    }
+
+    /** The feature compatibility version in force, such as {@code 8.0}. Part-way through a change it is the lower one. */
+    public static String featuresOf(Server leading) {
+        return Fields.text(
+                leading.find(Server.ADMIN, "system.version", Fields.of("_id", "featureCompatibilityVersion"))
+                        .getFirst(),
+                "version");
     }
 
     /** The release that a server behaves as at a feature compatibility version, such as {@code 7.0}. */

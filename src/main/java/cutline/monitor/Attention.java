@@ -8,12 +8,14 @@ import com.google.common.collect.Comparators;
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
 import cutline.base.Units;
+import cutline.control.AgentInfo;
 import cutline.control.DirtyMark;
 import cutline.control.Result;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -39,6 +41,8 @@ public final class Attention {
         findings.addAll(new AgentFindings(status.groups()).findings());
         checkPastGaps();
         checkExpiry();
+        checkTags();
+        checkVersion();
         findings.addAll(status.checks().findings(status));
         findings.sort(Comparator.comparing(Finding::level));
     }
@@ -168,6 +172,29 @@ public final class Attention {
         if (!gaps.isEmpty()) {
             findings.add(
                     warning("A gap in the log: " + some(gaps) + ".", "'cutline doctor' checks each oplog's size."));
+        }
+    }
+
+    private void checkTags() {
+        Map<String, String> tags = status.rules().preferredTags();
+        List<AgentInfo> agents = status.groups().stream()
+                .flatMap(group -> group.agents().stream())
+                .toList();
+        if (!tags.isEmpty() && agents.stream().noneMatch(agent -> agent.hasTags(tags))) {
+            findings.add(warning(
+                    "No member with an agent has the tags " + status.rules().describeTags() + ", so any is copied.",
+                    "Tag one in each group, or run 'cutline init --prefer-tag off'."));
+        }
+    }
+
+    private void checkVersion() {
+        List<Span> tooNew = status.stored().tooNew();
+        if (!tooNew.isEmpty()) {
+            findings.add(warning(
+                    "Times from " + tooNew.getFirst().from().instant() + " to "
+                            + tooNew.getLast().to().instant()
+                            + " come from a newer MongoDB version, and cannot be restored here.",
+                    "Raise the feature compatibility version again, or restore them to another cluster with --from."));
         }
     }
 

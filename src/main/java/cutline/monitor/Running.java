@@ -6,6 +6,8 @@ import cutline.control.Leases;
 import cutline.control.Operation;
 import cutline.control.Progress;
 import cutline.control.Row;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -65,6 +67,24 @@ public record Running(Operation operation, List<Part> parts, boolean retrying) {
 
     public long bytesTotal() {
         return parts.stream().mapToLong(part -> part.progress().bytesTotal()).sum();
+    }
+
+    /** By the slowest group, at its pace so far. Empty while one that has work to do has done none. */
+    public Optional<Duration> timeLeft(Instant now) {
+        List<Progress> unfinished = parts.stream()
+                .filter(part -> part.state() != State.DONE)
+                .map(Part::progress)
+                .filter(progress -> progress.bytesDone() < progress.bytesTotal())
+                .toList();
+        double elapsed = (double)
+                Math.max(0, Duration.between(operation.startedAt(), now).toSeconds());
+        return unfinished.stream().anyMatch(progress -> progress.bytesDone() == 0)
+                ? Optional.empty()
+                : unfinished.stream()
+                        .map(progress -> Duration.ofSeconds(Math.round(elapsed
+                                * (double) (progress.bytesTotal() - progress.bytesDone())
+                                / (double) progress.bytesDone())))
+                        .max(Comparator.naturalOrder());
     }
 
     /** A few words on where it stands. A shard that is still at work says more than the leader who waits for it. */

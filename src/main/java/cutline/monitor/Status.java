@@ -1,7 +1,9 @@
 package cutline.monitor;
 
+import cutline.archive.KeptList;
 import cutline.archive.Outcome;
 import cutline.archive.Span;
+import cutline.control.BackupRules;
 import cutline.control.DirtyMark;
 import cutline.control.Result;
 import cutline.control.Settings;
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public record Status(
         Instant at,
         @Nullable Settings settings,
+        BackupRules rules,
         Stored stored,
         List<GroupStatus> groups,
         @Nullable Running running,
@@ -29,13 +32,20 @@ public record Status(
         Checks checks,
         List<String> expiryPaused) {
 
-    /** Both lists are oldest first. They are empty, {@code encrypted} means nothing, and {@code error} says why, if the store could not be read or is {@code foreign}: another cluster's. */
+    /** The lists are oldest first, and {@code restorable} lacks what is {@link TooNew}. They are empty, {@code encrypted} means nothing, and {@code error} says why, if the store could not be read or is {@code foreign}: another cluster's. */
     public record Stored(
             List<Span> restorable,
             List<Outcome> backups,
             boolean encrypted,
             @Nullable String error,
-            boolean foreign) {
+            boolean foreign,
+            KeptList kept,
+            long bytes,
+            List<Span> tooNew) {
+        static Stored unread(@Nullable String error, boolean foreign) {
+            return new Stored(List.of(), List.of(), false, error, foreign, KeptList.EMPTY, 0, List.of());
+        }
+
         public Optional<Outcome> lastGoodBackup() {
             return backups.reversed().stream().filter(Outcome::isDone).findFirst();
         }

@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.GroupView;
+import cutline.archive.Span;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.control.AgentInfo;
@@ -41,13 +42,11 @@ public record StatusReader(Cluster cluster, Function<StoreAddress, Archive> arch
 
     private record Reading(Status.Stored stored, List<GroupView> groups, Optional<ArchiveView> view) {
         static Reading nothing(@Nullable String error) {
-            return new Reading(
-                    new Status.Stored(List.of(), List.of(), false, error, false), List.of(), Optional.empty());
+            return new Reading(Status.Stored.unread(error, false), List.of(), Optional.empty());
         }
 
         static Reading foreign(String refusal) {
-            return new Reading(
-                    new Status.Stored(List.of(), List.of(), false, refusal, true), List.of(), Optional.empty());
+            return new Reading(Status.Stored.unread(refusal, true), List.of(), Optional.empty());
         }
     }
 
@@ -72,6 +71,7 @@ public record StatusReader(Cluster cluster, Function<StoreAddress, Archive> arch
         return new Status(
                 at,
                 settings.map(Row::value).orElse(null),
+                control.rules(),
                 store.stored(),
                 sets.stream()
                         .map(set -> group(set, agents, leases, store.groups()))
@@ -96,15 +96,12 @@ public record StatusReader(Cluster cluster, Function<StoreAddress, Archive> arch
 
     private Reading readStore(StoreAddress address) {
         try {
-            ArchiveView view = CompletableFuture.supplyAsync(
-                            () -> archives.apply(address).view(),
+            return CompletableFuture.supplyAsync(
+                            () -> reading(archives.apply(address).view()),
                             Thread.ofPlatform().daemon()::start)
                     .orTimeout(STORE_PATIENCE_SECONDS, TimeUnit.SECONDS)
                     .join();
-            return new Reading(
-                    new Status.Stored(view.window().spans(), view.ledger().backups(), Stores.encrypts(), null, false),
-                    view.groups(),
-                    Optional.of(view));
+
         } catch (CompletionException e) {
             Throwable cause = Throwables.getCausalChain(e).get(1);
             return Reading.nothing(
@@ -112,6 +109,22 @@ public record StatusReader(Cluster cluster, Function<StoreAddress, Archive> arch
                             ? address.describe() + " did not answer in " + STORE_PATIENCE_SECONDS + " s"
                             : String.valueOf(cause.getMessage()));
         }
+    }
+
+    private Reading reading(ArchiveView view) {
+        List<Span> tooNew = TooNew.spans(cluster, view);
+        return new Reading(
+                new Status.Stored(
+                        Span.without(view.restorable(), tooNew),
+                        view.ledger().backups(),
+                        Stores.encrypts(),
+                        null,
+                        false,
+                        view.kept(),
+                        view.storedBytes(),
+                        tooNew),
+                view.groups(),
+                Optional.of(view));
     }
 
     private static GroupStatus group(

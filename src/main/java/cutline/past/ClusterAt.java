@@ -79,11 +79,9 @@ public final class ClusterAt {
 
     /** The source's feature compatibility version, such as {@code 8.0}. Part-way through a change, the higher one. */
     public String version() {
-        return groups.leadingCatalog().scan("admin.system.version").toList().stream()
-                .filter(document -> new BsonString("featureCompatibilityVersion").equals(document.get("_id")))
-                .map(document -> document.getString(
-                                "previousVersion", document.getString("targetVersion", document.getString("version")))
-                        .getValue())
+        return groups.leadingCatalog().scan(FeatureVersions.COLLECTION).toList().stream()
+                .filter(document -> FeatureVersions.ID.equals(document.get("_id")))
+                .map(FeatureVersions::in)
                 .findAny()
                 .orElseThrow(() -> new Failure("the store does not say which MongoDB version it came from"));
     }

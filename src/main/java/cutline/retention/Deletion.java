@@ -4,6 +4,7 @@ import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.Base;
 import cutline.archive.Coverage;
+import cutline.archive.KeptBackup;
 import cutline.archive.LedgerState;
 import cutline.archive.Outcome;
 import cutline.archive.Window;
@@ -12,12 +13,14 @@ import cutline.base.Refused;
 import java.util.List;
 import java.util.Set;
 
-/** Takes one backup out of the ledger. Its objects are garbage from then on. */
+/** Takes one backup out of the ledger, and off the list of kept ones. Its objects are garbage from then on. */
 public record Deletion(Archive archive, String id) {
     public LedgerState apply() {
         without(archive.contents());
         // After a lost reply the change is tried again on a ledger that already shows it.
-        return archive.ledger().update(ledger -> isListed(ledger) ? without(ledger) : ledger);
+        LedgerState rest = archive.ledger().update(ledger -> isListed(ledger) ? without(ledger) : ledger);
+        archive.keptBackups().update(list -> list.without(backup -> backup.id().equals(id)));
+        return rest;
     }
 
     /** The ledger without this backup. Refuses if another backup, or a running operation, needs it. */
@@ -26,6 +29,10 @@ public record Deletion(Archive archive, String id) {
             throw new Refused("backup " + id + " is running; cancel it first");
         }
         ArchiveView view = new ArchiveView(archive, ledger);
+        if (view.keptBelowFloor().stream().map(KeptBackup::id).anyMatch(id::equals)) {
+            requireNoRestore(ledger);
+            return ledger;
+        }
         Outcome backup = view.backup(id)
                 .orElseThrow(
                         () -> new Refused("this store has no backup " + id + "; 'cutline list' shows those it has"));
@@ -47,12 +54,16 @@ public record Deletion(Archive archive, String id) {
         return ledger.undecided().contains(id) || ledger.backup(id).isPresent();
     }
 
-    private void requireNothingRunning(LedgerState ledger) {
+    private void requireNoRestore(LedgerState ledger) {
         if (!ledger.pins().isEmpty()) {
             throw new Refused(
                     "restore " + ledger.pins().getFirst().operation().split("/", 2)[0] + " may depend on backup " + id
                             + "; wait for it to end, and after a restore by files for the next image");
         }
+    }
+
+    private void requireNothingRunning(LedgerState ledger) {
+        requireNoRestore(ledger);
         if (!ledger.undecided().isEmpty()) {
             throw new Refused("backup " + ledger.undecided().getFirst() + " is running and may depend on backup " + id
                     + "; wait for it to end");

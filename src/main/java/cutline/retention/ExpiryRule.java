@@ -8,6 +8,7 @@ import cutline.archive.DirtySpan;
 import cutline.archive.Fill;
 import cutline.archive.Group;
 import cutline.archive.GroupView;
+import cutline.archive.KeptList;
 import cutline.archive.Layers;
 import cutline.archive.LedgerState;
 import cutline.archive.Membership;
@@ -16,6 +17,7 @@ import cutline.archive.Pin;
 import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
 import cutline.base.Fenced;
+import cutline.base.Units;
 import cutline.chain.Chain;
 import cutline.chain.ChainWriter;
 import cutline.run.RunReader;
@@ -23,24 +25,55 @@ import cutline.run.RunRef;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** Records what is no longer kept. It deletes nothing, and anyone may run it at any time. */
 public record ExpiryRule(Archive archive, Duration retain) {
     /** Raises the floor, and takes the backups and images that nothing above it needs out of the ledger. */
     public LedgerState apply() {
-        return archive.ledger().update(this::expired);
+        return apply(_ -> {});
+    }
+
+    /** The same, and tells {@code events} which backups went, and which are now kept. */
+    public LedgerState apply(Consumer<String> events) {
+        AtomicReference<KeptList> keptBefore = new AtomicReference<>(KeptList.EMPTY);
+        KeptList kept = archive.keptBackups().update(list -> {
+            keptBefore.set(list);
+            return list.equals(KeptList.EMPTY) ? list : kept(Keeping.withFinishedBases(archive, list));
+        });
+        Keeping.changes(Objects.requireNonNull(keptBefore.get()), kept).forEach(events);
+        Set<String> gone = new LinkedHashSet<>();
+        LedgerState ledger = archive.ledger().update(before -> {
+            gone.clear();
+            before.unexpired().forEach(backup -> gone.add(backup.id()));
+            return expired(before);
+        });
+        ledger.unexpired().forEach(backup -> gone.remove(backup.id()));
+        kept.backups().forEach(backup -> gone.remove(backup.id()));
+        if (!gone.isEmpty()) {
+            events.accept("expired: " + Units.some(gone));
+        }
+        return ledger;
+    }
+
+    /** What {@link #apply} would make of {@code list}. The ledger must be read after it, or a new choice would seem lost. */
+    public KeptList kept(KeptList list) {
+        ArchiveView view = new ArchiveView(archive, archive.contents().requireWritable());
+        return keeping(view).map(keeping -> keeping.next(list)).orElse(list);
     }
 
     /** What {@link #apply} would make of {@code ledger}. */
     public LedgerState expired(LedgerState ledger) {
         ArchiveView view = new ArchiveView(archive, ledger);
-        ClusterTime floor = ledger.floor().max(highestFloor(view));
+        ClusterTime floor = ledger.floor().max(keeping(view).map(Keeping::floor).orElse(ClusterTime.MIN));
         Set<String> over = AwaitedBase.in(ledger).stream()
                 .filter(awaited -> awaited.time().isBefore(ledger.floor()) && !view.isWithholding(awaited))
                 .map(AwaitedBase::name)
@@ -132,7 +165,8 @@ public record ExpiryRule(Archive archive, Duration retain) {
         return Objects.requireNonNullElse(backup.time(), ClusterTime.endOfSecond(backup.endedAt()));
     }
 
-    private ClusterTime highestFloor(ArchiveView view) {
+    /** Empty while nothing may expire. */
+    private Optional<Keeping> keeping(ArchiveView view) {
         List<Withdrawal> withdrawn = view.withdrawn();
         Optional<ClusterTime> lastGood = view.ledger().backups().stream()
                 .map(Outcome::time)
@@ -142,10 +176,13 @@ public record ExpiryRule(Archive archive, Duration retain) {
         Optional<GroupView> leader =
                 view.groups().stream().filter(group -> group.group().leads()).findAny();
         if (lastGood.isEmpty() || leader.isEmpty()) {
-            return ClusterTime.MIN;
+            return Optional.empty();
         }
-        ClusterTime byAge = ClusterTime.of(Math.max(0, presentSecond(leader.get()) - retain.toSeconds()), 0);
-        return view.ledger().pins().stream().map(Pin::time).reduce(byAge.min(lastGood.get()), ClusterTime::min);
+        long present = presentSecond(leader.get());
+        ClusterTime byAge = ClusterTime.of(Math.max(0, present - retain.toSeconds()), 0);
+        ClusterTime highest =
+                view.ledger().pins().stream().map(Pin::time).reduce(byAge.min(lastGood.get()), ClusterTime::min);
+        return Optional.of(new Keeping(view, highest, Instant.ofEpochSecond(present)));
     }
 
     /**

@@ -1,8 +1,10 @@
 package cutline.retention;
 
 import cutline.archive.Archive;
+import cutline.archive.KeptList;
 import cutline.archive.LedgerState;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Removes garbage from every group at an operator's request, with no grace period.
@@ -10,9 +12,9 @@ import java.util.function.Function;
  * @param laterBytes what has to wait for a running restore, or for a group's compactor to let go of it
  */
 public record Removal(long bytes, long laterBytes) {
-    /** What would go, in time, if the ledger were {@code ledger}. It removes nothing. */
-    public static Removal predict(Archive archive, LedgerState ledger) {
-        return inEachGroup(archive, ledger, sweep -> {
+    /** What would go, in time, if the store held these two. It removes nothing. */
+    public static Removal predict(Archive archive, LedgerState ledger, KeptList kept) {
+        return inEachGroup(archive, ledger, () -> kept, sweep -> {
             Sweep.Found found = sweep.find(() -> ledger);
             return new Removal(
                     found.now().bytes(archive.store()) + found.later().bytes(archive.store()), 0);
@@ -20,7 +22,7 @@ public record Removal(long bytes, long laterBytes) {
     }
 
     public static Removal ofGarbage(Archive archive) {
-        return inEachGroup(archive, archive.contents(), sweep -> {
+        return inEachGroup(archive, archive.contents(), archive.keptBackups()::read, sweep -> {
             Sweep.Found found = sweep.find(archive::contents);
             return delete(archive, found.now())
                     .plus(new Removal(0, found.later().bytes(archive.store())));
@@ -30,19 +32,29 @@ public record Removal(long bytes, long laterBytes) {
     /** What is left of one backup that the ledger no longer lists. */
     public static Removal ofBackup(Archive archive, String backup) {
         return inEachGroup(
-                archive, archive.contents(), sweep -> delete(archive, sweep.findOfBackup(backup, archive::contents)));
+                archive,
+                archive.contents(),
+                archive.keptBackups()::read,
+                sweep -> delete(archive, sweep.findOfBackup(backup, archive::contents))
+                        .plus(delete(archive, sweep.findOfKept(backup))));
     }
 
     /** What {@link #ofBackup(Archive, String)} would remove if the ledger were {@code ledger}. */
     public static Removal predictOfBackup(Archive archive, LedgerState ledger, String backup) {
+        KeptList kept = archive.keptBackups().read().without(each -> each.id().equals(backup));
         return inEachGroup(
                 archive,
                 ledger,
-                sweep -> new Removal(sweep.findOfBackup(backup, () -> ledger).bytes(archive.store()), 0));
+                () -> kept,
+                sweep -> new Removal(
+                        sweep.findOfBackup(backup, () -> ledger).bytes(archive.store())
+                                + sweep.findOfKept(backup).bytes(archive.store()),
+                        0));
     }
 
-    private static Removal inEachGroup(Archive archive, LedgerState ledger, Function<Sweep, Removal> work) {
-        return archive.store().each(ledger.groups(), group -> work.apply(new Sweep(archive, group))).stream()
+    private static Removal inEachGroup(
+            Archive archive, LedgerState ledger, Supplier<KeptList> kept, Function<Sweep, Removal> work) {
+        return archive.store().each(ledger.groups(), group -> work.apply(new Sweep(archive, group, kept))).stream()
                 .reduce(new Removal(0, 0), Removal::plus);
     }
 

@@ -27,6 +27,7 @@ public final class Retention {
     private final Map<Group, Garbage> found = new LinkedHashMap<>();
     private final Set<Group> unfinished = new LinkedHashSet<>();
     private final DeletePace pace;
+    private final Consumer<String> events;
 
     public enum Round {
         /** All that was due is gone. */
@@ -39,10 +40,16 @@ public final class Retention {
 
     /** Without pauses, for a caller that takes its steps in turn on a clock of its own. */
     public Retention(Archive archive, Group group) {
-        this(archive, group, _ -> {});
+        this(archive, group, _ -> {}, _ -> {});
     }
 
     public Retention(Archive archive, Group group, Consumer<Duration> sleep) {
+        this(archive, group, sleep, _ -> {});
+    }
+
+    /** {@code events} is told of each backup that expires, or is kept beyond the log. */
+    public Retention(Archive archive, Group group, Consumer<Duration> sleep, Consumer<String> events) {
+        this.events = events;
         this.archive = archive;
         this.group = group;
         this.pace = DeletePace.ofAgent(sleep);
@@ -84,7 +91,7 @@ public final class Retention {
 
     /** Returns the groups that have gone. */
     private List<Group> expire(ExpiryRule expiry) {
-        LedgerState ledger = expiry.apply();
+        LedgerState ledger = expiry.apply(events);
         ArchiveView all = new ArchiveView(archive, ledger);
         expiry.releaseRemovedShards(all);
         List<GroupView> gone = all.groups().stream()

@@ -1,5 +1,6 @@
 package cutline.retention;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import cutline.archive.Archive;
@@ -7,12 +8,14 @@ import cutline.archive.AwaitedBase;
 import cutline.archive.Base;
 import cutline.archive.Group;
 import cutline.archive.GroupView;
+import cutline.archive.KeptList;
 import cutline.archive.Layers;
 import cutline.archive.LedgerState;
 import cutline.archive.LogState;
 import cutline.archive.LostLink;
 import cutline.archive.Manifest;
 import cutline.archive.Pin;
+import cutline.base.ClusterTime;
 import cutline.base.Damaged;
 import cutline.chain.Chain;
 import cutline.run.RunRef;
@@ -39,6 +42,7 @@ public final class Sweep {
     private final Archive archive;
     private final ObjectStore store;
     private final Group group;
+    private final Supplier<KeptList> keptList;
 
     /** Remembered so that each is read only once. */
     private final NumberedKeys seals = new NumberedKeys();
@@ -47,6 +51,11 @@ public final class Sweep {
     record Found(Garbage now, Garbage later) {}
 
     public Sweep(Archive archive, Group group) {
+        this(archive, group, archive.keptBackups()::read);
+    }
+
+    Sweep(Archive archive, Group group, Supplier<KeptList> keptList) {
+        this.keptList = keptList;
         this.archive = archive;
         this.store = archive.store();
         this.group = group;
@@ -84,7 +93,13 @@ public final class Sweep {
         return garbage(unnamed);
     }
 
-    /** Without what is permanent, and the images of backups that are running. Read the ledger afterwards. */
+    /** Only in the folder of one kept backup's base. */
+    Garbage findOfKept(String backup) {
+        NumberedKeys unnamed = listEnded(Archive.keptFolder(backup, group.id()));
+        return unnamed.isEmpty() ? Garbage.NONE : garbage(unnamed);
+    }
+
+    /** Without what is permanent, and the images of backups that are running or kept. Read the ledger afterwards. */
     private NumberedKeys listEnded(String folder) {
         NumberedKeys keys = new NumberedKeys();
         Set<String> chains = new LinkedHashSet<>();
@@ -106,7 +121,10 @@ public final class Sweep {
         }
         chains.removeIf(chain -> Iterables.isEmpty(keys.under(chain + "/")));
         // Outcomes before the ledger, so that a backup that ends in between is seen as running.
-        store.each(chains, chain -> Optional.of(chain).filter(Predicate.not(this::isEndedImage)))
+        Supplier<KeptList> list = Suppliers.memoize(keptList::get);
+        store.each(
+                        chains,
+                        chain -> Optional.of(chain).filter(_ -> !isEndedImage(chain) && !isNoLongerKept(chain, list)))
                 .forEach(kept -> kept.ifPresent(chain -> keys.removeUnder(chain + "/")));
         return keys;
     }
@@ -115,6 +133,14 @@ public final class Sweep {
         String images = Archive.imageFolder("", group.id());
         return chain.startsWith(images)
                 && archive.outcome(chain.substring(images.length())).isPresent();
+    }
+
+    /** A backup is listed before its chain begins, and is never listed again. A store that has lost the list loses no more. */
+    private boolean isNoLongerKept(String chain, Supplier<KeptList> list) {
+        String folders = Archive.keptFolder("", group.id());
+        return chain.startsWith(folders)
+                && list.get().lastChosen().isAfter(ClusterTime.MIN)
+                && list.get().backup(chain.substring(folders.length())).isEmpty();
     }
 
     private void dropNamed(NumberedKeys objects, GroupView view, Layers layers, LedgerState ledger) {

@@ -5,7 +5,7 @@ const HOUR_SECONDS = 3600;
 const TICK_SECONDS = { 1: 600, 24: 3 * HOUR_SECONDS, 168: 24 * HOUR_SECONDS };
 
 let status = null;
-let hoursShown = 168;
+let hoursChosen = null;
 
 const byId = (id) => document.getElementById(id);
 const seconds = (clusterTime) => parseInt(clusterTime, 10);
@@ -25,6 +25,21 @@ function span(totalSeconds) {
   return Math.floor(totalSeconds / size) + unit;
 }
 
+function bytes(count) {
+  const power = Math.min(4, Math.floor(Math.log10(Math.max(1, count)) / 3));
+  return `${Number((count / 1000 ** power).toPrecision(3))} ${["B", "kB", "MB", "GB", "TB"][power]}`;
+}
+
+const backupTime = (backup) => (backup.time ? seconds(backup.time) : Date.parse(backup.ended) / 1000);
+const row = (className, ...cells) => element("tr", { className }, ...cells.map((cell) => element("td", {}, cell)));
+
+// Until a button is pressed, the shortest span that holds all of the history.
+function hoursToShow() {
+  const now = Date.parse(status.at) / 1000;
+  const oldest = Math.min(now, ...status.restorable.map(({ from }) => seconds(from)), ...status.backups.map(backupTime));
+  return hoursChosen ?? [1, 24].find((hours) => now - oldest <= hours * HOUR_SECONDS) ?? 168;
+}
+
 function drawHeadings() {
   const { settings, restorable, operation } = status;
   const newest = restorable.at(-1);
@@ -35,7 +50,10 @@ function drawHeadings() {
   byId("window").textContent = newest
     ? `${utc(seconds(newest.from))} to ${utc(lastWholeSecond(newest.to))}` + (restorable.length > 1 ? ", and earlier spans" : "")
     : "nothing yet";
-  byId("operation").textContent = operation ? `${operation.kind} ${operation.id} is running` : "no backup or restore is running";
+  byId("operation").textContent = operation
+    ? `${operation.kind} ${operation.id} is running${operation.secondsLeft === null ? "" : `, about ${span(operation.secondsLeft)} left`}`
+    : "no backup or restore is running";
+  byId("size").textContent = status.storedBytes === null ? "" : `${bytes(status.storedBytes)} in the store`;
 }
 
 function drawAttention() {
@@ -44,7 +62,20 @@ function drawAttention() {
     element("li", { className: `finding ${level}` }, what, element("span", {}, fix))));
 }
 
+function drawLists() {
+  const now = Date.parse(status.at) / 1000;
+  byId("backup-rows").replaceChildren(...status.backups.toReversed().map((backup) => {
+    const end = backup.keptUntil ? Date.parse(backup.keptUntil) / 1000 : backupTime(backup) + status.settings.retainSeconds;
+    const kind = backup.keptUntil ? ", kept" : backup.full ? ", full" : "";
+    return row(backup.time ? "" : "problem",
+      backup.id, backup.state + kind, utc(backupTime(backup)), bytes(backup.bytesStored), end > now ? span(end - now) : "due");
+  }));
+  byId("event-rows").replaceChildren(...status.events.toReversed().map(({ at, job, source, message }) => row("", at, job, source, message)));
+}
+
 function drawTimeline() {
+  const hoursShown = hoursToShow();
+  for (const button of byId("ranges").children) button.ariaPressed = String(Number(button.dataset.hours) === hoursShown);
   const end = Date.parse(status.at) / 1000;
   const start = end - hoursShown * HOUR_SECONDS;
   const percent = (time) => Math.min(100, Math.max(0, (100 * (time - start)) / (end - start)));
@@ -58,7 +89,7 @@ function drawTimeline() {
     .filter(([, to]) => to >= start)
     .map(([from, to]) => placed(element("div", { className: "restorable", title: `${utc(from)} to ${utc(to)}` }), from, to)));
   byId("backups").replaceChildren(...status.backups
-    .map((backup) => [backup, backup.time ? seconds(backup.time) : Date.parse(backup.ended) / 1000])
+    .map((backup) => [backup, backupTime(backup)])
     .filter(([, time]) => time >= start)
     .map(([{ id, state, reason }, time]) =>
       placed(element("div", { className: state, title: `${id} ${state} ${utc(time)} ${reason ?? ""}` }), time)));
@@ -90,6 +121,7 @@ function draw() {
   drawHeadings();
   drawAttention();
   drawTimeline();
+  drawLists();
   byId("groups").replaceChildren(...status.groups.map(groupCard));
 }
 
@@ -108,8 +140,7 @@ async function refresh() {
 
 for (const button of byId("ranges").children) {
   button.onclick = () => {
-    hoursShown = Number(button.dataset.hours);
-    for (const other of byId("ranges").children) other.ariaPressed = String(other === button);
+    hoursChosen = Number(button.dataset.hours);
     if (status) drawTimeline();
   };
 }

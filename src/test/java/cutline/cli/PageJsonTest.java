@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.monitor.BigCluster;
 import cutline.monitor.Status;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class PageJsonTest {
@@ -15,7 +16,7 @@ class PageJsonTest {
                 .status();
 
         assertThat(StatusJson.of(status).toJson()).contains("alice@example.com", "lost its majority");
-        assertThat(PageJson.of(status))
+        assertThat(PageJson.of(status, List.of()))
                 .contains("The last restore failed", "a new image of shard7")
                 .doesNotContain("alice", "lost its majority");
     }

@@ -111,7 +111,7 @@ class SafeDefaultsIT {
                         .json("list", "--from", elsewhere + "-empty", "--endpoint", endpoint)
                         .toJson());
 
-        sandbox.cli().json("init", "--store", elsewhere, "--endpoint", endpoint);
+        sandbox.cli().json("init", "--store", elsewhere, "--endpoint", endpoint, "--schedule", "off");
         assertThat(operator.json("backup").getString("state")).isEqualTo("done");
     }
 

@@ -3,7 +3,7 @@ package cutline.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import cutline.cli.output.Json;
+import cutline.control.Event;
 import cutline.kit.Lab;
 import cutline.lab.sandbox.Cli;
 import cutline.monitor.BigCluster;
@@ -17,6 +17,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -38,7 +40,8 @@ class StatusPageIT {
                 .lagging(17, 250)
                 .named(5, "<img src=x>")
                 .backingUp();
-        MonitorServer server = serve(() -> Json.plain(StatusJson.of(cluster.status())));
+        MonitorServer server = serve(() -> PageJson.of(
+                cluster.status(), List.of(new Event(Instant.EPOCH, "delete", "<b>alice@admin", "deleted backup b7"))));
 
         String page = browse(server, "--dump-dom");
 
@@ -47,7 +50,11 @@ class StatusPageIT {
         assertThat(count(page, "<div class=\"done\"")).isEqualTo(167);
         assertThat(page)
                 .contains("held back by shard17 (4m10s)", ">&lt;img src=x&gt;</strong>")
+                .contains("21 TB in the store", "<td>&lt;b&gt;alice@admin</td><td>deleted backup b7</td>")
+                .containsPattern("is running, about \\d+[smhd] left")
+                .contains("data-hours=\"168\" aria-pressed=\"true\"")
                 .doesNotContain("<img src=\"x\"");
+        assertThat(count(page, "<td>done")).isGreaterThanOrEqualTo(167);
         browse(server, "--screenshot=" + Path.of("target/status-page.png").toAbsolutePath());
     }
 

@@ -15,6 +15,7 @@ public final class Compactor {
 
     private final LayerMerger merger;
     private final BaseWriter bases;
+    private final KeptBaseWriter keptBases;
     private final Retention retention;
 
     public Compactor(Archive archive, Group group, long token) {
@@ -35,6 +36,7 @@ public final class Compactor {
         LayersWriter writer = new LayersWriter(archive.layers(group.id()).takeOver(token, "holder " + token), () -> {});
         merger = new LayerMerger(archive, group.id(), writer, pieceBytes);
         bases = new BaseWriter(archive, group, writer, pieceBytes, piecesAtOnce, otherStores);
+        keptBases = new KeptBaseWriter(archive, group, () -> {}, pieceBytes, piecesAtOnce);
         retention = new Retention(archive, group);
     }
 
@@ -46,6 +48,10 @@ public final class Compactor {
         return bases.step();
     }
 
+    public boolean writeKeptBase() {
+        return keptBases.step();
+    }
+
     public void retain() {
         retention.round(WEEK);
     }
@@ -55,7 +61,7 @@ public final class Compactor {
         for (int round = 0; round < 4; round++) {
             boolean more = true;
             while (more) {
-                more = mergeLog() || writeBase();
+                more = mergeLog() || writeBase() || writeKeptBase();
             }
             retain();
         }

@@ -11,7 +11,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** A store that stays on the caller's thread. While it is disturbed, writes fail and other actors run between calls. */
-final class FlakyStore extends MemoryStore {
+public final class FlakyStore extends MemoryStore {
     private static final int CALLS_PER_FAULT = 150;
     private static final int CALLS_PER_INTERRUPTION = 40;
 
@@ -19,12 +19,12 @@ final class FlakyStore extends MemoryStore {
     private Runnable interruption = () -> {};
     private boolean disturbed;
 
-    FlakyStore(Random random) {
+    public FlakyStore(Random random) {
         this.random = random;
     }
 
     /** Runs {@code work}, and {@code meanwhile} at random moments inside it. */
-    void disturb(Runnable work, Runnable meanwhile) {
+    public void disturb(Runnable work, Runnable meanwhile) {
         interruption = meanwhile;
         disturbed = true;
         try {

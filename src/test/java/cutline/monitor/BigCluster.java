@@ -4,10 +4,12 @@ import cutline.archive.Base;
 import cutline.archive.Coverage;
 import cutline.archive.Epoch;
 import cutline.archive.Group;
+import cutline.archive.KeptList;
 import cutline.archive.Outcome;
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
 import cutline.control.AgentInfo;
+import cutline.control.BackupRules;
 import cutline.control.DirtyMark;
 import cutline.control.Holder;
 import cutline.control.Operation;
@@ -94,7 +96,8 @@ public final class BigCluster {
         return new Status(
                 NOW,
                 settings,
-                new Status.Stored(spans, backups, false, null, false),
+                BackupRules.NONE,
+                new Status.Stored(spans, backups, false, null, false, KeptList.EMPTY, 21_000_000_000_000L, List.of()),
                 groups,
                 running,
                 dirty,

@@ -93,7 +93,7 @@ class ClockJumpIT {
         Await.until(
                 "a new prefix",
                 () -> shop.cli()
-                                .run("init", "--store", old + "-2", "--endpoint", endpoint)
+                                .run("init", "--store", old + "-2", "--endpoint", endpoint, "--schedule", "off")
                                 .status()
                         == 0);
         shop.assertBacksUpExactly();

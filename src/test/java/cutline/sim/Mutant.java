@@ -23,7 +23,7 @@ enum Mutant {
     NO_TOKEN_CHECK("chain/Chain.java", "if (tail.token() >= token) {", "if (tail.token() == CLOSED) {"),
     NO_LOOK_AFTER_SEALING(
             "chain/Chain.java", "links.create(index, seal);", "if (links.create(index, seal)) { return seal; }"),
-    NO_FLOOR("archive/Ledger.java", "if (time.isBefore(state.floor())) {", "if (false) {"),
+    NO_FLOOR("archive/Ledger.java", "if (time.isBefore(state.floor())", "if (false"),
     NO_PINS("retention/Garbage.java", "return !pins.isEmpty()", "return false"),
     NO_FRESH_TIME("backup/BackupJob.java", "new Part(null, fresh,", "new Part(null, ClusterTime.MIN,"),
     NO_LINEAGE("owner/OwnerCheck.java", "lineage == Lineage.HOLDS || lineage == Lineage.DROPPED ? own : forked", "own"),
@@ -111,6 +111,10 @@ enum Mutant {
 
     /** Compiles the changed file into {@code folder}, and loads the whole class path afresh behind it. */
     URLClassLoader load(Path folder) throws IOException {
+        return load(changes, folder);
+    }
+
+    static URLClassLoader load(List<ChangedSource> changes, Path folder) throws IOException {
         for (ChangedSource change : changes) {
             change.compileInto(folder);
         }

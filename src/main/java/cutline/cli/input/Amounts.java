@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.format.DateTimeParseException;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -26,6 +27,11 @@ public final class Amounts {
     private static final Pattern CAPITAL_M = Pattern.compile("[^hHpP]*[\\d. ]M(?![A-Za-z]).*");
 
     private Amounts() {}
+
+    /** Whether it says that there is to be no such amount. */
+    public static boolean isOff(String text) {
+        return Set.of("off", "none", "0").contains(Ascii.toLowerCase(text.strip()));
+    }
 
     /** {@code 20MB} is 20,000,000 and {@code 20MiB} is 20,971,520. A trailing {@code /s} changes nothing. */
     public static long bytes(String text) {

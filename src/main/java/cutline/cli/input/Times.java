@@ -91,6 +91,9 @@ public final class Times {
 
     /** The first and last seconds that {@link #parse} reads as times inside {@code span}, so either can be pasted. */
     public static String wholeSeconds(Span span) {
+        if (span.from().equals(span.to())) {
+            return span.from().describe();
+        }
         Instant first = span.from().instant();
         Instant last = span.to().next().instant().minusSeconds(1);
         return last.isBefore(first) ? "part of " + first : first + " to " + last;

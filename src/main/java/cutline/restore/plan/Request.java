@@ -1,7 +1,9 @@
 package cutline.restore.plan;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.Preconditions;
 import cutline.base.ClusterTime;
+import cutline.base.Units;
 import cutline.store.StoreAddress;
 import java.util.List;
 import org.bson.BsonDocument;
@@ -38,6 +40,14 @@ public record Request(
         Preconditions.checkArgument(
                 ids.isEmpty() || method == Method.DOCUMENTS, "%s would restore more than the ids", method);
         keepTtlPaused |= scope.as() != null;
+    }
+
+    /** For the events. It quotes no id. */
+    public String describe() {
+        String what = scope.as() == null ? scope.toString() : scope.only().getFirst() + " as " + scope.as();
+        return "of " + (ids.isEmpty() ? "" : Units.count(ids.size(), "document") + " of ") + what
+                + (users ? ", with users and roles," : "") + " to " + time.describe()
+                + (from == null ? "" : " from " + from) + ", by " + Ascii.toLowerCase(method.name());
     }
 
     public Request by(Method other) {

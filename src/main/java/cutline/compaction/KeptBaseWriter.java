@@ -1,0 +1,135 @@
+package cutline.compaction;
+
+import cutline.archive.Archive;
+import cutline.archive.Base;
+import cutline.archive.Draft;
+import cutline.archive.Group;
+import cutline.archive.KeptBackup;
+import cutline.archive.Layers;
+import cutline.archive.Sources;
+import cutline.archive.Window;
+import cutline.base.ClusterTime;
+import cutline.base.Fenced;
+import cutline.chain.Chain;
+import cutline.run.RunReader;
+import cutline.run.RunRef;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes a group's base for each backup that has been chosen to outlive the log. The leading group also writes those of
+ * shards that have been removed since, which have no compactor.
+ */
+public final class KeptBaseWriter {
+    private final Archive archive;
+    private final Group group;
+    private final Runnable progressed;
+    private final long pieceBytes;
+    private final int piecesAtOnce;
+    private @Nullable Attempt attempt;
+
+    private record Task(KeptBackup backup, Group group) {}
+
+    /** {@code rewrite} is null before its first piece, and after a failure. */
+    private record Attempt(
+            Task task, LayersWriter writer, @Nullable Rewrite rewrite) {}
+
+    /** {@code progressed} is called often, and may throw to stop the work. */
+    public KeptBaseWriter(Archive archive, Group group, Runnable progressed, long pieceBytes, int piecesAtOnce) {
+        this.archive = archive;
+        this.group = group;
+        this.progressed = progressed;
+        this.pieceBytes = pieceBytes;
+        this.piecesAtOnce = piecesAtOnce;
+    }
+
+    /** Writes one piece of the oldest base that is due. False if none is. */
+    public boolean step() {
+        Optional<Task> due = archive.keptBackups().read().unwritten().stream()
+                .flatMap(backup -> groupsToWrite(backup).stream().map(each -> new Task(backup, each)))
+                .filter(task -> chainOf(task).tail().state().bases().isEmpty())
+                .findFirst();
+        if (due.isEmpty()) {
+            attempt = null;
+            return false;
+        }
+        try {
+            writePiece(due.get());
+            return true;
+        } catch (Fenced overtaken) {
+            // This chain's token is not the lease's, so its loss must not end the turn.
+            attempt = null;
+            progressed.run();
+            return false;
+        }
+    }
+
+    private List<Group> groupsToWrite(KeptBackup backup) {
+        if (!group.leads()) {
+            return backup.groups().stream().filter(group::equals).toList();
+        }
+        Window window = archive.view().window();
+        List<Group> today = window.spans().isEmpty()
+                ? backup.groups()
+                : window.groupsAt(window.spans().getLast().to());
+        return backup.groups().stream()
+                .filter(each -> each.equals(group) || !today.contains(each))
+                .toList();
+    }
+
+    private void writePiece(Task task) {
+        Attempt current = attempt != null && attempt.task().equals(task) ? attempt : begin(task);
+        LayersWriter writer = current.writer();
+        if (!writer.state().bases().isEmpty()) {
+            return;
+        }
+        // After a failure the sources are looked up again, as a layer may have been merged away.
+        attempt = new Attempt(task, writer, null);
+        Rewrite rewrite = current.rewrite() != null
+                ? current.rewrite()
+                : rewriteOf(task, writer.state().baseDraft());
+        LayersWriter.Written written = rewrite.writePieces(writer, piecesAtOnce);
+        ClusterTime time = task.backup().time();
+        if (rewrite.isDone()) {
+            Base base = new Base(
+                    task.group().id(),
+                    0,
+                    time,
+                    time,
+                    written.manifest(),
+                    RunRef.rawBytes(written.runs()),
+                    RunRef.storedBytes(written.runs()));
+            writer.commit(state -> state.withBase(base), written.objects());
+        } else {
+            writer.commit(state -> state.withBaseDraft(rewrite.draft(written)), written.objects());
+            attempt = new Attempt(task, writer, rewrite);
+        }
+    }
+
+    private Attempt begin(Task task) {
+        Chain<Layers, RunRef> chain = chainOf(task);
+        return new Attempt(
+                task,
+                new LayersWriter(chain.takeOver(chain.tail().token() + 1, "keeper " + UUID.randomUUID()), progressed),
+                null);
+    }
+
+    /** Any base and log give the same documents at one time, so a draft is good whichever it was folded from. */
+    private Rewrite rewriteOf(Task task, @Nullable Draft draft) {
+        ClusterTime time = task.backup().time();
+        Sources sources = archive.group(task.group(), archive.contents()).sourcesAt(time);
+        return new Rewrite(
+                archive.store(),
+                List.of(),
+                time,
+                new Images(new RunReader(archive.store()), sources),
+                draft,
+                pieceBytes);
+    }
+
+    private Chain<Layers, RunRef> chainOf(Task task) {
+        return archive.keptBase(task.backup().id(), task.group().id());
+    }
+}

@@ -1,0 +1,35 @@
+package cutline.control;
+
+import com.google.common.base.Joiner;
+import cutline.archive.KeepPolicy;
+import java.time.Instant;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What {@code init} saves beside the {@link Settings}. It has a row of its own, as agents of an earlier release rewrite
+ * that one without the fields that they do not know.
+ *
+ * @param fullCopy null for a full copy whenever the last is a week old
+ * @param bytesPerSecond each group's limit in the backups that agents start, or 0 for none
+ * @param preferredTags the members that have all of these replica set tags get the first offer of a backup
+ * @param keep what a new store starts with; a store's own {@link cutline.archive.KeptList} is what counts
+ */
+public record BackupRules(
+        @Nullable FullCopy fullCopy, long bytesPerSecond, Map<String, String> preferredTags, KeepPolicy keep) {
+    /** Supported by the agents that follow these. */
+    public static final String FEATURE = "backup rules";
+
+    public static final BackupRules NONE = new BackupRules(null, 0, Map.of(), KeepPolicy.NONE);
+
+    /** {@code schedule} is a cron expression in UTC, whose ticks count after {@code since}. */
+    public record FullCopy(String schedule, Instant since) {}
+
+    public BackupRules keeping(KeepPolicy policy) {
+        return new BackupRules(fullCopy, bytesPerSecond, preferredTags, policy);
+    }
+
+    public String describeTags() {
+        return Joiner.on(", ").withKeyValueSeparator('=').join(preferredTags);
+    }
+}
