@@ -17,6 +17,8 @@
     <!-- The scripts set it, so that two builds of one release differ in their version. -->
     <build.commit>unknown</build.commit>
     <it.forks>1</it.forks>
+    <!-- A test that hangs fails by itself, and does not take the whole run with it. 0 is no limit. -->
+    <test.classSeconds>1200</test.classSeconds>
     <test.tags>!soak</test.tags>
   </properties>
 
@@ -299,6 +301,8 @@
         <version>3.5.6</version>
         <configuration>
           <groups>${test.tags}</groups>
+          <forkCount>${it.forks}</forkCount>
+          <forkedProcessTimeoutInSeconds>${test.classSeconds}</forkedProcessTimeoutInSeconds>
         </configuration>
       </plugin>
       <plugin>
@@ -311,6 +315,7 @@
           <forkCount>${it.forks}</forkCount>
           <!-- A JVM for each class, so that nothing one class started can outlive it. -->
           <reuseForks>false</reuseForks>
+          <forkedProcessTimeoutInSeconds>${test.classSeconds}</forkedProcessTimeoutInSeconds>
           <groups>${test.tags}</groups>
           <!-- The keys of the local stores, in place of any real ones. -->
           <environmentVariables>

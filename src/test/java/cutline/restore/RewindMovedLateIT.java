@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.bson.Document;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,13 @@ final class RewindMovedLateIT {
         shop.shardByK("plain");
         List.of("french", "plain").forEach(name -> shop.insert(name, 100, i -> "{_id: %d, k: %d}".formatted(i, i)));
         good = shop.remember();
+    }
+
+    /** A migration that a failed test left held would make the next one's drop wait for ever. */
+    @AfterEach
+    void releaseTraps() {
+        release(donor, "moveChunkHangAtStep4");
+        List.of(config, donor).forEach(server -> release(server, "failCommand"));
     }
 
     @ParameterizedTest
