@@ -135,7 +135,6 @@ public final class GroupView {
                 base.from(),
                 logRuns(base.from(), time),
                 time,
-                logRuns(lastCopyThrough(base), base.from()),
                 isCompacted(base) ? originOf(base) : null,
                 this::originOf);
     }
@@ -163,14 +162,6 @@ public final class GroupView {
                         .map(source -> sources(source, base.time()));
             }
         };
-    }
-
-    /** The start of the backup's image that {@code base} is or was compacted from, if that is still listed. */
-    private ClusterTime lastCopyThrough(Base base) {
-        return bases.stream()
-                .filter(copy -> !isCompacted(copy) && !copy.time().isAfter(base.time()))
-                .map(Base::from)
-                .reduce(ClusterTime.MIN, ClusterTime::max);
     }
 
     /** Whether every change after {@code after} and up to {@code through} is stored. */

@@ -3,7 +3,6 @@ package cutline.archive;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
 import cutline.store.StoreAddress;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +11,6 @@ import org.jspecify.annotations.Nullable;
  * Everything to fold for one group's state at {@code time}. The log's runs may also hold versions at or before
  * {@code from} or after {@code time}; the fold must ignore those.
  *
- * @param earlierLog what is left of the log that was compacted into the base; it is not folded
  * @param compacted null if a backup copied the base
  * @param origins where the sources of the log's {@link Fill}s are
  */
@@ -21,7 +19,6 @@ public record Sources(
         ClusterTime from,
         RunSet log,
         ClusterTime time,
-        RunSet earlierLog,
         @Nullable Compacted compacted,
         Function<Fill, Archive> origins) {
     /** Where a compacted base came from. Both answers may take requests. */
@@ -33,8 +30,8 @@ public record Sources(
         Optional<Sources> inputs();
     }
 
-    public Sources(RunSet base, ClusterTime from, RunSet log, ClusterTime time, RunSet earlierLog) {
-        this(base, from, log, time, earlierLog, null, fill -> {
+    public Sources(RunSet base, ClusterTime from, RunSet log, ClusterTime time) {
+        this(base, from, log, time, null, fill -> {
             throw outOfReach(fill);
         });
     }
@@ -43,14 +40,9 @@ public record Sources(
         return base.plus(log);
     }
 
-    /** What is left once the log before the base has expired. */
-    public Sources withoutEarlierLog() {
-        return new Sources(base, from, log, time, RunSet.of(List.of()), compacted, origins);
-    }
-
     /** Only compaction reads the other store that a restore came from. To anyone else a store stands alone. */
     public Sources reaching(Function<StoreAddress, Archive> others) {
-        return new Sources(base, from, log, time, earlierLog, compacted, fill -> {
+        return new Sources(base, from, log, time, compacted, fill -> {
             StoreAddress other = fill.from();
             return other == null ? origins.apply(fill) : others.apply(other);
         });

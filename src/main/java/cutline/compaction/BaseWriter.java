@@ -7,12 +7,10 @@ import cutline.archive.Group;
 import cutline.archive.GroupView;
 import cutline.archive.Layer;
 import cutline.archive.LedgerState;
-import cutline.archive.Sources;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Refused;
 import cutline.compaction.LayersWriter.Written;
-import cutline.past.LostOrder;
 import cutline.retention.Needs;
 import cutline.run.RunReader;
 import cutline.run.RunRef;
@@ -21,8 +19,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -131,19 +127,10 @@ public final class BaseWriter {
     /** A base by release 0.1.0 is written again while what it was made of can still mend it. */
     private BaseRule ruleFor(Base base, GroupView view) {
         BaseRule rule = new BaseRule(base, view.runsOf(base.manifest()));
-        if (view.isCompacted(base)) {
-            Sources sources = view.sourcesAt(base.time());
-            if (sources.mayHoldWrongIds() || owesOrderToEarlierLog(sources)) {
-                rule.makeDue();
-            }
+        if (view.isCompacted(base) && view.sourcesAt(base.time()).mayHoldWrongIds()) {
+            rule.makeDue();
         }
         return rule;
-    }
-
-    /** That log expires while the base is still in use, so what it says has to be written down first. */
-    private boolean owesOrderToEarlierLog(Sources sources) {
-        Set<UUID> lostWithout = LostOrder.in(reader, sources.withoutEarlierLog());
-        return !lostWithout.isEmpty() && !LostOrder.in(reader, sources).equals(lostWithout);
     }
 
     private void writePiece(Plan plan, GroupView view) {

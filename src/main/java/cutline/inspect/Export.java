@@ -13,8 +13,6 @@ import cutline.mongo.Creatable;
 import cutline.mongo.Release;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
-import cutline.past.InsertionOrder;
-import cutline.past.LostOrder;
 import cutline.past.ViewAt;
 import cutline.run.Cursor;
 import cutline.store.MissingObject;
@@ -45,7 +43,6 @@ public final class Export {
     private final Path folder;
     private final DumpFiles files;
     private final LongConsumer onBytes;
-    private final Set<String> unordered = ConcurrentHashMap.newKeySet();
     private final Set<String> mixedSeries = ConcurrentHashMap.newKeySet();
     private final List<String> remarks = new ArrayList<>();
     private volatile ClusterAt cluster;
@@ -79,9 +76,6 @@ public final class Export {
                 long documents = writeFiles(collections, views, parts);
                 for (Path database : MoreFiles.listFiles(partial)) {
                     Files.move(database, folder.resolve(database.getFileName()));
-                }
-                if (!unordered.isEmpty()) {
-                    throw new Failure("every document is in " + folder + ", but " + LostOrder.describe(unordered));
                 }
                 return documents;
             } finally {
@@ -205,9 +199,6 @@ public final class Export {
                 }
             }
             flush();
-            if (InsertionOrder.isLostIn(cursor)) {
-                unordered.add(collection.namespace());
-            }
         }
 
         /** A collection's pieces take turns, each with whole documents. */

@@ -43,7 +43,6 @@ import java.util.stream.Stream;
 public final class GroupAt {
     private final RunReader reader;
     private final RunSet runs;
-    private final RunSet earlierLog;
     private final Fold fold;
     private final IdRepair repair;
     private final Function<Fill, Archive> origins;
@@ -66,7 +65,6 @@ public final class GroupAt {
     public GroupAt(RunReader reader, Sources sources) {
         this.reader = reader;
         this.runs = sources.runs();
-        this.earlierLog = sources.earlierLog();
         this.fold = new Fold(sources.from(), sources.time(), this::describe);
         this.origins = sources.origins();
         this.repair = new IdRepair(reader, sources);
@@ -92,15 +90,7 @@ public final class GroupAt {
 
     /** In key order. A range that covers {@link Key#CATALOG} yields the catalog's entries as documents too. */
     public Cursor<Folded> documents(KeyRange range) {
-        Cursor<Folded> folded = copies(read(range));
-        EarlierInserts inserts = new EarlierInserts(reader, earlierLog, range);
-        Cursor<Folded> placed = folded.map(document ->
-                document.position().lacksOrdinal() && isCapped(document.key()) ? inserts.complete(document) : document);
-        return Cursor.of(placed, () -> {
-            try (inserts) {
-                folded.close();
-            }
-        });
+        return copies(read(range));
     }
 
     /** Whether the key is that of a document of a capped collection. */

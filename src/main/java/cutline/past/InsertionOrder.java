@@ -3,6 +3,7 @@ package cutline.past;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import cutline.base.Budget;
+import cutline.base.Failure;
 import cutline.fold.CatalogEntry;
 import cutline.fold.Folded;
 import cutline.fold.Position;
@@ -20,7 +21,6 @@ public final class InsertionOrder implements Cursor<Folded> {
 
     private final Cursor<Version> sorted;
     private Position last = Position.NONE;
-    private boolean exact = true;
 
     private InsertionOrder(Cursor<Version> sorted) {
         this.sorted = sorted;
@@ -40,16 +40,6 @@ public final class InsertionOrder implements Cursor<Folded> {
         }
     }
 
-    /** Whether the order of {@code documents} counts, and the store does not give it for some of those read so far. */
-    public static boolean isLostIn(Cursor<Folded> documents) {
-        return documents instanceof InsertionOrder order && !order.isExact();
-    }
-
-    /** False once two documents have been returned of which the store cannot say which came first. */
-    public boolean isExact() {
-        return exact;
-    }
-
     @Override
     public boolean hasNext() {
         return sorted.hasNext();
@@ -58,7 +48,10 @@ public final class InsertionOrder implements Cursor<Folded> {
     @Override
     public Folded next() {
         Folded document = unpack(sorted.next());
-        exact &= !document.position().tiesWith(last);
+        if (document.position().tiesWith(last)) {
+            throw new Failure(
+                    "the store does not say in which order two documents of a capped collection were inserted");
+        }
         last = document.position();
         return document;
     }

@@ -96,11 +96,6 @@ final class ReopeningRoute implements Route {
     }
 
     @Override
-    public List<Name> unordered(TaskDispatcher dispatcher) {
-        return call(current -> current.unordered(dispatcher));
-    }
-
-    @Override
     public List<String> remarks() {
         return call(Route::remarks);
     }

@@ -3,6 +3,7 @@ package cutline.compaction;
 import static cutline.run.Runs.collection;
 import static cutline.run.Runs.documentKey;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import cutline.archive.Archive;
 import cutline.archive.Base;
@@ -19,7 +20,6 @@ import cutline.fold.CatalogEntry;
 import cutline.fold.Folded;
 import cutline.past.GroupAt;
 import cutline.past.InsertionOrder;
-import cutline.past.LostOrder;
 import cutline.run.Key;
 import cutline.run.KeyRange;
 import cutline.run.RunReader;
@@ -50,8 +50,6 @@ class CappedOrderTest {
     private final MemoryStore store = new MemoryStore();
     private final Archive archive = new Archive(store);
     private final RunReader reader = new RunReader(store);
-    private final LayersWriter layers = new LayersWriter(archive.layers(GROUP).takeOver(1, "test"), () -> {});
-    private RunRef earlySlice;
 
     @BeforeEach
     void storeAnImageAndItsLog() {
@@ -75,7 +73,7 @@ class CappedOrderTest {
         early.addAll(inserts(at(2), 2, 1));
         early.add(new Version(documentKey(1, 0), at(2), 2, Kind.INSERT, Runs.document(0)));
         early.add(new Version(documentKey(0, 7), at(3), 0, Kind.REPLACE, Runs.document(7)));
-        earlySlice = slice(log, early, COMPACTED);
+        slice(log, early, COMPACTED);
         slice(log, inserts(at(5), 6, 0), END);
     }
 
@@ -89,8 +87,7 @@ class CappedOrderTest {
         Sources first = alone("first", compact(view().sourcesAt(COMPACTED)), COMPACTED);
         assertThat(order(first)).isEqualTo(ORDER.subList(0, 8));
 
-        Sources withLog =
-                new Sources(first.base(), COMPACTED, view().logRuns(COMPACTED, END), END, RunSet.of(List.of()));
+        Sources withLog = new Sources(first.base(), COMPACTED, view().logRuns(COMPACTED, END), END);
         assertThat(order(withLog)).isEqualTo(ORDER);
         assertThat(order(alone("second", compact(withLog), END))).isEqualTo(ORDER);
     }
@@ -101,7 +98,7 @@ class CappedOrderTest {
         List<Version> written = compact(view().sourcesAt(COMPACTED));
         assertThat(written.stream().filter(version -> version.kind() == Kind.IMAGE))
                 .usingRecursiveFieldByFieldElementComparator()
-                .containsExactlyElementsOf(imagesOfAnEarlierRelease());
+                .containsExactlyElementsOf(imagesWithoutInserts());
         assertThat(written)
                 .isSorted()
                 .filteredOn(version -> version.kind() != Kind.IMAGE)
@@ -110,62 +107,12 @@ class CappedOrderTest {
     }
 
     @Test
-    void anEarlierReleasesBaseTakesItFromTheLogThatIsLeftAndHandsItOn() {
-        commitBaseOfAnEarlierRelease();
-        Sources sources = view().sourcesAt(END);
-        assertThat(sources.from()).isEqualTo(COMPACTED);
-        assertThat(order(sources)).isEqualTo(ORDER);
-        assertThat(order(alone("next", compact(sources), END))).isEqualTo(ORDER);
+    void aBaseThatDoesNotGiveTheOrderFailsTheReading() {
+        assertThatThrownBy(() -> order(alone("images", imagesWithoutInserts(), COMPACTED)))
+                .hasMessageContaining("in which order");
     }
 
-    @Test
-    void anEarlierReleasesBaseIsStillWholeIfThatLogIsGoneOrDamaged() {
-        assertThat(order(alone("old", imagesOfAnEarlierRelease(), COMPACTED))).isEqualTo(keys(9, 8, 3, 4, 5, 7, 1, 2));
-
-        commitBaseOfAnEarlierRelease();
-        int length = store.require(earlySlice.object()).length;
-        store.delete(earlySlice.object());
-        store.putIfAbsent(earlySlice.object(), new byte[length]);
-        assertThat(order(view().sourcesAt(END))).isEqualTo(keys(9, 8, 3, 4, 5, 7, 1, 2, 6, 0));
-    }
-
-    @Test
-    void anEarlierReleasesBaseIsWrittenAgainBeforeThatLogCanExpire() {
-        commitBaseOfAnEarlierRelease();
-        assertThat(LostOrder.in(reader, view().sourcesAt(END))).isEmpty();
-        assertThat(LostOrder.in(reader, view().sourcesAt(END).withoutEarlierLog()))
-                .containsExactly(CAPPED.uuid());
-        BaseWriter writer = new BaseWriter(archive, ModelGroup.PLAIN, layers, CompactionJob.PIECE_BYTES);
-
-        assertThat(writer.step()).isTrue();
-
-        assertThat(order(view().sourcesAt(COMPACTED).withoutEarlierLog())).isEqualTo(ORDER.subList(0, 8));
-        assertThat(writer.step()).isFalse();
-    }
-
-    @Test
-    void anOrderThatIsLostIsStillKnownToBeAfterCompaction() {
-        Sources old = alone("old", imagesOfAnEarlierRelease(), COMPACTED);
-
-        assertThat(LostOrder.in(reader, old)).containsExactly(CAPPED.uuid());
-        assertThat(LostOrder.in(reader, alone("next", compact(old), COMPACTED))).containsExactly(CAPPED.uuid());
-    }
-
-    @Test
-    void documentsThatEachHadAnEntryOfTheirOwnNeedNoOrdinal() {
-        List<Version> images = imagesOfAnEarlierRelease().stream()
-                .filter(image -> !keys(7, 3, 4, 2).contains(image.key()))
-                .toList();
-
-        assertThat(LostOrder.in(reader, alone("old", images, COMPACTED))).isEmpty();
-    }
-
-    private void commitBaseOfAnEarlierRelease() {
-        Base base = base("earlier", COMPACTED, imagesOfAnEarlierRelease());
-        layers.commit(state -> state.withBase(base), List.of());
-    }
-
-    private static List<Version> imagesOfAnEarlierRelease() {
+    private static List<Version> imagesWithoutInserts() {
         List<Version> images = new ArrayList<>(List.of(
                 image(CAPPED.key(), COMPACTED, 0, CAPPED.toBytes()),
                 image(PLAIN.key(), COMPACTED, 0, PLAIN.toBytes()),
@@ -196,12 +143,7 @@ class CappedOrderTest {
     }
 
     private Sources alone(String name, List<Version> base, ClusterTime time) {
-        return new Sources(
-                RunSet.of(List.of(Runs.put(store, name, base))),
-                time,
-                RunSet.of(List.of()),
-                time,
-                RunSet.of(List.of()));
+        return new Sources(RunSet.of(List.of(Runs.put(store, name, base))), time, RunSet.of(List.of()), time);
     }
 
     private Base base(String name, ClusterTime time, List<Version> images) {

@@ -129,7 +129,7 @@ public final class CompactionBenchmark {
         Stopwatch watch = Stopwatch.createStarted();
         long sum = 0;
         int documents = 0;
-        Sources sources = new Sources(RunSet.of(base), START, RunSet.of(log), ClusterTime.MAX, RunSet.of(List.of()));
+        Sources sources = new Sources(RunSet.of(base), START, RunSet.of(log), ClusterTime.MAX);
         try (Cursor<Folded> folded = new GroupAt(archive.store(), sources).documents(KeyRange.of(COLLECTION.uuid()))) {
             while (folded.hasNext()) {
                 sum += checksum(documents++, folded.next().bytes());

@@ -81,10 +81,6 @@ class GroupAtTest {
         return new GroupAt(
                 store,
                 new Sources(
-                        RunSet.of(List.of(base)),
-                        new ClusterTime(1),
-                        RunSet.of(List.of(log)),
-                        new ClusterTime(time),
-                        RunSet.of(List.of())));
+                        RunSet.of(List.of(base)), new ClusterTime(1), RunSet.of(List.of(log)), new ClusterTime(time)));
     }
 }

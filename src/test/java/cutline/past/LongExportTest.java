@@ -79,7 +79,7 @@ class LongExportTest {
     private ClusterAt stored(String object) {
         RunRef run = put(store, object, versions);
         RunSet none = RunSet.of(List.of());
-        Sources sources = new Sources(RunSet.of(List.of(run)), TIME, none, TIME, none);
+        Sources sources = new Sources(RunSet.of(List.of(run)), TIME, none, TIME);
         return new ClusterAt(
                 TIME, List.of(new Group("rs", "rs", "rs", Group.Role.REPLICA_SET)), _ -> new GroupAt(store, sources));
     }

@@ -131,7 +131,7 @@ final class Recording {
     }
 
     GroupAt at(ClusterTime time) {
-        return new GroupAt(reader, new Sources(RunSet.of(base), from, RunSet.of(log), time, RunSet.of(List.of())));
+        return new GroupAt(reader, new Sources(RunSet.of(base), from, RunSet.of(log), time));
     }
 
     private List<RunRef> store(List<Version> sorted) {

@@ -154,13 +154,6 @@ public final class FilesRoute extends StagingRoute {
         super.change(dispatcher, blockedAt);
     }
 
-    @Override
-    public List<Name> unordered(TaskDispatcher dispatcher) {
-        return loadedBy(LOAD, LOAD_LATE).stream()
-                .flatMap(staging -> staging.unordered(dispatcher).stream())
-                .toList();
-    }
-
     /** The config group's members restart last, as every other group's depend on its control tables. */
     private void take(TaskDispatcher dispatcher) {
         boolean together = dispatcher.hasStarted(TAKE_TOGETHER) || (!dispatcher.hasStarted(TAKE) && isUnused());

@@ -39,11 +39,6 @@ public final class LoadRoute extends StagingRoute {
     }
 
     @Override
-    public List<Name> unordered(TaskDispatcher dispatcher) {
-        return staging.unordered(dispatcher);
-    }
-
-    @Override
     public void work(TaskRun taskRun) {
         staging.fill(taskRun);
     }

@@ -113,7 +113,11 @@ record RunningOperations(Hosts hosts, List<Endpoint> servers, Request request) {
         LONG_COMMANDS.forEach(command -> kinds.add(Fields.of("command." + command, Fields.of("$type", "string"))));
         kinds.add(Fields.of("command.pipeline.$out", present));
         // A DDL coordinator is listed without an opid. The threads of migrations and transactions have such names too.
-        kinds.add(Fields.of("desc", new BsonRegularExpression("^[A-Z][A-Za-z]+" + COORDINATOR + "$"), "opid", Fields.of("$exists", false)));
+        kinds.add(Fields.of(
+                "desc",
+                new BsonRegularExpression("^[A-Z][A-Za-z]+" + COORDINATOR + "$"),
+                "opid",
+                Fields.of("$exists", false)));
         return aggregate(
                         server,
                         Fields.of("$currentOp", Fields.of("allUsers", true)),

@@ -59,11 +59,6 @@ public interface Route {
     /** After a copy has failed and its collections are dropped, removes what else {@link #finish} has made. */
     default void removeCopy(TaskDispatcher dispatcher) {}
 
-    /** The collections that were loaded whole, but in an order that the store could not give. They deny it success. */
-    default List<Name> unordered(TaskDispatcher dispatcher) {
-        return List.of();
-    }
-
     /** Sentences for the operator, once the restore has succeeded. */
     List<String> remarks();
 

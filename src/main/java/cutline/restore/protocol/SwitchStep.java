@@ -2,10 +2,6 @@ package cutline.restore.protocol;
 
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
-import cutline.past.LostOrder;
-import cutline.past.Name;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -37,15 +33,11 @@ record SwitchStep(Target target, Route route, TaskDispatcher dispatcher, Leaders
     /** What denies success but leaves a state that clients can use, so that writes are not kept blocked for it. */
     @Nullable
     String shortfall(Proved proved) {
-        List<String> faults = new ArrayList<>();
-        proved.laterWrite()
-                .ifPresent(write -> faults.add(PastTheBlock.describe(write) + ", and what it wrote has stayed; for the"
-                        + " exact state, " + PastTheBlock.advice(target) + ", and restore again"));
-        List<Name> unordered = route.unordered(dispatcher);
-        if (!unordered.isEmpty()) {
-            faults.add(LostOrder.describe(unordered));
-        }
-        return faults.isEmpty() ? null : "every document is restored, but " + String.join("; also ", faults);
+        return proved.laterWrite()
+                .map(write -> "every document is restored, but " + PastTheBlock.describe(write)
+                        + ", and what it wrote has stayed; for the exact state, " + PastTheBlock.advice(target)
+                        + ", and restore again")
+                .orElse(null);
     }
 
     /** Returns the plan as it was carried out. Where writes go on, a client's insert can take a name first. */

@@ -153,13 +153,6 @@ public final class RewindRoute implements Route {
     }
 
     @Override
-    public List<Name> unordered(TaskDispatcher dispatcher) {
-        return stagings.through(rounds(dispatcher).current()).stream()
-                .flatMap(staging -> staging.unordered(dispatcher).stream())
-                .toList();
-    }
-
-    @Override
     public List<String> remarks() {
         return remarks;
     }

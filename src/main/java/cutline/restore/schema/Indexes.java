@@ -26,7 +26,6 @@ import org.bson.BsonDocument;
 /** The secondary indexes of one collection on one group. Under a staging name, {@code uuid} fences every change. */
 public record Indexes(Endpoint group, Name name, UUID uuid) {
     private static final String BUILDS_PARAMETER = "maxNumActiveUserIndexBuilds";
-    private static final int USUAL_BUILDS = 3;
 
     /** Each build holds a connection. */
     private static final int MOST_BUILDS = 16;
@@ -63,12 +62,9 @@ public record Indexes(Endpoint group, Name name, UUID uuid) {
                 uuid);
     }
 
-    /** How many builds the server runs side by side. A role made by version 0.1.0 may not ask. */
+    /** How many builds the server runs side by side. */
     public static int buildsAtOnce(Endpoint group) {
-        BsonDocument reply = Fields.of(BUILDS_PARAMETER, USUAL_BUILDS);
-        Rejected.unless(
-                () -> reply.putAll(group.run(Server.ADMIN, Fields.of("getParameter", 1, BUILDS_PARAMETER, 1))),
-                ErrorCodes.UNAUTHORIZED);
+        BsonDocument reply = group.run(Server.ADMIN, Fields.of("getParameter", 1, BUILDS_PARAMETER, 1));
         return Math.clamp(reply.getNumber(BUILDS_PARAMETER).longValue(), 1, MOST_BUILDS);
     }
 

@@ -68,10 +68,6 @@ final class Batches implements Cursor<List<byte[]>> {
         return batch;
     }
 
-    boolean hasLostOrder() {
-        return InsertionOrder.isLostIn(cursor);
-    }
-
     /** Just after the last batch whose last key is short enough to save. */
     Open position() {
         return toSave;

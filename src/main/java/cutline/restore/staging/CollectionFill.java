@@ -95,9 +95,6 @@ final class CollectionFill {
                         shared.throttle().admit(batch, () -> copy.insert(batch, parts.size() > 1)), batches.position());
             }
             pipeline.drain();
-            if (batches.hasLostOrder()) {
-                tracker.unordered(from.collection());
-            }
             return batches.nextPart();
         }
     }

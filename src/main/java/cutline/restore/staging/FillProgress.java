@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * @param bytes of the verified collections
  * @param first see {@link FillOrder}
  * @param swept null if nothing shows that the verified collections have stayed so
- * @param unordered the rare collections that were filled in a {@link cutline.past.LostOrder}
  */
 public record FillProgress(
         int next,
@@ -31,13 +30,12 @@ public record FillProgress(
         long verified,
         long bytes,
         @Nullable List<Integer> first,
-        @Nullable Swept swept,
-        @Nullable List<Integer> unordered) {
+        @Nullable Swept swept) {
     /** No client has changed a collection that counts as verified on {@code shard}, up to {@code to}; see {@link StagingOplogWatch}. */
     public record Swept(String shard, ClusterTime to) {}
 
     static final FillProgress START =
-            new FillProgress(0, List.of(), false, 0, 0, 0, null, new Swept("", ClusterTime.MIN), null);
+            new FillProgress(0, List.of(), false, 0, 0, 0, null, new Swept("", ClusterTime.MIN));
 
     /**
      * A collection under way. A majority holds everything up to this point.

@@ -12,9 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +25,6 @@ final class FillTracker {
     private final int collections;
     private final Map<Integer, Open> open = new TreeMap<>();
     private final Deque<Open> inherited;
-    private final Set<Integer> unordered;
     private FillOrder order;
     private int next;
     private long counted;
@@ -44,7 +41,6 @@ final class FillTracker {
         this.clock = clock;
         this.collections = collections;
         this.inherited = new ArrayDeque<>(saved.open());
-        this.unordered = new TreeSet<>(Objects.requireNonNullElse(saved.unordered(), List.of()));
         this.order = new FillOrder(Objects.requireNonNullElse(saved.first(), List.of()));
         this.next = saved.next();
         this.counted = saved.counted();
@@ -93,11 +89,6 @@ final class FillTracker {
         saveIfDue();
     }
 
-    /** Call it before {@link #inserted}, after which no holder reads the collection's documents again. */
-    synchronized void unordered(int collection) {
-        unordered.add(collection);
-    }
-
     synchronized void inserted(Open position, long weighedCount) {
         counted += weighedCount;
         reached(position);
@@ -127,8 +118,7 @@ final class FillTracker {
                 verified,
                 verifiedBytes,
                 order.first(),
-                swept,
-                List.copyOf(unordered)));
+                swept));
         lastSaved = clock.uptime();
     }
 

@@ -3,8 +3,6 @@ package cutline.restore.staging;
 import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.mongo.Endpoint;
-import cutline.mongo.ErrorCodes;
-import cutline.mongo.Rejected;
 import cutline.mongo.Server;
 import cutline.past.CollectionAt.Chunk;
 import cutline.restore.fence.Hosts;
@@ -37,11 +35,7 @@ public record OpenFiles(Hosts hosts) {
             holders.forEach(group ->
                     needed.merge(group, 1L + collection.source().indexes().size(), Long::sum));
         }
-        // A role made by version 0.1.0 may not ask for the limit, and that must not stop a recovery.
-        Parallel.forEach(
-                Hosts.SIDE_BY_SIDE,
-                needed.entrySet(),
-                group -> Rejected.unless(() -> requireRoom(group.getKey(), group.getValue()), ErrorCodes.UNAUTHORIZED));
+        Parallel.forEach(Hosts.SIDE_BY_SIDE, needed.entrySet(), group -> requireRoom(group.getKey(), group.getValue()));
     }
 
     private static void requireRoom(Endpoint group, long needed) {

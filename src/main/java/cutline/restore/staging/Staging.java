@@ -72,14 +72,6 @@ public record Staging(RestoreContext job, String task, List<Planned> collections
         return staged;
     }
 
-    /** For the leader, after {@link #build}; see {@link FillProgress#unordered}. */
-    public List<Name> unordered(TaskDispatcher dispatcher) {
-        return progress(dispatcher).stream()
-                .flatMap(progress -> Stream.ofNullable(progress.unordered()).flatMap(List::stream))
-                .map(number -> collections.get(number).name())
-                .toList();
-    }
-
     /** For every group's holder, when it is given {@link #task}. */
     public void fill(TaskRun taskRun) {
         new Filler(job, collections, taskRun).run();

@@ -131,9 +131,9 @@ final class DataRules {
                 Promise.VERIFY, onlyWhatWasDeleted && (differences.isEmpty() || disksWentBack), verify::toString);
     }
 
-    /** Faults excuse a read that fails, but only a store of release 0.1.0 excuses this failure. */
+    /** Faults excuse a read that fails, but nothing excuses this failure. */
     private void checkOrderIsKnown(Command failed) {
-        verdict.require(Promise.EXACT_TIME, !failed.text("reason").contains("is not exact"), failed::toString);
+        verdict.require(Promise.EXACT_TIME, !failed.text("reason").contains("in which order"), failed::toString);
     }
 
     private static Seen versionAt(List<BsonDocument> versions, BsonTimestamp time) {
