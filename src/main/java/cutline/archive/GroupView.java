@@ -119,7 +119,7 @@ public final class GroupView {
         Optional<List<String>> image = keptBaseAt(time).map(base -> List.of(base.manifest()));
         if (image.isPresent()) {
             RunSet noLog = RunSet.of(List.of());
-            return new Sources(RunSet.listedIn(manifests, image.get(), image.get()), time, noLog, time, noLog);
+            return new Sources(RunSet.listedIn(manifests, image.get(), image.get()), time, noLog, time);
         }
         Base base = coverage()
                 .baseFor(time)

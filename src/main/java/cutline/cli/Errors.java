@@ -10,6 +10,7 @@ import cutline.cli.input.WrongUsage;
 import cutline.cli.output.Json;
 import cutline.cli.output.StandardOut;
 import cutline.filter.InvalidFilter;
+import cutline.mongo.ServerErrors;
 import cutline.store.StoreUnavailable;
 import java.io.PrintWriter;
 import java.util.List;
@@ -88,7 +89,7 @@ final class Errors {
                 "cannot load a library: " + Throwables.getRootCause(thrown) + ". Install Cutline again.";
             case OutOfMemoryError _ -> "out of memory. Give the command more, with CUTLINE_JAVA_OPTS=-Xmx4g.";
             case MongoException mongo
-            when Failovers.isUnauthorized(mongo) ->
+            when ServerErrors.isUnauthorized(mongo) ->
                 "the MongoDB user lacks a privilege; 'cutline roles' grants what is needed. (" + thrown.getMessage()
                         + ")";
             case MongoException _ -> thrown.getMessage() + ". Run 'cutline doctor' to check the cluster.";

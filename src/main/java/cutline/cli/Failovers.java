@@ -1,8 +1,6 @@
 package cutline.cli;
 
-import com.mongodb.MongoException;
-import com.mongodb.MongoSecurityException;
-import cutline.mongo.ErrorCodes;
+import cutline.mongo.ServerErrors;
 import dev.failsafe.Failsafe;
 import dev.failsafe.RetryPolicy;
 import java.time.Duration;
@@ -11,7 +9,7 @@ import java.util.function.Supplier;
 /** Lets a command sit out an election in the config group. */
 public final class Failovers {
     private static final RetryPolicy<Object> ONE_ELECTION = RetryPolicy.builder()
-            .handleIf(Failovers::mayPass)
+            .handleIf(ServerErrors::passes)
             .withDelay(Duration.ofMillis(200))
             .withMaxDuration(Duration.ofSeconds(25))
             .withMaxRetries(-1)
@@ -22,15 +20,5 @@ public final class Failovers {
     /** {@code call} must be safe to repeat. */
     public static <T> T outlast(Supplier<T> call) {
         return Failsafe.with(ONE_ELECTION).get(call::get);
-    }
-
-    static boolean mayPass(Throwable thrown) {
-        return thrown instanceof MongoException mongo
-                && !(mongo instanceof MongoSecurityException)
-                && !isUnauthorized(mongo);
-    }
-
-    static boolean isUnauthorized(MongoException thrown) {
-        return thrown.getCode() == ErrorCodes.UNAUTHORIZED;
     }
 }

@@ -9,7 +9,7 @@ import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
 import cutline.base.SystemClock;
-import cutline.store.MissingObject;
+import cutline.store.FreshView;
 import cutline.store.ObjectStore;
 import java.time.Duration;
 import java.util.List;
@@ -22,13 +22,9 @@ final class Past {
 
     private Past() {}
 
-    /** These commands pin nothing, so compaction may replace an object under them. A fresh view then names its heir. */
+    /** These commands pin nothing, so compaction may replace an object under them. */
     static <T> T read(ObjectStore store, Function<ArchiveView, T> reading) {
-        try {
-            return reading.apply(new Archive(store).view());
-        } catch (MissingObject replaced) {
-            return reading.apply(new Archive(store).view());
-        }
+        return FreshView.retrying(() -> reading.apply(new Archive(store).view()));
     }
 
     /** A second that has only just passed will be in the store in a moment, so it is waited for rather than refused. */

@@ -12,6 +12,7 @@ import cutline.control.Operation;
 import cutline.control.Result;
 import cutline.control.Rows;
 import cutline.control.Settings;
+import cutline.mongo.ServerErrors;
 import cutline.monitor.Running;
 import cutline.restore.protocol.Verdicts;
 import cutline.store.ObjectStore;
@@ -78,7 +79,7 @@ final class Waiter {
             lastHeard = clock.uptime();
             return result;
         } catch (MongoException e) {
-            if (!Failovers.mayPass(e)) {
+            if (!ServerErrors.passes(e)) {
                 throw e;
             }
             if (clock.since(lastHeard).compareTo(LONGEST_SILENCE) > 0) {

@@ -10,7 +10,7 @@ import cutline.past.CatalogSummary;
 import cutline.past.ClusterAt;
 import cutline.past.DocumentPieces;
 import cutline.run.RunReader;
-import cutline.store.MissingObject;
+import cutline.store.FreshView;
 import cutline.store.ObjectStore;
 import cutline.wiredtiger.CorruptFile;
 import cutline.wiredtiger.TableDisk;
@@ -21,7 +21,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -70,7 +69,7 @@ public final class FileBuild {
 
     private BuiltFiles runDiscardingOnTrouble() {
         try {
-            return runOnFreshViews();
+            return FreshView.retrying(this::resume);
         } catch (CorruptFile | DamagedSpill e) {
             folder.keepOnly(Set.of());
             throw e;
@@ -82,20 +81,6 @@ public final class FileBuild {
                 throw full;
             }
             throw e;
-        }
-    }
-
-    /** Compaction may replace an object meanwhile. One that a fresh view still names is really gone. */
-    private BuiltFiles runOnFreshViews() {
-        Set<String> missed = new HashSet<>();
-        while (true) {
-            try {
-                return resume();
-            } catch (MissingObject missing) {
-                if (!missed.add(missing.key())) {
-                    throw missing;
-                }
-            }
         }
     }
 

@@ -15,7 +15,7 @@ import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.ViewAt;
 import cutline.run.Cursor;
-import cutline.store.MissingObject;
+import cutline.store.FreshView;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -23,7 +23,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -109,20 +108,16 @@ public final class Export {
 
     /** Every view gives the same documents in the same order, so after a fresh one the piece goes on by their count. */
     private long write(Piece piece) {
-        Set<String> missed = new HashSet<>();
         Appender output = new Appender(piece.collection());
-        while (true) {
-            try (Cursor<Folded> cursor =
-                    new Piece(cluster, piece.collection(), piece.part(), piece.range()).inLoadOrder()) {
-                output.continueWith(cursor);
-                return output.documents;
-            } catch (MissingObject missing) {
-                if (!missed.add(missing.key())) {
-                    throw missing; // A fresh view still names it, so it is really gone.
-                }
-                cluster = afresh.get();
-            }
-        }
+        return FreshView.retrying(
+                () -> {
+                    try (Cursor<Folded> cursor =
+                            new Piece(cluster, piece.collection(), piece.part(), piece.range()).inLoadOrder()) {
+                        output.continueWith(cursor);
+                        return output.documents;
+                    }
+                },
+                () -> cluster = afresh.get());
     }
 
     private void writeMetadata(CollectionAt collection, Release release) throws IOException {

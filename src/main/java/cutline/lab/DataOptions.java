@@ -1,8 +1,8 @@
 package cutline.lab;
 
 import cutline.cli.input.Converters;
+import cutline.lab.load.Shape;
 import cutline.lab.load.Tollmere;
-import cutline.tools.bench.Shape;
 import picocli.CommandLine.Option;
 
 /** The options that name a data set. */

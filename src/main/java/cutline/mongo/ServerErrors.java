@@ -27,8 +27,15 @@ public final class ServerErrors {
 
     private ServerErrors() {}
 
-    static boolean passes(Throwable thrown) {
-        return thrown instanceof MongoException && !(thrown instanceof MongoSecurityException);
+    /** For an error that has not been through {@link #judge}: all but a refused login or privilege are worth another try. */
+    public static boolean passes(Throwable thrown) {
+        return thrown instanceof MongoException mongo
+                && !(mongo instanceof MongoSecurityException)
+                && !isUnauthorized(mongo);
+    }
+
+    public static boolean isUnauthorized(MongoException thrown) {
+        return thrown.getCode() == ErrorCodes.UNAUTHORIZED;
     }
 
     /** A {@link Rejected} if the server would say the same again, and otherwise {@code thrown} itself. */

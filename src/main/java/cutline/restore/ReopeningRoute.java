@@ -6,8 +6,7 @@ import cutline.restore.protocol.Route;
 import cutline.restore.protocol.Swap;
 import cutline.restore.protocol.TaskDispatcher;
 import cutline.restore.protocol.TaskRun;
-import cutline.store.MissingObject;
-import java.util.HashSet;
+import cutline.store.FreshView;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -22,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReopeningRoute implements Route {
     private final Supplier<Route> open;
-    private final Set<String> missed = new HashSet<>();
     private @Nullable Route route;
 
     ReopeningRoute(Supplier<Route> open) {
@@ -113,18 +111,13 @@ final class ReopeningRoute implements Route {
     }
 
     private <T> T call(Function<Route, T> step) {
-        while (true) {
-            try {
-                if (route == null) {
-                    route = open.get();
-                }
-                return step.apply(route);
-            } catch (MissingObject missing) {
-                if (!missed.add(missing.key())) {
-                    throw missing;
-                }
-                route = null;
-            }
+        return FreshView.retrying(() -> step.apply(current()), () -> route = null);
+    }
+
+    private Route current() {
+        if (route == null) {
+            route = open.get();
         }
+        return route;
     }
 }

@@ -37,7 +37,7 @@ import cutline.restore.protocol.Verdicts;
 import cutline.restore.rewind.Rewindable;
 import cutline.restore.route.MongoTarget;
 import cutline.restore.ttl.TtlResumption;
-import cutline.store.MissingObject;
+import cutline.store.FreshView;
 import cutline.store.RememberingStore;
 import cutline.store.StoreAddress;
 import java.time.Duration;
@@ -190,11 +190,7 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
     }
 
     DesiredState check(Request request, Hosts hosts, @Nullable Dirty dirty) {
-        try {
-            return checkOnce(request, hosts, dirty);
-        } catch (MissingObject perhapsCompacted) {
-            return checkOnce(request, hosts, dirty);
-        }
+        return FreshView.retrying(() -> checkOnce(request, hosts, dirty));
     }
 
     TargetArchive history() {

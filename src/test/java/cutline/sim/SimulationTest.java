@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import cutline.base.Parallel;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
@@ -21,6 +22,7 @@ class SimulationTest {
     private static final int CORES = Runtime.getRuntime().availableProcessors();
     private static final long SEEDS = Long.getLong("sim.seeds", 64L * CORES);
     private static final String MUTANTS = System.getProperty("sim.mutants", ".*");
+    private static final int NEW_SEEDS = 16;
     private static final int SEEDS_TO_CATCH_A_MUTANT = 2000;
 
     static {
@@ -50,6 +52,19 @@ class SimulationTest {
     void everySeedOfRestoresByFilesKeepsThem() {
         assertThat(failures(new FilesSimulation.Seeds(), FIRST, FIRST + SEEDS / 2))
                 .isEmpty();
+    }
+
+    @Test
+    void seedsThatHaveNotBeenTriedKeepThem() {
+        long first = new SecureRandom().nextLong(1L << 40);
+        System.out.println("New seeds: -Dsim.first=" + first + " -Dsim.seeds=" + 2 * NEW_SEEDS);
+        for (LongConsumer seeds : List.of(
+                new Simulation.Seeds(),
+                new RestoreSimulation.Seeds(),
+                new HistorySimulation.Seeds(),
+                new FilesSimulation.Seeds())) {
+            assertThat(failures(seeds, first, first + NEW_SEEDS)).isEmpty();
+        }
     }
 
     @ParameterizedTest

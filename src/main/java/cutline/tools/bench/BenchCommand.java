@@ -8,6 +8,7 @@ import cutline.cli.output.Output;
 import cutline.lab.Count;
 import cutline.lab.DataOptions;
 import cutline.lab.LabTool;
+import cutline.lab.load.Shape;
 import cutline.lab.load.Tollmere;
 import cutline.lab.sandbox.Checkout;
 import cutline.lab.sandbox.ClusterSpec;

@@ -1,7 +1,6 @@
-package cutline.tools.bench;
+package cutline.lab.load;
 
 import com.google.common.base.Ascii;
-import cutline.lab.load.Tollmere;
 import cutline.lab.load.Tollmere.Ids;
 import cutline.lab.load.Tollmere.Sharding;
 
