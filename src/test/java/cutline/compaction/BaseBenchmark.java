@@ -15,7 +15,7 @@ import cutline.bson.RawDocument;
 import cutline.fold.CatalogEntry;
 import cutline.fold.Folded;
 import cutline.generated.DistantStore;
-import cutline.lab.load.Documents;
+import cutline.lab.load.ShipmentDocuments;
 import cutline.lab.load.Tollmere;
 import cutline.past.GroupAt;
 import cutline.run.Cursor;
@@ -47,7 +47,7 @@ public final class BaseBenchmark {
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final List<byte[]> bodies = IntStream.range(0, DISTINCT_BODIES)
-            .mapToObj(i -> RawDocument.of(Documents.shipment(Tollmere.of(1, DISTINCT_BODIES), i))
+            .mapToObj(i -> RawDocument.of(ShipmentDocuments.shipment(Tollmere.of(1, DISTINCT_BODIES), i))
                     .decode())
             .map(shipment -> {
                 shipment.remove("_id");

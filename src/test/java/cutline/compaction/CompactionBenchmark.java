@@ -16,7 +16,7 @@ import cutline.bson.RawDocument;
 import cutline.chain.ChainWriter;
 import cutline.fold.CatalogEntry;
 import cutline.fold.Folded;
-import cutline.lab.load.Documents;
+import cutline.lab.load.ShipmentDocuments;
 import cutline.lab.load.Tollmere;
 import cutline.lab.sandbox.Checkout;
 import cutline.lab.sandbox.Folders;
@@ -64,7 +64,7 @@ public final class CompactionBenchmark {
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final List<byte[]> bodies = IntStream.range(0, DISTINCT_BODIES)
-            .mapToObj(i -> RawDocument.of(Documents.shipment(Tollmere.of(1, DISTINCT_BODIES), i))
+            .mapToObj(i -> RawDocument.of(ShipmentDocuments.shipment(Tollmere.of(1, DISTINCT_BODIES), i))
                     .decode())
             .map(shipment -> {
                 shipment.remove("_id");
@@ -186,7 +186,7 @@ public final class CompactionBenchmark {
     }
 
     private Version write(ClusterTime time) {
-        int id = (int) (Documents.zipf(random, DOCUMENTS) * SCATTER % DOCUMENTS);
+        int id = (int) (ShipmentDocuments.zipf(random, DOCUMENTS) * SCATTER % DOCUMENTS);
         Key key = Runs.documentKey(0, id);
         if (random.nextInt(100) < wholePercent) {
             return new Version(key, time, 0, Kind.REPLACE, newBody(id));

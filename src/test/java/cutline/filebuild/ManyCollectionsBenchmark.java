@@ -4,7 +4,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.io.MoreFiles;
 import cutline.base.Budget;
 import cutline.generated.DistantStore;
-import cutline.lab.load.Documents;
+import cutline.lab.load.ShipmentDocuments;
 import cutline.lab.load.Tollmere;
 import cutline.store.MemoryStore;
 import cutline.store.StoreAddress;
@@ -26,7 +26,7 @@ public final class ManyCollectionsBenchmark {
     public static void main(String[] arguments) throws IOException {
         Tollmere data = Tollmere.of(1, DOCUMENTS);
         List<BsonDocument> documents = IntStream.range(0, DOCUMENTS)
-                .mapToObj(number -> Documents.shipment(data, number))
+                .mapToObj(number -> ShipmentDocuments.shipment(data, number))
                 .toList();
         List<BsonDocument> indexes = StoredImages.indexes(
                 "{v: 2, key: {tracking: 1}, name: 'tracking'}", "{v: 2, key: {customer: 1}, name: 'customer'}");

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import cutline.bson.RawDocument;
-import cutline.lab.load.Documents;
+import cutline.lab.load.ShipmentDocuments;
 import cutline.lab.load.Tollmere;
 import java.io.ByteArrayOutputStream;
 import java.lang.management.ManagementFactory;
@@ -36,7 +36,7 @@ class IndexEntriesBenchmark {
     void entries() {
         ByteArrayOutputStream all = new ByteArrayOutputStream();
         for (int number = 0; number < DOCUMENTS; number++) {
-            BsonDocument shipment = Documents.shipment(Tollmere.of(1, DOCUMENTS), number)
+            BsonDocument shipment = ShipmentDocuments.shipment(Tollmere.of(1, DOCUMENTS), number)
                     .append("price", new BsonDecimal128(new Decimal128(BigDecimal.valueOf(number * 37L, 2))));
             all.writeBytes(RawDocument.of(shipment).copy());
         }

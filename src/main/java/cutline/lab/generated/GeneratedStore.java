@@ -18,7 +18,7 @@ import cutline.bson.RawDocument;
 import cutline.bson.SortKey;
 import cutline.chain.ChainWriter;
 import cutline.fold.CatalogEntry;
-import cutline.lab.load.Documents;
+import cutline.lab.load.ShipmentDocuments;
 import cutline.lab.load.Tollmere;
 import cutline.run.Key;
 import cutline.run.RunRef;
@@ -181,8 +181,8 @@ public final class GeneratedStore {
 
     private int hotOrRecent(SplittableRandom random) {
         return random.nextBoolean()
-                ? (int) (Documents.zipf(random, shape.documents()) * SCATTER % shape.documents())
-                : count - 1 - Documents.zipf(random, count);
+                ? (int) (ShipmentDocuments.zipf(random, shape.documents()) * SCATTER % shape.documents())
+                : count - 1 - ShipmentDocuments.zipf(random, count);
     }
 
     private Base writeBase(ObjectStore store) {
@@ -267,8 +267,8 @@ public final class GeneratedStore {
     }
 
     private BsonDocument document(int number, int generation, int revision) {
-        BsonDocument shipment =
-                Documents.shipment(data, number + ((long) generation << 32)).append("_id", data.shipmentId(number));
+        BsonDocument shipment = ShipmentDocuments.shipment(data, number + ((long) generation << 32))
+                .append("_id", data.shipmentId(number));
         if (shape.smallDocuments()) {
             shipment.keySet().removeAll(List.of("items", "label", "notes"));
         }

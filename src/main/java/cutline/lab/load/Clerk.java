@@ -92,7 +92,8 @@ final class Clerk {
     private Bson progress() {
         int depot = random.nextInt(Tollmere.DEPOT_COUNT);
         return Updates.combine(
-                Updates.set("status", Documents.STATUSES.get(random.nextInt(Documents.STATUSES.size()))),
+                Updates.set(
+                        "status", ShipmentDocuments.STATUSES.get(random.nextInt(ShipmentDocuments.STATUSES.size()))),
                 Updates.set("depot", depot),
                 Updates.inc("revision", 1),
                 Updates.pushEach("route", List.of(depot), new PushOptions().slice(-ROUTE_LENGTH)));
@@ -101,7 +102,7 @@ final class Clerk {
     private WriteModel<BsonDocument> book(long number) {
         return new ReplaceOneModel<>(
                 Filters.eq(data.shipmentId(number)),
-                Documents.shipment(data, number),
+                ShipmentDocuments.shipment(data, number),
                 new ReplaceOptions().upsert(true));
     }
 
@@ -137,7 +138,7 @@ final class Clerk {
     }
 
     private long hotShipment() {
-        return Documents.zipf(random, data.shipments()) * SCATTER % data.shipments();
+        return ShipmentDocuments.zipf(random, data.shipments()) * SCATTER % data.shipments();
     }
 
     private BsonValue depot() {

@@ -66,7 +66,7 @@ public final class Schema {
         indexes.add(new IndexModel(Indexes.ascending("tracking")));
         indexes.add(new IndexModel(Indexes.ascending("customer", "bookedAt")));
         for (int i = 0; i < data.extraIndexes(); i++) {
-            indexes.add(new IndexModel(Indexes.ascending(Documents.extraField(i))));
+            indexes.add(new IndexModel(Indexes.ascending(ShipmentDocuments.extraField(i))));
         }
         collection(Tollmere.SHIPMENTS).createIndexes(indexes);
         collection(Tollmere.SCANS).createIndex(Indexes.ascending("depot"));

@@ -52,13 +52,13 @@ public final class Seeder {
                 Tollmere.DATABASE,
                 Tollmere.ACCOUNTS,
                 IntStream.range(0, Tollmere.ACCOUNT_COUNT)
-                        .mapToObj(Documents::account)
+                        .mapToObj(ShipmentDocuments::account)
                         .toList());
         insert(
                 Tollmere.DATABASE,
                 Tollmere.DEPOTS,
                 IntStream.range(0, Tollmere.DEPOT_COUNT)
-                        .mapToObj(Documents::depot)
+                        .mapToObj(ShipmentDocuments::depot)
                         .toList());
     }
 
@@ -94,7 +94,7 @@ public final class Seeder {
 
     private List<BsonDocument> shipments(long from, long to) {
         return LongStream.range(from, to)
-                .mapToObj(number -> Documents.shipment(data, number))
+                .mapToObj(number -> ShipmentDocuments.shipment(data, number))
                 .toList();
     }
 

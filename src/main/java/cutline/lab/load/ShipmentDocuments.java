@@ -13,7 +13,7 @@ import org.bson.BsonInt64;
 import org.bson.BsonString;
 
 /** Makes Tollmere's documents. Words and a tenth of random bytes make them compress about as real records do. */
-public final class Documents {
+public final class ShipmentDocuments {
     static final List<String> STATUSES =
             List.of("booked", "collected", "in transit", "at depot", "out for delivery", "delivered");
 
@@ -23,10 +23,11 @@ public final class Documents {
     private static final int ITEMS = 3;
     private static final int VOCABULARY = 2_000;
     private static final long SEED_SPREAD = 0x9E37_79B9_7F4A_7C15L;
-    private static final List<String> WORDS =
-            IntStream.range(0, VOCABULARY).mapToObj(Documents::inventWord).toList();
+    private static final List<String> WORDS = IntStream.range(0, VOCABULARY)
+            .mapToObj(ShipmentDocuments::inventWord)
+            .toList();
 
-    private Documents() {}
+    private ShipmentDocuments() {}
 
     public static BsonDocument shipment(Tollmere data, long number) {
         SplittableRandom random = new SplittableRandom(
