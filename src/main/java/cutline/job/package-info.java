@@ -1,4 +1,7 @@
-/** Running one leased job: the hold on its lease, what it is given, and the threads that keep it alive. */
+/**
+ * Running one leased job. Start with {@link cutline.job.Job}: each {@link cutline.job.JobAttempt} at it has a
+ * {@link cutline.job.HeldLease}, which is renewed for as long as the job makes progress.
+ */
 @NullMarked
 package cutline.job;
 

@@ -1,4 +1,7 @@
-/** Checks what a group has stored, against the store and against the cluster, and withdraws what fails. */
+/**
+ * Checks what a group has stored, against the store and against the cluster, and withdraws what fails.
+ * Start with {@link cutline.selfcheck.SelfCheck}.
+ */
 @NullMarked
 package cutline.selfcheck;
 

@@ -1,4 +1,7 @@
-/** Reads times, sizes and addresses as people type them. */
+/**
+ * Reads times, sizes and addresses as people type them.
+ * {@link cutline.cli.input.Converters} gives them to picocli.
+ */
 @NullMarked
 package cutline.cli.input;
 

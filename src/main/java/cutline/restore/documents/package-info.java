@@ -1,4 +1,7 @@
-/** Putting single documents back, with the cluster live. */
+/**
+ * Putting single documents back, with the cluster live.
+ * Start with {@link cutline.restore.documents.DocumentsRoute}.
+ */
 @NullMarked
 package cutline.restore.documents;
 

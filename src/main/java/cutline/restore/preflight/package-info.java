@@ -1,4 +1,7 @@
-/** Finds out, before any live data changes, what would make a restore fail or hang afterwards. */
+/**
+ * Finds out, before any live data changes, what would make a restore fail or hang afterwards.
+ * Start with {@link cutline.restore.preflight.Preflight}.
+ */
 @NullMarked
 package cutline.restore.preflight;
 

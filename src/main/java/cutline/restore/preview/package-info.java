@@ -1,4 +1,7 @@
-/** Chooses a restore's route, and says beforehand what it would do. It changes nothing. */
+/**
+ * Chooses a restore's route, and says beforehand what it would do. It changes nothing.
+ * Start with {@link cutline.restore.preview.Preview}.
+ */
 @NullMarked
 package cutline.restore.preview;
 

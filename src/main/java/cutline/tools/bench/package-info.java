@@ -1,4 +1,7 @@
-/** Times Cutline and its peers on fresh seeded clusters, and has the judge check every restore. */
+/**
+ * Times Cutline and its peers on fresh seeded clusters, and has the judge check every restore.
+ * Start with {@link cutline.tools.bench.Trial}.
+ */
 @NullMarked
 package cutline.tools.bench;
 

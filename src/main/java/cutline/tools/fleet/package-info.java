@@ -1,4 +1,7 @@
-/** Wiring, loading and measuring a cluster that spans many hosts, whose processes {@code scripts/fleet} starts. */
+/**
+ * Wiring, loading and measuring a cluster that spans many hosts, whose processes {@code scripts/fleet} starts.
+ * {@link cutline.tools.fleet.FleetCommand} lists the tools.
+ */
 @NullMarked
 package cutline.tools.fleet;
 
