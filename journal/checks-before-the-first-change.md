@@ -18,7 +18,11 @@ so one check at the start proves little. The middle check waits longest (a minut
 **A whole restore does not refuse an index build.** The write block aborts it, and refusing would stop a recovery because of the bad deploy that it undoes.
 
 **The gap after the last check.** With `--only` nothing is blocked, so a build can begin between the check and the rename, and no check can close
-that. There the build is aborted, if the rename has waited 2 s: its collection is about to be replaced.
+that. There the build is aborted, if the rename has waited 2 s: its collection is about to be replaced. A rewind has no rename to wait in, and its
+surveys see only finished indexes. So after its proof it looks for unfinished ones, and treats one like a client's write: it blocks writes, which aborts the build, and goes round again.
+
+**A copy that fails in the switch stays.** It used to be dropped, with whatever clients had written to it since it got its name. No look at the oplog can
+be atomic with a drop, so names that are taken are now refused before the switch, and nothing is dropped after it.
 
 **The seeded test.** `TwoCatalogsIT` draws from seven names, so that they change kind and refer to each other, and keeps whatever the server
 accepts. It has no model of what is valid, and so cannot share the product's.

@@ -52,6 +52,7 @@ refused `anyAction` (fenced `create` and rename), `internal` (the shards' own wr
 | An index build on a live collection | It is never on its way twice. A note on the shard says that one was sent. If the note is there and the index is not, a rewind loads the collection, whose new UUID refuses the build. A time series' TTL index stays paused until the build arrives or the operator asks again |
 | Renaming a kept collection back | An empty collection takes the name first, and the rename must replace that UUID. Loading every renamed collection was simpler, but costs hours for a slip |
 | Creating `system.js`, `system.views` or a database | Late, it makes something empty, or fails |
+| A drop that a failed restore sent, after `accept-dirty` | Each is noted while it is on its way. Accepting carries out those that were never answered, so the original finds no such UUID. Renaming to a staging name first would have fenced it with no notes, at twice the DDL under the block |
 | The write block | Below |
 
 I tried to give `createIndexes` a guard of its own: a second definition in the same command, which would do nothing while the token lived and fail
@@ -66,6 +67,9 @@ Now each request has a session id of its own. The config primary notes when it f
 request is undone only if the block changed after it arrived. Two things remain. A late lift does lift an operator's block, until its sender
 has the answer or an agent next looks, within 5 s. And the primary forgets sessions at an election and every five minutes, so a late block that a
 frozen router delivers just then stays until the operator lifts it: the safe side, since the other mistake lets writes into a migration.
+
+A lift alone could go behind the token, by deleting the block's document on each group. It was not built: the server's coordinator for a request to block retries for ever, and as far as I know its second
+phase needs the document of its first. A delete between the two would then stop all DDL for good, which is worse than 5 s without a block. The result names an unanswered lift instead.
 
 The simulation found one more race, in 1 of 2,048 seeds. A lift was answered, a late block arrived, and only then did the sender read the time up to
 which all counts as settled. The late block then passed for an operator's, for ever. The sender now looks at the block again after reading that time.

@@ -11,14 +11,15 @@ time lost the TTL for good.
 leader's death costs seconds, and an operator, who may not run `collMod`, only has to mark the pause as due. Under the block the server expires nothing,
 so a whole restore still sets its times in the switch, and is exact at the moment that it claims.
 
-**Ended pauses are kept until retention passes them.** A restore to a time inside one pauses the new collection with the same rules.
+**Ended pauses are kept.** A restore to a time inside one pauses the new collection with the same rules.
 
 | Other place for the rules | Why not |
 |---|---|
 | In the index, as a huge `expireAfterSeconds` | 68 years is the most, and still expires the year 1 that some programs use for "none" |
 | In a collection that is backed up | It would also serve `--from`, but agents of 0.1.0 would not log it, and it would show among the user's data |
 
-So a restore `--from` another cluster's store, to a time inside a pause there, gives the plain indexes of that time.
+That left `--from` with the plain indexes of such a time. So the config group's log holder copies each pause's start and end to the store before it stores a later time, as it
+does with dirty spans. Whoever ends a pause then needs no store, and an operator's command can go on doing it.
 
 **Resuming leaves alone a time that a client has set meanwhile.** It used to overwrite it, which is a late command of another kind.
 

@@ -6,6 +6,8 @@ import cutline.cli.output.Json;
 import cutline.cli.output.Output;
 import cutline.mongo.Cluster;
 import cutline.restore.Restores;
+import cutline.restore.protocol.SentSwaps;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -19,7 +21,7 @@ import picocli.CommandLine.Option;
         footer = {"%nExample:", "  cutline accept-dirty"})
 final class AcceptDirtyCommand implements Runnable {
     private static final String CONSEQUENCES = """
-            Accepting it changes no data: some may be restored and some not. Writes and backups go on from that state.
+            Accepting it repairs no data: some may be restored and some not. Writes and backups go on from that state.
             The times since the restore began stay unrestorable, and earlier ones can still be restored.
             Collections that it left half done may lack their views and TTL times, and forbid migrations.""";
 
@@ -44,7 +46,12 @@ final class AcceptDirtyCommand implements Runnable {
                         return restores.mixture();
                     })
                     .orElseThrow(() -> new Refused("no restore has left this cluster in a mixed state"));
-            String plan = "Now: " + mixture + ".\n" + CONSEQUENCES;
+            List<String> underWay = SentSwaps.unanswered(connected.control());
+            String plan = "Now: " + mixture + ".\n" + CONSEQUENCES
+                    + (underWay.isEmpty()
+                            ? ""
+                            : "\nThe restore's commands to drop or replace " + String.join(", ", underWay)
+                                    + " may still arrive, so they are carried out first.");
             if (yes) {
                 output.note(plan);
             } else {

@@ -12,6 +12,7 @@ import cutline.base.ClusterTime;
 import cutline.chain.ChainWriter;
 import cutline.control.DirtySpans;
 import cutline.control.Lease;
+import cutline.control.TtlPauseCopies;
 import cutline.control.VersionDrops;
 import cutline.job.AgentContext;
 import cutline.job.HeldLease;
@@ -35,6 +36,9 @@ public final class LogJob implements Job {
     private static final int BACKLOG_BYTES = 4 << 20;
 
     private static final byte[] DIRTY_SPANS = DirtySpans.ROW.getBytes(StandardCharsets.UTF_8);
+    private static final List<byte[]> TTL_PAUSES = List.of(
+            TtlPauseCopies.RUNNING_ROWS.getBytes(StandardCharsets.UTF_8),
+            TtlPauseCopies.ENDED_ROWS.getBytes(StandardCharsets.UTF_8));
 
     private final AgentContext context;
     private final Archive archive;
@@ -94,6 +98,7 @@ public final class LogJob implements Job {
             @Nullable LogPosition resumeAt) {
         ShardHistory shards = tracksShards() ? new ShardHistory(context.member().server(), epoch.shards()) : null;
         copyDirtySpans();
+        copyTtlPauses();
         try (Tail tail = new Oplog(context, heldLease).tailFrom(readFrom);
                 Slicer slicer = new Slicer(
                         chain,
@@ -129,6 +134,9 @@ public final class LogJob implements Job {
                         .max(Comparator.naturalOrder())
                         .ifPresent(new VersionDrops(context.control())::note);
             }
+            if (context.group().leads() && entries.stream().anyMatch(LogJob::mayChangeTtlPauses)) {
+                copyTtlPauses();
+            }
             entries.forEach(slicer::accept);
             slicer.learnFrom(coordinators);
             heldLease.progressed();
@@ -153,6 +161,16 @@ public final class LogJob implements Job {
 
     private static boolean mayChangeDirtySpans(byte[] entry) {
         return Bytes.indexOf(entry, DIRTY_SPANS) >= 0;
+    }
+
+    private void copyTtlPauses() {
+        if (context.group().leads()) {
+            new TtlPauseCopies(archive.store()).copyFrom(context.control().table());
+        }
+    }
+
+    private static boolean mayChangeTtlPauses(byte[] entry) {
+        return TTL_PAUSES.stream().anyMatch(rows -> Bytes.indexOf(entry, rows) >= 0);
     }
 
     private void endEpoch(ChainWriter<LogState, RunRef> chain, HeldLease heldLease, String reason) {

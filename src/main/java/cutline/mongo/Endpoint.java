@@ -27,6 +27,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -100,6 +101,29 @@ public final class Endpoint {
     public BsonDocument change(String db, BsonDocument command, Set<Integer> tolerated) {
         BsonDocument durable = durable(command);
         return retrying(() -> write(db, durable, tolerated));
+    }
+
+    /**
+     * For a change that the server refuses, with one of {@code done}, once it has been made. If it is {@link Rejected} otherwise,
+     * no earlier try can still arrive.
+     */
+    public void changeUnlessDone(String db, BsonDocument command, int... done) {
+        BsonDocument durable = durable(command);
+        AtomicBoolean unanswered = new AtomicBoolean();
+        Runnable attempt = () -> retrying(() -> {
+            try {
+                return write(db, durable, Set.of());
+            } catch (MongoException e) {
+                // The driver's own errors have negative codes.
+                unanswered.compareAndSet(false, e.getCode() <= 0);
+                throw e;
+            }
+        });
+        try {
+            Rejected.unless(attempt, done);
+        } catch (Rejected rejected) {
+            throw unanswered.get() ? new MongoException("an earlier try was not answered", rejected) : rejected;
+        }
     }
 
     /** For a change that must not be on its way twice. */

@@ -89,11 +89,6 @@ final class ReopeningRoute implements Route {
     }
 
     @Override
-    public void removeCopy(TaskDispatcher dispatcher) {
-        run(current -> current.removeCopy(dispatcher));
-    }
-
-    @Override
     public List<String> remarks() {
         return call(Route::remarks);
     }

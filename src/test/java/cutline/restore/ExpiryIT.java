@@ -2,6 +2,7 @@ package cutline.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ObjectArrays;
 import com.mongodb.client.ClientSession;
 import cutline.base.ClusterTime;
 import cutline.kit.Lab;
@@ -118,6 +119,27 @@ class ExpiryIT {
         assertThat(cli.json("resume-ttl", "--only", "again").getList("resumed", String.class))
                 .containsExactly("again.sessions");
         Await.until("the due documents to expire again", () -> count("again", "sessions") == 4);
+    }
+
+    /** With {@code --from}, the store alone has to know of the pause, and of its end. */
+    @Test
+    void norDoesOneFromAStore() {
+        Snapshot good = rememberAndLetExpire("from");
+        cluster.restore(good, "--only", "from.sessions", "--keep-ttl-paused");
+        Snapshot paused = cluster.remember();
+        cli.run("resume-ttl", "--only", "from").succeeded();
+        run("from", "{dropIndexes: 'sessions', index: 'at'}");
+        run("from", "{createIndexes: 'sessions', indexes: [{key: {at: 1}, name: 'at'}]}");
+        Snapshot plainOnPurpose = cluster.remember();
+        String[] options = ObjectArrays.concat(cluster.asSource(), "--only=from.sessions");
+
+        cluster.restore(plainOnPurpose, options);
+        assertThat(cli.run("status").out()).doesNotContain("from.sessions");
+        cluster.restore(paused, options);
+
+        assertThat(cli.json("resume-ttl", "--only", "from").getList("resumed", String.class))
+                .containsExactly("from.sessions");
+        Await.until("the due documents to expire", () -> count("from", "sessions") == 4);
     }
 
     /** A fenced command needs the server's global lock, and inside one a collMod must not meet an index build. */

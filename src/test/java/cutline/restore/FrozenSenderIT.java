@@ -40,6 +40,7 @@ class FrozenSenderIT {
         Sandbox sandbox = LAB.sandboxWithoutAgents(ClusterSpec.sharded(0)
                 .configShard()
                 .routers(2)
+                .testCommands()
                 .mongodArguments("--setParameter", "ttlMonitorSleepSecs=1"));
         wiretap = new Wiretap(LAB, sandbox);
         cluster = new Restoring(sandbox);
@@ -86,6 +87,25 @@ class FrozenSenderIT {
     }
 
     @Test
+    void aLateDropTakesNothingFromAnAcceptedMixture() {
+        Snapshot good = sessionsWithTtl();
+        Menagerie.insert(cluster.client(), DB, "later", 1, _ -> "{_id: 'before'}");
+        Held drop = wiretap.freezeSenderOf(mentions("\"drop\": \"later\""));
+        Menagerie.run(
+                cluster.sandbox().cluster().config().primary().client(),
+                "admin",
+                "{configureFailPoint: 'failCommand', mode: {times: 1}, data: {failCommands: ['drop'], errorCode: 8,"
+                        + " namespace: 'shop.later', appName: 'cutline'}}");
+        assertThat(restore(good, "--method load").await().toString()).contains("mixed state");
+
+        Cli.Result accepted = cluster.sandbox().cli().run("accept-dirty", "--yes");
+        Menagerie.insert(cluster.client(), DB, "later", 1, _ -> "{_id: 'after'}");
+
+        assertChangesNothing(drop);
+        assertThat(accepted.succeeded().err()).contains("shop.later may still arrive");
+    }
+
+    @Test
     void aLateBlockLeavesTheOperatorsInPlace() {
         Snapshot good = sessionsWithTtl();
         Held request = wiretap.freezeSenderOf(mentions("setUserWriteBlockMode", "\"global\": true"));
@@ -103,10 +123,11 @@ class FrozenSenderIT {
     void anOperatorsBlockOutlastsALateLift() {
         Snapshot good = sessionsWithTtl();
         Held request = wiretap.freezeSenderOf(mentions("setUserWriteBlockMode", "\"global\": false"));
-        restore(good, "--method load").await().succeeded();
+        Cli.Result result = restore(good, "--method load").await().succeeded();
         block(true);
         wake(request);
 
+        assertThat(result.out()).contains("lift the write block was never answered");
         assertThat(isBlocked()).isTrue();
     }
 

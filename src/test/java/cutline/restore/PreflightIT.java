@@ -207,6 +207,25 @@ final class PreflightIT {
     }
 
     @Test
+    void anIndexBuildThatBeginsAfterARewindsLastCheckDoesNotOutliveIt() {
+        Rewinding db = Rewinding.in(sandbox, "rewind_build");
+        db.insert("orders", 3, _ -> "{}");
+        Snapshot good = db.remember();
+        db.insert("orders", 1, _ -> "{}");
+
+        Trap rewriting = Trap.on(shard(), "delete", "namespace: 'rewind_build.orders', appName: 'cutline'");
+        Cli.Running restore = db.start(good, "--only", "rewind_build");
+        rewriting.awaitHits(1);
+        Runnable aborted = () -> assertThatThrownBy(() -> db.run(TTL_BUILD)).isInstanceOf(MongoException.class);
+        try (Held _ = Held.at(shard(), "hangAfterStartingIndexBuild", aborted)) {
+            rewriting.close();
+            restore.await().succeeded();
+        }
+
+        db.restoring().assertHolds(good);
+    }
+
+    @Test
     void aReshardingStopsEveryRestoreThatMayBlockWrites() {
         Rewinding db = Rewinding.in(sandbox, "resharding");
         db.shardByK("orders");

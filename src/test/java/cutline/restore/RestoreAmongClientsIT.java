@@ -71,7 +71,7 @@ class RestoreAmongClientsIT {
             third  | open   | create: 'open', viewOn: 'other', pipeline: []
             fourth | carts  | create: 'carts', viewOn: 'other', pipeline: []
             """)
-    void aCopyWhoseNameWasTakenMeanwhileRemovesWhatItMadeAndNothingElse(String db, String name, String command) {
+    void aCopyWhoseNameWasTakenMeanwhileChangesNothing(String db, String name, String command) {
         List<Snapshot> theirs = new ArrayList<>();
         Cli.Result failed = copyShop(db, () -> {
                     run(db, "{" + command + "}");
@@ -84,6 +84,22 @@ class RestoreAmongClientsIT {
         assertThat(names(db)).filteredOn(each -> !each.equals("system.views")).containsExactly(name);
         assertThat(theirs.getFirst().differencesTo(cluster.judge().now().only((db + "." + name)::equals)))
                 .isEmpty();
+        sandbox.cli().json("backup");
+    }
+
+    @Test
+    void aCopyThatFailsInTheSwitchKeepsWhatClientsMayHaveWrittenTo() {
+        Cli.Running restore;
+        try (Trap rename = Trap.on(cluster.client(), "renameCollection")) {
+            restore = cluster.start(good, "--only", "shop", "--as", "kept");
+            rename.awaitHits(1);
+            run("kept", "{create: 'open', viewOn: 'other', pipeline: []}");
+        }
+        Cli.Result failed = restore.await();
+
+        assertThat(failed.status()).as(failed.toString()).isEqualTo(1);
+        assertThat(failed.json().getString("reason")).contains("Part of the copy may be in kept");
+        assertThat(names("kept")).contains("carts", "orders").noneMatch(name -> name.contains("staging"));
         sandbox.cli().json("backup");
     }
 

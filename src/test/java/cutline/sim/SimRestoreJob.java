@@ -4,6 +4,7 @@ import cutline.base.Failure;
 import cutline.base.Records;
 import cutline.base.Refused;
 import cutline.control.Operation;
+import cutline.control.Rows;
 import cutline.job.HeldLease;
 import cutline.job.Job;
 import cutline.restore.plan.Placement;
@@ -13,6 +14,7 @@ import cutline.restore.protocol.Dirty;
 import cutline.restore.protocol.Leader;
 import cutline.restore.protocol.RestoreFinisher;
 import cutline.restore.protocol.Route;
+import cutline.restore.protocol.State;
 import cutline.restore.protocol.TargetArchive;
 import cutline.restore.protocol.TaskArguments;
 import cutline.restore.protocol.Worker;
@@ -27,7 +29,10 @@ record SimRestoreJob(World world, FakeGroup group, SimProcess process, Operation
     }
 
     static Acceptance acceptance(World world, SimProcess process) {
-        return new Acceptance(new FakeTarget(world, process, "tidying"), history(process));
+        // It finishes the drops that the failed restore has sent.
+        String failed =
+                State.rows(world.control).value(Rows.ONLY).map(State::operation).orElse("tidying");
+        return new Acceptance(new FakeTarget(world, process, failed), history(process));
     }
 
     static TargetArchive history(SimProcess process) {

@@ -7,12 +7,14 @@ import cutline.restore.fence.Hosts;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Planned;
 import cutline.restore.plan.Request;
+import cutline.restore.protocol.Swap;
 import cutline.restore.protocol.TaskDispatcher;
 import cutline.restore.route.RestoreContext;
 import cutline.restore.schema.LiveCatalog;
 import cutline.restore.schema.LostCollections;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 
 /**
@@ -85,8 +87,25 @@ public final class Preflight {
                 hosts.shards(),
                 shard -> onShards.requireOfLogin(hosts.shard(shard.name()), "shard " + shard.name()));
         ViewGraph.check(desired, live.views());
+        requireNamesFreeForCopy(live);
         rehearsal.views(ViewGraph.changedViews(desired, live.views()));
         awaitRunning(dispatcher, patience);
+    }
+
+    /** A copy that fails in the switch stays, so a name that a client has taken meanwhile is refused before that. */
+    private void requireNamesFreeForCopy(LiveCatalog live) {
+        if (desired.scope().as() != null) {
+            Stream.concat(
+                            desired.views().keySet().stream(),
+                            desired.collections().stream()
+                                    .map(planned -> planned.name().visible()))
+                    .filter(name ->
+                            live.views().containsKey(name) || live.collections().containsKey(name))
+                    .findFirst()
+                    .ifPresent(taken -> {
+                        throw Swap.neverOverwritten(taken);
+                    });
+        }
     }
 
     private void awaitRunning(TaskDispatcher dispatcher, Duration patience) {

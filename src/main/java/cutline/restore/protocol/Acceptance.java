@@ -92,7 +92,8 @@ public record Acceptance(Target target, TargetArchive history) {
         State state = row.value();
         target.revokeCommands();
         target.shutOutWorkers(now);
-        ending.dropWhatItMade(state);
+        ending.dropStaging(state);
+        new SentSwaps(history.control(), target).complete();
         if (State.rows(history.control())
                 .replace(row, state.accepted(target.now()))
                 .isEmpty()) {

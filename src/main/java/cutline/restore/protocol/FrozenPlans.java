@@ -36,14 +36,6 @@ public final class FrozenPlans {
                 .toList();
     }
 
-    /** Those of every leader, in no order. */
-    List<Swap> all(String operation) {
-        return rows.list().stream()
-                .filter(row -> row.value().operation().equals(operation))
-                .flatMap(row -> row.value().swaps().stream())
-                .toList();
-    }
-
     void discard(String operation) {
         rows.deleteAll(row -> row.value().operation().equals(operation));
     }

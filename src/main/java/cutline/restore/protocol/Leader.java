@@ -75,10 +75,6 @@ public final class Leader {
         if (!leadership.state().phase().isDecided()) {
             new Leader(heldLease, target, history, leadership, routes.apply(leadership.state())).decide();
         }
-        State decided = leadership.state();
-        if (decided.phase() == Phase.DECIDED && decided.hasFailedCopy()) {
-            new Leader(heldLease, target, history, leadership, routes.apply(decided)).removeCopy(ending);
-        }
         ending.complete(operation);
     }
 
@@ -110,15 +106,6 @@ public final class Leader {
             leadership.advance(state -> state.failed(reason, false));
         } catch (Failure failure) {
             leadership.advance(state -> state.failed(String.valueOf(failure.getMessage()), failure instanceof Refused));
-        }
-    }
-
-    private void removeCopy(RestoreFinisher ending) {
-        try {
-            ending.dropWhatItMade(state());
-            route.removeCopy(dispatcher);
-        } catch (Failure failure) {
-            heldLease.post("could not remove all of the copy: " + failure.getMessage());
         }
     }
 
@@ -221,7 +208,10 @@ public final class Leader {
         announce("switching");
         State.Frozen frozen = Objects.requireNonNull(state().frozen());
         List<Swap> plan = new FrozenPlans(control).load(state(), frozen);
-        Switch swaps = new Switch(target, state().request().scope(), plan, route.views());
+        SentSwaps sent = new SentSwaps(control, target);
+        String operation = state().operation();
+        Switch swaps =
+                new Switch(target, state().request().scope(), plan, route.views(), swap -> sent.send(operation, swap));
         SwitchStep step = new SwitchStep(target, route, dispatcher, leadership, blockedAt());
         SwitchStep.Proved proved = durably(() -> step.run(swaps, frozen));
         String inexact = step.shortfall(proved);

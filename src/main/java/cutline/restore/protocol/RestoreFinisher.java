@@ -24,6 +24,8 @@ import java.util.function.Predicate;
 public final class RestoreFinisher {
     private static final Duration SWEEP_AFTER = Duration.ofSeconds(10);
     private static final Duration REPORT_AFTER = Duration.ofMinutes(1);
+    private static final String LATE_LIFT = " A request to lift the write block was never answered. Restart the frozen"
+            + " agent or router that holds it before you rely on a write block of your own.";
 
     private final Target target;
     private final TargetArchive history;
@@ -59,7 +61,7 @@ public final class RestoreFinisher {
             complete(state.operation());
             TargetArchive.settle(control, state);
             target.revokeCommands();
-            dropWhatItMade(state);
+            dropStaging(state);
             release(state);
             verdicts.advance(state, Phase.ENDED, Phase.SWEPT);
         }
@@ -80,20 +82,14 @@ public final class RestoreFinisher {
             tidy(row);
             verdicts.advance(state, Phase.DECIDED, Phase.ENDED);
         }
-        verdicts.report(state, "");
+        verdicts.report(
+                state, state.block().asked() && new WriteBlock(control, target).hasUnansweredLift() ? LATE_LIFT : "");
     }
 
-    /** Drops the restore's staging, and a failed copy. Staging goes first, so that a late rename finds nothing. */
-    void dropWhatItMade(State state) {
+    /** A late rename then finds nothing. */
+    void dropStaging(State state) {
         String prefix = Name.stagingPrefix(state.operation());
         discard(target, name -> name.visible().collection().startsWith(prefix));
-        if (state.hasFailedCopy()) {
-            List<Swap> made = new FrozenPlans(control)
-                    .all(state.operation()).stream()
-                            .filter(swap -> swap.incoming() != null)
-                            .toList();
-            Switch.each(target, made, swap -> target.drop(swap.name(), Objects.requireNonNull(swap.incoming())));
-        }
     }
 
     /** The server needs every shard for this. If one stays away, the outcome is reported first and the agents keep trying. */
@@ -116,7 +112,7 @@ public final class RestoreFinisher {
         try {
             if (Objects.requireNonNull(state.verdict()).cleanAt() == null) {
                 target.revokeCommands();
-                dropWhatItMade(state);
+                dropStaging(state);
             } else {
                 target.resumeExpiry();
             }
@@ -134,6 +130,7 @@ public final class RestoreFinisher {
     }
 
     private void release(State state) {
+        new SentSwaps(control, target).forgetIfRepaired();
         new FrozenPlans(control).discard(state.operation());
         new TaskArguments(control, state.operation()).discard();
         new SharedCatalogSummary(control, state.operation()).discard();

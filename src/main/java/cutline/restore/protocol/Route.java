@@ -56,9 +56,6 @@ public interface Route {
         return Optional.empty();
     }
 
-    /** After a copy has failed and its collections are dropped, removes what else {@link #finish} has made. */
-    default void removeCopy(TaskDispatcher dispatcher) {}
-
     /** Sentences for the operator, once the restore has succeeded. */
     List<String> remarks();
 

@@ -108,7 +108,7 @@ public record State(
         return new State(operation, request, token, phase, placement, tasks, newBlock, frozen, dirty, verdict);
     }
 
-    /** Single documents change in one transaction, and a copy replaces nothing and can be taken away again. */
+    /** Single documents change in one transaction, and a copy replaces nothing. */
     boolean canLeaveMixture() {
         return request.method() != Request.Method.DOCUMENTS && !isCopy();
     }
@@ -120,12 +120,7 @@ public record State(
 
     /** Whether its holders may still send commands that change the cluster. */
     public boolean isAtWork() {
-        return !phase.isDecided() || (phase == Phase.DECIDED && hasFailedCopy());
-    }
-
-    /** Whether it is a copy that failed when some of it may have had its name. */
-    boolean hasFailedCopy() {
-        return isCopy() && frozen != null && dirty == null && verdict != null && verdict.cleanAt() == null;
+        return !phase.isDecided();
     }
 
     /** The step after which there is no way back. */
@@ -168,8 +163,14 @@ public record State(
 
     /** The reason that is recorded also says what state the cluster is in. */
     private State failed(String cause, boolean refused, @Nullable Boolean cancelled) {
+        // Clients may have written to what has its name already, so that is not for a restore to drop.
+        String unharmed = isCopy() && phase == Phase.SWITCHING
+                ? "No existing data was changed. Part of the copy may be in "
+                        + request.scope().as()
+                        + ", with any writes that clients have made to it; drop it, or choose another name"
+                : "No live data was changed";
         String cluster = dirty == null
-                ? "No live data was changed"
+                ? unharmed
                 : "The cluster is in a mixed state: " + dirty.describe()
                         + ". Run the restore again, or keep this state with 'cutline accept-dirty'";
         Verdict failure =

@@ -24,15 +24,16 @@ import java.util.stream.Stream;
 /**
  * Carries out a frozen plan, and proves that it stands. Any number of leaders may run it at once, or late.
  *
+ * @param send carries out one swap
  * @param views the names that the restore will give to views
  */
-public record Switch(Target target, Scope scope, List<Swap> swaps, Set<Name> views) {
+public record Switch(Target target, Scope scope, List<Swap> swaps, Set<Name> views, Consumer<Swap> send) {
     private static final String LEAVE_STAGING = "; no client may write to " + Namespaces.STAGING_PREFIX + "*";
 
     /** Drops come first: a time series and a collection of the same name cannot exist side by side. */
     void perform() {
-        each(target, swaps.stream().filter(swap -> swap.incoming() == null).toList(), this::apply);
-        each(target, swaps.stream().filter(swap -> swap.staging() != null).toList(), this::apply);
+        each(target, swaps.stream().filter(swap -> swap.incoming() == null).toList(), send);
+        each(target, swaps.stream().filter(swap -> swap.staging() != null).toList(), send);
     }
 
     /** Every name in the scope holds the collection that the plan gives it, and there is no other. */
@@ -74,7 +75,7 @@ public record Switch(Target target, Scope scope, List<Swap> swaps, Set<Name> vie
             revised.add(inTheWay ? new Swap(swap.name(), newcomer, swap.incoming(), swap.staging()) : swap);
         }
         revised.addAll(Swap.replacing(newcomers, List.of()));
-        return revised.equals(swaps) ? Optional.empty() : Optional.of(new Switch(target, scope, revised, views));
+        return revised.equals(swaps) ? Optional.empty() : Optional.of(new Switch(target, scope, revised, views, send));
     }
 
     /** Fails on a change to staging or to an index. A write to a document that has its live name is only described. */
@@ -157,13 +158,5 @@ public record Switch(Target target, Scope scope, List<Swap> swaps, Set<Name> vie
                 .filter(swap -> swap.staging() != null && swap.staging().inStaging())
                 .map(swap -> Objects.requireNonNull(swap.incoming()))
                 .collect(Collectors.toSet());
-    }
-
-    private void apply(Swap swap) {
-        if (swap.staging() == null) {
-            target.drop(swap.name(), Objects.requireNonNull(swap.outgoing()));
-        } else {
-            target.rename(swap.staging(), Objects.requireNonNull(swap.incoming()), swap.name(), swap.outgoing());
-        }
     }
 }

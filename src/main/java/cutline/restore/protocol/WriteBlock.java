@@ -113,6 +113,12 @@ public final class WriteBlock {
         }
     }
 
+    boolean hasUnansweredLift() {
+        return rows.value(Rows.ONLY).stream()
+                .flatMap(requests -> requests.open().stream())
+                .anyMatch(sent -> !sent.blocking());
+    }
+
     /** True if it had to undo a late request. */
     boolean repair() {
         if (rows.value(Rows.ONLY).filter(requests -> !requests.open().isEmpty()).isEmpty()) {

@@ -1,19 +1,23 @@
 package cutline.restore.rewind;
 
 import cutline.base.ClusterTime;
+import cutline.base.Parallel;
 import cutline.base.Units;
 import cutline.diff.CollectionPair;
 import cutline.diff.Damage;
 import cutline.mongo.Rejected;
 import cutline.past.CollectionAt;
+import cutline.restore.fence.Hosts;
 import cutline.restore.protocol.PastTheBlock;
 import cutline.restore.protocol.TaskArguments;
 import cutline.restore.protocol.TaskArguments.Order;
 import cutline.restore.protocol.TaskDispatcher;
 import cutline.restore.route.RestoreContext;
+import cutline.restore.schema.IndexBuilds;
 import cutline.restore.schema.TtlRules;
 import cutline.restore.ttl.TtlChanges;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -52,7 +56,11 @@ record Rounds(
             Damage damage = damage(round);
             boolean rewritten = firstRewrittenBefore(round).isPresent();
             if (rewritten && damage.collections().isEmpty()) {
-                return;
+                if (job.request().scope().whole() || !hasClientIndexBuild(rewrite)) {
+                    return;
+                }
+                abortIndexBuilds(round);
+                continue;
             }
             if (round >= LAST_ROUND) {
                 if (rewritten && isStillWrittenTo(damage, round)) {
@@ -151,6 +159,26 @@ record Rounds(
             job.heldLease().pause(LOOK_EVERY);
         }
         return true;
+    }
+
+    /** A survey sees only the indexes that were finished by its horizon. The rewind itself builds none after the last. */
+    private boolean hasClientIndexBuild(Order proved) {
+        Set<UUID> kept = Set.copyOf(proved.collections());
+        // In this order, so that one which ends meanwhile is not missed.
+        return !kept.isEmpty()
+                && (Parallel.map(Hosts.SIDE_BY_SIDE, job.hosts().dataGroups(), IndexBuilds::runningOn).stream()
+                                .anyMatch(building -> !Collections.disjoint(building, kept))
+                        || job.target().indexChangeSince(proved.horizon(), kept).isPresent());
+    }
+
+    /** The write block does that. The next round drops any that was finished first. */
+    private void abortIndexBuilds(int round) {
+        if (round >= LAST_ROUND) {
+            throw new PastTheBlock("an index was being built after every round of rewriting");
+        }
+        job.heldLease()
+                .post("a client began an index build during the rewind; going round again, with user writes blocked");
+        dispatcher.blockWrites();
     }
 
     /** If the server refuses to hold the damaged collections still, the next round loads them. */

@@ -67,15 +67,6 @@ public final class MetadataRestorer {
         new TtlSettlement(job).settle(live);
     }
 
-    /** After a failed copy under a new name, once its collections are dropped: removes the views and scripts that it made. */
-    public void removeCopy() {
-        views().removeCopy();
-        desired.scripts().keySet().stream()
-                .filter(name ->
-                        !hosts.isSharded() || hosts.primaryShard(name.db()).isPresent())
-                .forEach(name -> new Scripts(hosts, desired, name).removeCopy());
-    }
-
     /** A database that holds nothing is not listed, so this changes nothing that clients see. */
     public void createDatabases() {
         if (hosts.isSharded()) {

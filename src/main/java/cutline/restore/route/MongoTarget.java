@@ -138,11 +138,13 @@ public record MongoTarget(Hosts hosts) implements Target {
         }
         try (BuildAborter _ = BuildAborter.start(
                 hosts, outgoing == null ? Map.of(from, incoming) : Map.of(from, incoming, to, outgoing))) {
-            Rejected.unless(
-                    () -> ddlEndpoint(from, to).change(Server.ADMIN, rename),
-                    ErrorCodes.UUID_MISMATCH,
-                    ErrorCodes.NAMESPACE_NOT_FOUND,
-                    ErrorCodes.NAMESPACE_EXISTS);
+            ddlEndpoint(from, to)
+                    .changeUnlessDone(
+                            Server.ADMIN,
+                            rename,
+                            ErrorCodes.UUID_MISMATCH,
+                            ErrorCodes.NAMESPACE_NOT_FOUND,
+                            ErrorCodes.NAMESPACE_EXISTS);
         }
     }
 
@@ -166,10 +168,7 @@ public record MongoTarget(Hosts hosts) implements Target {
     }
 
     private void dropIfPresent(Name name, BsonDocument drop) {
-        Rejected.unless(
-                () -> ddlEndpoint(name).change(name.db(), drop),
-                ErrorCodes.UUID_MISMATCH,
-                ErrorCodes.NAMESPACE_NOT_FOUND);
+        ddlEndpoint(name).changeUnlessDone(name.db(), drop, ErrorCodes.UUID_MISMATCH, ErrorCodes.NAMESPACE_NOT_FOUND);
     }
 
     @Override

@@ -53,8 +53,12 @@ public final class TtlSettlement {
                 .block()
                 .at());
         boolean keepPaused = job.request().keepTtlPaused();
-        ListMultimap<UUID, Pause> atTheTime =
-                Multimaps.index(pauses.at(job.request().time()), Pause::collection);
+        ClusterTime time = job.request().time();
+        ListMultimap<UUID, Pause> atTheTime = Multimaps.index(
+                job.request().from() == null
+                        ? pauses.at(time)
+                        : TtlPauses.storedAt(job.source().store(), time),
+                Pause::collection);
         List<Change> setNow = new ArrayList<>();
         List<Change> holdNow = new ArrayList<>();
         List<Pause> begun = new ArrayList<>();

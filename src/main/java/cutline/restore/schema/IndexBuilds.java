@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
 
@@ -49,6 +50,17 @@ public record IndexBuilds(Indexes indexes, CommandFence fence) {
             }
         }
         return reachable;
+    }
+
+    /** The collections on {@code group} that have an unfinished index, whoever asked for it. */
+    public static Set<UUID> runningOn(Endpoint group) {
+        List<BsonDocument> pipeline = List.of(
+                Fields.of("$listCatalog", Fields.of()),
+                Fields.of("$match", Fields.of("md.indexes.ready", false)),
+                Fields.of("$project", Fields.of("uuid", "$md.options.uuid")));
+        return group.all(Server.ADMIN, Fields.of("aggregate", 1, "pipeline", pipeline, "cursor", Fields.of())).stream()
+                .map(entry -> entry.getBinary("uuid").asUuid())
+                .collect(Collectors.toSet());
     }
 
     /**

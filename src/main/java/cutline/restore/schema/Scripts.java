@@ -42,11 +42,6 @@ public record Scripts(Hosts hosts, DesiredState desired, Name name) {
         });
     }
 
-    /** Takes back what {@link #restore} added for a copy. */
-    public void removeCopy() {
-        table().remove(wanted());
-    }
-
     public boolean areAsWanted() {
         return table().holds(wanted());
     }

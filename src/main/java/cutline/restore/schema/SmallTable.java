@@ -47,14 +47,6 @@ record SmallTable(Endpoint group, Name name, CommandFence fence) {
                 present);
     }
 
-    /** Deletes those of {@code documents} that it holds just as they are. */
-    void remove(List<BsonDocument> documents) {
-        Set<ByteBuffer> unwanted = bytesOf(documents);
-        delete(read().stream()
-                .filter(document -> unwanted.contains(bytesOf(document)))
-                .toList());
-    }
-
     /** The server makes no collection for a fenced insert. A late one is empty, and changes nothing that exists. */
     void create(BsonDocument options) {
         BsonDocument create = Fields.of("create", name.collection());

@@ -77,21 +77,6 @@ public record Views(Hosts hosts, DesiredState desired, String operation) {
         }
     }
 
-    /** Takes back what {@link #define} made for a copy, once its collections are dropped. */
-    public void removeCopy() {
-        LiveCatalog live = listing();
-        Set<Name> wanted = wantedNames();
-        present(live).forEach((name, definition) -> {
-            boolean ours = desired.views().containsKey(name)
-                    ? isAsWanted(name, definition)
-                    : Fields.text(definition, "viewOn").equals(name.buckets().collection())
-                            && !live.collections().containsKey(name.buckets());
-            if (wanted.contains(name) && ours) {
-                remove(name);
-            }
-        });
-    }
-
     /** After {@link #define}: a view that is missing, surplus or defined otherwise. */
     public Optional<Name> firstWrong(LiveCatalog live) {
         Set<Name> present = Sets.filter(live.views().keySet(), desired.scope()::covers);

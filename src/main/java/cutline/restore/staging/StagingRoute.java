@@ -82,11 +82,6 @@ public abstract class StagingRoute implements Route {
     }
 
     @Override
-    public void removeCopy(TaskDispatcher dispatcher) {
-        metadata.removeCopy();
-    }
-
-    @Override
     public List<String> remarks() {
         return metadata.remarks();
     }

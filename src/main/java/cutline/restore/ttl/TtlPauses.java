@@ -1,17 +1,20 @@
 package cutline.restore.ttl;
 
-import com.google.common.base.Suppliers;
 import cutline.base.ClusterTime;
+import cutline.base.Records;
 import cutline.control.Control;
 import cutline.control.Operation;
 import cutline.control.Row;
 import cutline.control.Rows;
+import cutline.control.TtlPauseCopies;
 import cutline.past.Name;
 import cutline.restore.schema.TtlRules.Rule;
+import cutline.store.ObjectStore;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,8 +59,8 @@ public final class TtlPauses {
 
     public TtlPauses(Control control) {
         this.control = control;
-        this.running = new Rows<>(control.table(), "restore/paused-ttl/", Pause.class);
-        this.ended = new Rows<>(control.table(), "restore/ended-ttl-pause/", Ended.class);
+        this.running = new Rows<>(control.table(), TtlPauseCopies.RUNNING_ROWS, Pause.class);
+        this.ended = new Rows<>(control.table(), TtlPauseCopies.ENDED_ROWS, Ended.class);
     }
 
     /** One that has ended stays so, though a replaced leader should save it again. */
@@ -88,12 +91,30 @@ public final class TtlPauses {
     public List<Pause> at(ClusterTime time) {
         // In this order, so that one which ends meanwhile is not missed.
         List<Pause> open = running().stream().map(Row::value).toList();
+        return at(time, open, ended.list().stream().map(Row::value).toList());
+    }
+
+    /** The same for the cluster whose store {@code source} is. */
+    public static List<Pause> storedAt(ObjectStore source, ClusterTime time) {
+        Map<String, Pause> begun = new HashMap<>();
+        Map<String, Ended> over = new HashMap<>();
+        for (TtlPauseCopies.Copy copy : new TtlPauseCopies(source).read()) {
+            if (copy.row().startsWith(TtlPauseCopies.ENDED_ROWS)) {
+                String key = copy.row().substring(TtlPauseCopies.ENDED_ROWS.length());
+                over.put(key, Records.fromDocument(copy.value(), Ended.class));
+            } else {
+                String key = copy.row().substring(TtlPauseCopies.RUNNING_ROWS.length());
+                begun.put(key, Records.fromDocument(copy.value(), Pause.class));
+            }
+        }
+        begun.keySet().removeAll(over.keySet());
+        return at(time, List.copyOf(begun.values()), List.copyOf(over.values()));
+    }
+
+    private static List<Pause> at(ClusterTime time, List<Pause> open, List<Ended> over) {
         return Stream.concat(
                         open.stream(),
-                        ended.list().stream()
-                                .map(Row::value)
-                                .filter(pause -> pause.at().isAfter(time))
-                                .map(Ended::pause))
+                        over.stream().filter(pause -> pause.at().isAfter(time)).map(Ended::pause))
                 .filter(pause -> pause.since() == null || !pause.since().isAfter(time))
                 .toList();
     }
@@ -111,12 +132,6 @@ public final class TtlPauses {
     public void end(Row<Pause> row, ClusterTime now) {
         ended.insert(key(row, running), new Ended(row.value(), now));
         running.deleteIf(key(row, running), _ -> true);
-    }
-
-    /** {@code floor} gives the earliest time that can still be restored. It is not asked until a pause is a day old. */
-    public void forgetBefore(Supplier<ClusterTime> floor) {
-        Supplier<ClusterTime> once = Suppliers.memoize(floor::get);
-        ended.deleteAll(row -> row.age().toDays() > 0 && row.value().at().isBefore(once.get()));
     }
 
     private static String key(Row<?> row, Rows<?> among) {
