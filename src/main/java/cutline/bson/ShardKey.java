@@ -36,15 +36,25 @@ public final class ShardKey {
     public byte[] ofDocument(RawDocument document) {
         BsonOutput out = new BsonOutput(USUAL_KEY_BYTES);
         for (Part part : parts) {
-            Field value = valueAt(document, part.path(), 0);
-            if (part.hashed()) {
-                out.put(NUMBER_RANK);
-                NumberKey.write(HashedKey.of(value), out);
-            } else {
-                SortKey.write(value, out);
-            }
+            write(valueAt(document, part.path(), 0), part.hashed(), out);
         }
         return out.toBytes();
+    }
+
+    /** One field's share of a key. A key is its fields' shares, one after another. */
+    public static byte[] ofValue(Field value, boolean hashed) {
+        BsonOutput out = new BsonOutput(USUAL_KEY_BYTES);
+        write(value, hashed, out);
+        return out.toBytes();
+    }
+
+    private static void write(Field value, boolean hashed, BsonOutput out) {
+        if (hashed) {
+            out.put(NUMBER_RANK);
+            NumberKey.write(HashedKey.of(value), out);
+        } else {
+            SortKey.write(value, out);
+        }
     }
 
     /** A chunk's or zone's {@code min} or {@code max}, in which hashed fields already hold their hashes. */

@@ -11,6 +11,7 @@ import cutline.inspect.Lookup.Found;
 import cutline.inspect.TypedId;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
+import cutline.past.Name;
 import cutline.store.ObjectStore;
 import java.util.List;
 import java.util.stream.Stream;
@@ -91,14 +92,9 @@ final class GetCommand implements Runnable {
         List<BsonValue> ids =
                 Stream.concat(id.readings().stream(), id.nearMisses().stream()).toList();
         return cluster.collectionHolding(name.getDatabaseName(), name.getCollectionName(), ids)
-                .orElseThrow(() -> {
-                    boolean view = cluster.views(name.getDatabaseName()).stream()
-                            .anyMatch(each -> each.name().equals(name.getCollectionName()));
-                    return view
-                            ? new WrongUsage(
-                                    name + " is a view, which holds no documents; name the collection under it")
-                            : new NoSuchDocument("there was no collection " + name + " at "
-                                    + cluster.time().describe());
-                });
+                .orElseThrow(() -> CollectionOption.absent(
+                        cluster,
+                        Name.parse(name.getFullName()),
+                        "at " + cluster.time().describe()));
     }
 }

@@ -1,6 +1,5 @@
 package cutline.cli;
 
-import com.google.common.base.Ascii;
 import com.google.common.collect.EvictingQueue;
 import com.mongodb.MongoNamespace;
 import cutline.archive.Archive;
@@ -13,7 +12,6 @@ import cutline.cli.input.WrongUsage;
 import cutline.cli.output.Columns;
 import cutline.cli.output.Json;
 import cutline.cli.output.Output;
-import cutline.inspect.FieldChange;
 import cutline.inspect.History;
 import cutline.inspect.Lookup;
 import cutline.inspect.Revision;
@@ -23,10 +21,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -40,8 +36,6 @@ import picocli.CommandLine.Option;
             "  cutline history tollmere.shipments --id 42 --since 2027-01-05T14:00:00Z --json"
         })
 final class HistoryCommand implements Runnable {
-    private static final int VALUE_WIDTH = 60;
-    private static final int DOCUMENT_WIDTH = 160;
 
     @Mixin
     DocumentOption document;
@@ -141,42 +135,17 @@ final class HistoryCommand implements Runnable {
             return;
         }
         Columns table = new Columns().row("TIME", "CLUSTER TIME", "CHANGE", "");
-        shown.newest.forEach(each -> table.row(each.time().instant(), each.time(), each.kind(), summary(each)));
+        shown.newest.forEach(each -> table.row(
+                each.time().instant(),
+                each.time(),
+                each.kind(),
+                ChangeText.summary(each.before(), each.after(), each.changes())));
         output.result("", table.toString());
     }
 
     private static BsonDocument json(Revision revision) {
-        List<BsonDocument> fields =
-                revision.changes().stream().map(HistoryCommand::json).toList();
+        List<BsonDocument> fields = ChangeText.json(revision.changes());
         return Json.object(
                 "time", revision.time(), "change", revision.kind(), "document", revision.after(), "fields", fields);
-    }
-
-    /** A side is left out where the field was absent, since null is a value. */
-    private static BsonDocument json(FieldChange change) {
-        BsonDocument json = Json.object("path", change.path());
-        if (change.before() != null) {
-            json.put("before", change.before());
-        }
-        if (change.after() != null) {
-            json.put("after", change.after());
-        }
-        return json;
-    }
-
-    private static String summary(Revision revision) {
-        if (revision.before() == null || revision.after() == null) {
-            return revision.after() == null
-                    ? ""
-                    : Ascii.truncate(revision.after().toJson(), DOCUMENT_WIDTH, "...");
-        }
-        String changes = revision.changes().stream()
-                .map(change -> change.path() + ": " + brief(change.before()) + " -> " + brief(change.after()))
-                .collect(Collectors.joining(", "));
-        return changes.isEmpty() ? "the order of its fields" : changes;
-    }
-
-    private static String brief(@Nullable BsonValue value) {
-        return value == null ? "(none)" : Ascii.truncate(TypedId.show(value), VALUE_WIDTH, "...");
     }
 }

@@ -45,6 +45,9 @@ public final class Main {
             AcceptDirtyCommand.class,
 
             // Looking into the past
+            ChangesCommand.class,
+            DiffCommand.class,
+            FindCommand.class,
             GetCommand.class,
             HistoryCommand.class,
             ExportCommand.class,

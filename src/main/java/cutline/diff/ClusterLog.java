@@ -2,6 +2,8 @@ package cutline.diff;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import cutline.archive.ArchiveView;
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
@@ -15,12 +17,17 @@ import java.util.Map;
 
 /** Every group's log from just after a span's start through its end, with no gap. Threads may share it. */
 public final class ClusterLog {
-    static final int GROUPS_AT_ONCE = 16;
+    static final int GROUPS_AT_ONCE = 64;
 
     private final ArchiveView view;
     private final RunReader reader;
     private final Span span;
     private final ClusterAt start;
+
+    /** Several names are often looked up at the same few times. Each entry can hold a large routing table. */
+    private final Cache<ClusterTime, ClusterAt> recent =
+            CacheBuilder.newBuilder().maximumSize(4).concurrencyLevel(1).build();
+
     private final Map<String, GroupLog> groups = new LinkedHashMap<>();
 
     private ClusterLog(ArchiveView view, RunReader reader, Span span) {
@@ -59,12 +66,19 @@ public final class ClusterLog {
                 Span.without(List.of(wanted), view.asLogged().window().spans()));
     }
 
+    /** {@code part} lies within the span. */
+    public ClusterLog limitedTo(Span part) {
+        return part.equals(span) ? this : new ClusterLog(view, reader, part);
+    }
+
     public Span span() {
         return span;
     }
 
     public ClusterAt at(ClusterTime time) {
-        return time.equals(span.from()) ? start : ClusterAt.of(view, time, reader);
+        return time.equals(span.from())
+                ? start
+                : recent.asMap().computeIfAbsent(time, _ -> ClusterAt.of(view, time, reader));
     }
 
     /** The leading one first. */

@@ -1,5 +1,8 @@
 package cutline.diff;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Bytes;
 import cutline.archive.ArchiveView;
 import cutline.archive.Span;
@@ -59,6 +62,13 @@ public final class CollectionHistory {
             @Nullable BsonDocument shardKey,
             @Nullable String onlyShard) {
         static final Layout NONE = new Layout(null, null, null);
+
+        /** Not while the config group lists the name, nor on the removal of what has lost it already. */
+        boolean dependsOn(CatalogChange change) {
+            return shardKey == null
+                    && (change.after() != null
+                            || change.sides().anyMatch(entry -> entry.uuid().equals(uuid)));
+        }
 
         static Layout of(CollectionAt collection) {
             Sharding sharding = collection.sharding();
@@ -147,16 +157,16 @@ public final class CollectionHistory {
                         .toList();
         Set<ClusterTime> steps = ddlSteps(spellings(Stream.concat(
                 names.stream(), changes.stream().flatMap(CatalogChange::sides).map(CatalogEntry::namespace))));
-        SortedSet<ClusterTime> times = new TreeSet<>(steps);
-        changes.forEach(change -> times.add(change.time()));
-        times.add(span.to());
+        steps.add(span.to());
+        ListMultimap<ClusterTime, CatalogChange> changesAt = Multimaps.index(changes, CatalogChange::time);
+        SortedSet<ClusterTime> times = new TreeSet<>(Sets.union(steps, changesAt.keySet()));
 
         ClusterTime from = span.from();
         Layout layout = layoutAt(from);
         List<ClusterTime> layoutChanges = new ArrayList<>();
         for (ClusterTime time : times.tailSet(from.next())) {
-            // While the config group lists a name, what a shard calls its own part makes no difference.
-            boolean mayDiffer = layout.shardKey() == null || steps.contains(time) || time.equals(span.to());
+            boolean mayDiffer =
+                    steps.contains(time) || changesAt.get(time).stream().anyMatch(layout::dependsOn);
             Layout next = mayDiffer ? layoutAt(time) : layout;
             if (!Objects.equals(next.uuid(), layout.uuid())) {
                 generations.add(new Generation(new Span(from, time.previous()), layout.uuid(), layoutChanges));

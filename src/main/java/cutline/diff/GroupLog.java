@@ -7,6 +7,7 @@ import cutline.archive.Group;
 import cutline.archive.GroupView;
 import cutline.archive.RunSet;
 import cutline.archive.Span;
+import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
 import cutline.fold.CatalogEntry;
 import cutline.fold.Fold;
@@ -21,9 +22,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +42,8 @@ public final class GroupLog {
     private final GroupView view;
     private final RunSet runs;
     private final Supplier<List<CatalogChange>> catalogChanges = Suppliers.memoize(this::readCatalogChanges);
+
+    private final Supplier<Map<UUID, NavigableMap<ClusterTime, String>>> names = Suppliers.memoize(this::readNames);
 
     /** A side is null where the collection did not exist on this group. */
     public record CatalogChange(
@@ -74,6 +81,36 @@ public final class GroupLog {
         return requireNonNullElse(view.log().notedAfter(), ClusterTime.MAX)
                 .max(span.from())
                 .min(span.to());
+    }
+
+    RunSet runsAfter(ClusterTime time) {
+        return view.logRuns(time, span.to());
+    }
+
+    /** Whether the log names any document of the collection. A migration counts. */
+    public boolean touches(UUID collection) {
+        try (Cursor<Version> versions = versions(KeyRange.of(collection))) {
+            return versions.hasNext();
+        }
+    }
+
+    /** The name that applications knew a collection by. Empty if this group did not have it in the span. */
+    Optional<String> nameOf(UUID collection, ClusterTime time) {
+        return Optional.ofNullable(names.get().get(collection))
+                .map(own -> requireNonNullElse(own.floorEntry(time), own.firstEntry())
+                        .getValue());
+    }
+
+    private Map<UUID, NavigableMap<ClusterTime, String>> readNames() {
+        Map<UUID, NavigableMap<ClusterTime, String>> read = new HashMap<>();
+        BiConsumer<ClusterTime, CatalogEntry> note =
+                (time, entry) -> read.computeIfAbsent(entry.uuid(), _ -> new TreeMap<>())
+                        .put(time, Withdrawal.visible(entry.namespace()));
+        start.get().catalog().forEach(entry -> note.accept(span.from(), entry));
+        catalogChanges()
+                .forEach(change ->
+                        Stream.ofNullable(change.after()).forEach(entry -> note.accept(change.time(), entry)));
+        return read;
     }
 
     List<RunRef> runs(KeyRange range) {

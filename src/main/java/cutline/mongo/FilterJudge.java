@@ -52,11 +52,20 @@ public final class FilterJudge {
      * @throws InvalidFilter if the server does not take it
      */
     public static FilterJudge of(BsonDocument filter, BsonDocument collectionOptions, @Nullable Server server) {
-        FilterJudge judge = new FilterJudge(filter, Definitions.collation(collectionOptions), server);
+        FilterJudge judge = unchecked(filter, collectionOptions, server);
         if (server != null) {
             judge.ask(server, List.of());
         }
         return judge;
+    }
+
+    /** It asks the server nothing that it can judge itself, so it works while that server is down. */
+    public static FilterJudge unchecked(BsonDocument filter, BsonDocument collectionOptions, @Nullable Server server) {
+        return new FilterJudge(filter, Definitions.collation(collectionOptions), server);
+    }
+
+    public static boolean hasCollation(BsonDocument collectionOptions) {
+        return !isSimple(Definitions.collation(collectionOptions));
     }
 
     /** It may cost a round trip, so give many documents to {@link #matching} instead. */
@@ -81,7 +90,7 @@ public final class FilterJudge {
     }
 
     private @Nullable Filter compile() {
-        if (hasCollation() && !filter.isEmpty()) {
+        if (!isSimple(collation) && !filter.isEmpty()) {
             requireServer("a filter under the collection's collation");
             return null;
         }
@@ -93,8 +102,8 @@ public final class FilterJudge {
         }
     }
 
-    private boolean hasCollation() {
-        return !Fields.text(collation, "locale").equals("simple");
+    private static boolean isSimple(BsonDocument collation) {
+        return Fields.text(collation, "locale").equals("simple");
     }
 
     private void requireServer(String what) {

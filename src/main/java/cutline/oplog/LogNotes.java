@@ -29,7 +29,11 @@ public final class LogNotes {
         summaries.clear();
     }
 
-    void count(EntryEffects effects) {
+    /** {@code whole} says that the entry is no part of a transaction that has others, on this group or another. */
+    void count(EntryEffects effects, boolean whole) {
+        // An update that changes a document's shard is logged as a delete there and an insert here.
+        boolean mayHideUpdates =
+                !whole || effects.clientWrites().stream().anyMatch(write -> write.kind() == Version.Kind.DELETE);
         for (Version write : effects.clientWrites()) {
             UUID collection = write.key().collection();
             long second = write.time().seconds();
@@ -37,11 +41,10 @@ public final class LogNotes {
                     .computeIfAbsent(
                             WriteSummary.key(WriteSummary.TOTALS, second, collection),
                             _ -> new SummaryWriter(second, collection))
-                    .add(write);
+                    .add(write, mayHideUpdates);
         }
     }
 
-    /** {@code whole} says that the transaction has no other entry, on this group or another. */
     void noteTransaction(String name, ClusterTime time, int entry, EntryEffects effects, boolean whole) {
         if (effects.undo() != null || effects.clientWrites().size() > (whole ? 1 : 0)) {
             List<Key> keys = effects.clientWrites().stream().map(Version::key).toList();

@@ -128,7 +128,7 @@ public final class OplogDecoder implements AutoCloseable {
     private void acceptWhole(Entry entry, Consumer<Version> out) {
         if (isNew(entry)) {
             EntryEffects effects = decode(entry, diffs);
-            emit(effects, out);
+            emit(effects, true, out);
             if (notes != null && entry.command().equals("applyOps") && entry.isOfTransaction()) {
                 notes.noteTransaction(entry.transaction(), entry.time(), 0, effects, true);
             }
@@ -198,17 +198,17 @@ public final class OplogDecoder implements AutoCloseable {
         transaction.forEachEntry(part -> {
             Entry entry = new Entry(RawDocument.of(part));
             EntryEffects effects = changes.decode(entry);
-            emit(effects, out);
+            emit(effects, false, out);
             if (notes != null && entry.isOfTransaction()) {
                 notes.noteTransaction(name, effective, entries.getAndIncrement(), effects, false);
             }
         });
     }
 
-    private void emit(EntryEffects effects, Consumer<Version> out) {
+    private void emit(EntryEffects effects, boolean whole, Consumer<Version> out) {
         effects.versions().forEach(out);
         if (notes != null) {
-            notes.count(effects);
+            notes.count(effects, whole);
         }
     }
 

@@ -48,9 +48,9 @@ final class SummaryWriter {
         this.collection = collection;
     }
 
-    void add(Version write) {
+    void add(Version write, boolean insertMayBeUpdate) {
         ofWrite.clear();
-        unlisted = false;
+        unlisted = insertMayBeUpdate && write.kind() == Kind.INSERT;
         switch (write.kind()) {
             case INSERT -> mark(WriteSummary.INSERT);
             case DELETE -> mark(WriteSummary.DELETE);

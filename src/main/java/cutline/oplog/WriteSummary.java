@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * What clients wrote to one collection in one second, as far as one slice of one group's log has it. Each write carries
@@ -29,7 +28,7 @@ public record WriteSummary(UUID collection, long second, Map<String, Tally> tall
     /** An update that logged the whole document, and so does not say which fields it changed. */
     public static final String REPLACEMENT = "$replacement";
 
-    /** An update with a path that has no label. */
+    /** An update with a path that has no label, or a transaction's insert that may put back what it has deleted. */
     public static final String UNLISTED = "$unlisted";
 
     static final UUID TOTALS = new UUID(0, 2);
@@ -76,9 +75,15 @@ public record WriteSummary(UUID collection, long second, Map<String, Tally> tall
 
     /** All of its writes. */
     public Tally total() {
-        return Stream.of(INSERT, UPDATE, DELETE)
-                .map(kind -> tallies.getOrDefault(kind, Tally.NONE))
-                .reduce(Tally.NONE, Tally::plus);
+        return total(List.of(INSERT, UPDATE, DELETE));
+    }
+
+    public Tally total(List<String> labels) {
+        Tally total = Tally.NONE;
+        for (String label : labels) {
+            total = total.plus(tallies.getOrDefault(label, Tally.NONE));
+        }
+        return total;
     }
 
     /** Only the writes whose times are {@code wanted}. */

@@ -15,7 +15,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.RandomAccess;
+import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.bson.BsonType;
 
@@ -116,8 +118,19 @@ public final class ChunkTable extends AbstractList<Chunk> implements RandomAcces
 
     /** Only lower bounds are compared, since the last chunk also takes a key that is all MaxKey. */
     public String shardOf(byte[] shardKey) {
+        return shards[placeOf(shardKey)];
+    }
+
+    /** Those that own any key from {@code low} through {@code high}. Either may be only the start of a key. */
+    public Set<String> shardsBetween(byte[] low, byte[] high) {
+        return IntStream.rangeClosed(placeOf(low), placeOf(high))
+                .mapToObj(place -> shards[place])
+                .collect(Collectors.toSet());
+    }
+
+    private int placeOf(byte[] shardKey) {
         int found = Arrays.binarySearch(starts, shardKey, Arrays::compareUnsigned);
-        return shards[found >= 0 ? found : -found - 2];
+        return found >= 0 ? found : Math.max(0, -found - 2);
     }
 
     /** The same keys on other shards, with neighbours on one shard joined. */

@@ -20,7 +20,7 @@ import org.bson.RawBsonDocument;
 import org.jspecify.annotations.Nullable;
 
 /** Seeded writes through a router, one at a time, while ranges move. It notes what a client saw change, and when. */
-final class RandomHistory {
+public final class RandomHistory {
     static final int DEPOTS = 100;
 
     private final MongoClient client;
@@ -30,7 +30,7 @@ final class RandomHistory {
     private final List<Seen> seen = new ArrayList<>();
 
     /** It happened after {@code after}, and by {@code by}. */
-    record Seen(
+    public record Seen(
             int id,
             ClusterTime after,
             ClusterTime by,
@@ -38,7 +38,7 @@ final class RandomHistory {
             @Nullable RawBsonDocument now) {}
 
     /** Makes {@code db.name}, sharded by depot, with every second id in it. */
-    RandomHistory(MongoClient client, String db, String name, int ids, long seed) {
+    public RandomHistory(MongoClient client, String db, String name, int ids, long seed) {
         this.client = client;
         this.collection = client.getDatabase(db).getCollection(name, RawBsonDocument.class);
         this.random = new Random(seed);
@@ -49,11 +49,11 @@ final class RandomHistory {
         move();
     }
 
-    List<Seen> seen() {
+    public List<Seen> seen() {
         return seen;
     }
 
-    void play(int steps, int moves) {
+    public void play(int steps, int moves) {
         for (int step = 1; step <= steps; step++) {
             write(random.nextInt(ids));
             if (moves > 0 && step % (steps / moves) == 0) {
@@ -139,7 +139,7 @@ final class RandomHistory {
     }
 
     /** No earlier than any write that has been acknowledged, and before any later one through this client. */
-    ClusterTime now() {
+    public ClusterTime now() {
         return ClusterTime.of(client.getDatabase("admin")
                 .runCommand(Fields.of("ping", 1), BsonDocument.class)
                 .getDocument("$clusterTime")
@@ -150,7 +150,7 @@ final class RandomHistory {
         client.getDatabase("admin").runCommand(BsonDocument.parse(command));
     }
 
-    static String json(@Nullable BsonDocument document) {
+    public static String json(@Nullable BsonDocument document) {
         return document == null ? "none" : document.toJson();
     }
 }

@@ -43,6 +43,7 @@ class LayersTest {
             "compaction",
             "copy",
             "inspect",
+            "search",
             "restore",
             "agent",
             "monitor",

@@ -1,6 +1,7 @@
 package cutline.cli.input;
 
 import cutline.base.ClusterTime;
+import cutline.filter.FieldPath;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,6 +23,7 @@ public final class Converters {
             return new CommandLine.RunLast().execute(parsed);
         });
         command.registerConverter(Duration.class, text -> read(text, Amounts::duration));
+        command.registerConverter(FieldPath.class, text -> read(text, FieldPath::parse));
         command.registerConverter(String.class, Converters::intact);
         command.registerConverter(Path.class, text -> Path.of(intact(text)));
     }

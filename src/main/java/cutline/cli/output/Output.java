@@ -2,7 +2,10 @@ package cutline.cli.output;
 
 import cutline.base.SystemClock;
 import java.io.PrintWriter;
+import java.util.Iterator;
+import org.bson.BsonArray;
 import org.bson.BsonDocument;
+import org.bson.json.JsonWriterSettings;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -33,6 +36,20 @@ public final class Output {
         } else {
             out().println(text.stripTrailing());
         }
+    }
+
+    /**
+     * The answer under {@code --json}, where its last field is a list too long to hold in memory. The items are documents, so
+     * their types stay exact.
+     */
+    public void resultWithList(
+            BsonDocument start, String name, Iterator<BsonDocument> items, JsonWriterSettings exact) {
+        String empty = Json.plain(start.clone().append(name, new BsonArray()));
+        out().print(empty.substring(0, empty.length() - "]}".length()));
+        while (items.hasNext()) {
+            out().print("\n" + items.next().toJson(exact) + (items.hasNext() ? "," : ""));
+        }
+        out().printOnlyValue("]}");
     }
 
     /** Progress or a remark, on standard error. */

@@ -1,0 +1,210 @@
+package cutline.diff;
+
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
+import com.google.common.collect.Table;
+import cutline.archive.Withdrawal;
+import cutline.base.ClusterTime;
+import cutline.base.Parallel;
+import cutline.diff.CollectionHistory.Generation;
+import cutline.diff.GroupLog.CatalogChange;
+import cutline.fold.CatalogEntry;
+import cutline.fold.Definitions;
+import cutline.oplog.Namespaces;
+import cutline.past.ClusterAt;
+import cutline.past.Name;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import org.bson.BsonDocument;
+
+/**
+ * The creations, drops, renames and changes of indexes and options in a span. Each is given once, however many shards took
+ * part, and a shard that only catches up to receive a range gives none. For one use.
+ */
+public final class SchemaChanges {
+    private static final int NAMES_AT_ONCE = 8;
+    private static final String OPTIONS = "";
+
+    private final ClusterLog log;
+    private final Predicate<String> wanted;
+    private final List<Change> found = new ArrayList<>();
+
+    /** By collection, and by index name or {@link #OPTIONS}: the definition that a shard last got. */
+    private final Table<UUID, String, BsonDocument> definitions = HashBasedTable.create();
+
+    /** The names that a collection may have lost. */
+    private final Set<String> vacated = new TreeSet<>();
+
+    /** The collections that users could see, and each name that they have had since the span began. */
+    private final SetMultimap<UUID, String> names = LinkedHashMultimap.create();
+
+    /** The collections that took the place of another, which is reported instead of their creation. */
+    private final Set<UUID> replacements = ConcurrentHashMap.newKeySet();
+
+    public enum Kind {
+        CREATED,
+        DROPPED,
+        RENAMED,
+        REPLACED,
+        INDEX,
+        OPTIONS
+    }
+
+    /** {@code what} completes a sentence about the collection. */
+    public record Change(ClusterTime time, String namespace, UUID collection, Kind kind, String what) {
+        /** The last time at which a restore gives the collection as it was before. */
+        public ClusterTime lastGoodTime() {
+            return time.previous();
+        }
+    }
+
+    private SchemaChanges(ClusterLog log, Predicate<String> wanted) {
+        this.log = log;
+        this.wanted = wanted;
+    }
+
+    /** Oldest first. Namespaces are as applications name them. */
+    public static List<Change> in(ClusterLog log, Predicate<String> wanted) {
+        return new SchemaChanges(log, wanted).find();
+    }
+
+    private List<Change> find() {
+        List<CatalogChange> changes =
+                Parallel.map(ClusterLog.GROUPS_AT_ONCE, log.groups(), GroupLog::catalogChanges).stream()
+                        .flatMap(List::stream)
+                        .sorted(Comparator.comparing(CatalogChange::time))
+                        .toList();
+        if (!changes.isEmpty()) {
+            ClusterAt start = log.at(log.span().from()).withCatalogsRead();
+            start.groups().forEach(group -> start.group(group.shard()).catalog().forEach(this::learn));
+        }
+        changes.forEach(this::note);
+        Parallel.map(NAMES_AT_ONCE, vacated, this::losses).forEach(found::addAll);
+        found.removeIf(change -> change.kind() == Kind.CREATED && replacements.contains(change.collection()));
+        found.sort(Comparator.comparing(Change::time));
+        return found;
+    }
+
+    private void learn(CatalogEntry entry) {
+        if (isOfUser(entry)) {
+            names.put(entry.uuid(), visible(entry));
+        }
+        definitionsOf(entry)
+                .forEach((name, definition) -> definitions.row(entry.uuid()).putIfAbsent(name, definition));
+    }
+
+    private void note(CatalogChange change) {
+        CatalogEntry before = change.before();
+        CatalogEntry after = change.after();
+        if (before != null && after != null && before.namespace().equals(after.namespace())) {
+            noteDefinitions(change.time(), before, after);
+            return;
+        }
+        if (before != null && isWanted(before)) {
+            vacated.add(visible(before));
+        }
+        if (after != null) {
+            if (!names.containsKey(after.uuid())) {
+                add(change.time(), after, Kind.CREATED, "was created");
+            } else if (before != null && !names.containsEntry(after.uuid(), visible(after))) {
+                add(change.time(), after, Kind.CREATED, "got its name from " + visible(before));
+            }
+            learn(after);
+        }
+    }
+
+    private void noteDefinitions(ClusterTime time, CatalogEntry before, CatalogEntry after) {
+        Map<String, BsonDocument> was = definitionsOf(before);
+        Map<String, BsonDocument> now = definitionsOf(after);
+        Map<String, BsonDocument> known = definitions.row(after.uuid());
+        for (String name : Sets.union(was.keySet(), now.keySet())) {
+            BsonDocument definition = now.get(name);
+            if (Objects.equals(was.get(name), definition) || Objects.equals(known.get(name), definition)) {
+                continue;
+            }
+            known.compute(name, (_, _) -> definition);
+            if (name.equals(OPTIONS)) {
+                String option = Definitions.differentOption(before.options(), after.options())
+                        .orElse("its options");
+                add(time, after, Kind.OPTIONS, "had a change of " + option);
+            } else {
+                String verb = definition == null ? "lost" : was.containsKey(name) ? "had a change of" : "got";
+                add(time, after, Kind.INDEX, verb + " the index " + name);
+            }
+        }
+    }
+
+    /** Shards drop and rename one after another, so the time is that from which a restore would show it done. */
+    private List<Change> losses(String namespace) {
+        Name name = Name.parse(namespace);
+        List<Generation> generations = new CollectionHistory(log, name.db(), name.collection()).generations();
+        List<Change> losses = new ArrayList<>();
+        for (int i = 1; i < generations.size(); i++) {
+            UUID lost = generations.get(i - 1).uuid();
+            ClusterTime time = generations.get(i).span().from();
+            if (lost != null) {
+                Optional<String> heir = names.get(lost).stream()
+                        .filter(other -> !other.equals(namespace) && isCalled(lost, other, time))
+                        .findFirst();
+                if (heir.isPresent()) {
+                    losses.add(new Change(time, namespace, lost, Kind.RENAMED, "was renamed to " + heir.get()));
+                } else if (generations.get(i).uuid() == null) {
+                    losses.add(new Change(time, namespace, lost, Kind.DROPPED, "was dropped"));
+                } else {
+                    replacements.add(generations.get(i).uuid());
+                    losses.add(new Change(
+                            time,
+                            namespace,
+                            lost,
+                            Kind.REPLACED,
+                            "was replaced by a rename, $out, a reshard or a restore"));
+                }
+            }
+        }
+        return losses;
+    }
+
+    private boolean isCalled(UUID collection, String namespace, ClusterTime time) {
+        Name name = Name.parse(namespace);
+        return log.at(time)
+                .collection(name.db(), name.collection())
+                .filter(found -> found.uuid().equals(collection))
+                .isPresent();
+    }
+
+    private void add(ClusterTime time, CatalogEntry entry, Kind kind, String what) {
+        if (isWanted(entry)) {
+            found.add(new Change(time, visible(entry), entry.uuid(), kind, what));
+        }
+    }
+
+    private boolean isWanted(CatalogEntry entry) {
+        return isOfUser(entry) && wanted.test(visible(entry));
+    }
+
+    private static boolean isOfUser(CatalogEntry entry) {
+        return Namespaces.isUserCollection(entry.db(), entry.name());
+    }
+
+    private static String visible(CatalogEntry entry) {
+        return Withdrawal.visible(entry.namespace());
+    }
+
+    private static Map<String, BsonDocument> definitionsOf(CatalogEntry entry) {
+        Map<String, BsonDocument> all = new LinkedHashMap<>(Map.of(OPTIONS, entry.options()));
+        entry.indexes().forEach(index -> all.put(CatalogEntry.indexName(index), index));
+        return all;
+    }
+}

@@ -1,0 +1,80 @@
+package cutline.diff;
+
+import cutline.archive.RunSet;
+import cutline.archive.Span;
+import cutline.base.ClusterTime;
+import cutline.base.Failure;
+import cutline.base.Parallel;
+import cutline.oplog.WriteSummary;
+import cutline.oplog.WriteSummary.Tally;
+import cutline.run.Cursor;
+import cutline.run.Key;
+import cutline.run.KeyRange;
+import cutline.run.Version;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+
+/** Reads the {@link WriteSummary summaries} of a span, from where every group's log has them. */
+public final class Summaries {
+    /** Each reads little, and mostly waits for the store. */
+    private static final int GROUPS_AT_ONCE = 64;
+
+    private final ClusterLog log;
+    private final Span span;
+
+    public Summaries(ClusterLog log) {
+        this.log = log;
+        this.span = new Span(log.notedAfter(), log.span().to());
+    }
+
+    /** What {@link #read} covers, without its start. An older release logged the times before. */
+    public Span span() {
+        return span;
+    }
+
+    /** Gives those of the {@code wanted} namespaces to {@code out}, from several threads and in no order. */
+    public void read(Predicate<String> wanted, BiConsumer<String, WriteSummary> out) {
+        if (span.from().isBefore(span.to())) {
+            Parallel.forEach(GROUPS_AT_ONCE, log.groups(), group -> read(group, wanted, out));
+        }
+    }
+
+    private void read(GroupLog group, Predicate<String> wanted, BiConsumer<String, WriteSummary> out) {
+        // A summary has the time of its first write, which may be before the span.
+        RunSet runs = group.runsAfter(ClusterTime.of(span.from().seconds(), 0).previous());
+        KeyRange range =
+                WriteSummary.range(span.from().next().seconds(), span.to().seconds());
+        try (Cursor<Version> stored = log.reader().scan(runs.in(range), range)) {
+            while (stored.hasNext()) {
+                Version totals = stored.next();
+                Optional<String> name = group.nameOf(WriteSummary.collectionOf(totals), totals.time());
+                if (name.filter(wanted).isPresent()) {
+                    inSpan(totals, runs).ifPresent(summary -> out.accept(name.orElseThrow(), summary));
+                }
+            }
+        }
+    }
+
+    private Optional<WriteSummary> inSpan(Version totals, RunSet runs) {
+        WriteSummary summary = WriteSummary.of(totals);
+        Tally total = summary.total();
+        if (!total.last().isAfter(span.from()) || total.first().isAfter(span.to())) {
+            return Optional.empty();
+        }
+        if (isInSpan(total.first()) && isInSpan(total.last())) {
+            return Optional.of(summary);
+        }
+        List<Key> key = List.of(WriteSummary.keyOfDetails(totals));
+        Version details = log.reader().lookup(runs.around(key), key).toList().stream()
+                .filter(each -> each.time().equals(totals.time()) && each.ordinal() == totals.ordinal())
+                .findAny()
+                .orElseThrow(() -> new Failure("the log has a summary without its details; run 'cutline verify'"));
+        return Optional.of(summary.limitedTo(this::isInSpan, details));
+    }
+
+    private boolean isInSpan(ClusterTime time) {
+        return time.isAfter(span.from()) && !time.isAfter(span.to());
+    }
+}

@@ -1,0 +1,245 @@
+package cutline.search;
+
+import static java.util.Objects.requireNonNullElse;
+
+import cutline.archive.ArchiveView;
+import cutline.archive.Span;
+import cutline.archive.Withdrawal;
+import cutline.base.Parallel;
+import cutline.base.Refused;
+import cutline.diff.ClusterLog;
+import cutline.diff.CollectionHistory;
+import cutline.diff.CollectionHistory.Generation;
+import cutline.diff.DocumentWrites;
+import cutline.diff.SchemaChanges;
+import cutline.diff.Summaries;
+import cutline.diff.Write;
+import cutline.filter.FieldPath;
+import cutline.mongo.FilterJudge;
+import cutline.oplog.Namespaces;
+import cutline.oplog.WriteSummary;
+import cutline.oplog.WriteSummary.Tally;
+import cutline.past.Name;
+import cutline.run.Cursor;
+import cutline.run.Key;
+import cutline.run.RunReader;
+import cutline.search.Activity.Kind;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts the writes of a span. The log's summaries answer where they can. Documents are read where there are none, to judge
+ * {@code bad}, and where a summary cannot tell whether {@code field} changed. For one use.
+ */
+public final class ChangeSearch {
+    private final ArchiveView view;
+    private final RunReader reader;
+    private final Question question;
+    private final Optional<Scans> scans;
+    private final List<Span> parts;
+    private final TimeAxis axis;
+    private final Map<String, Activity> activities = new ConcurrentHashMap<>();
+    private final Set<String> timeSeries = ConcurrentHashMap.newKeySet();
+    private final List<Span> unknown = new ArrayList<>();
+
+    /**
+     * @param wanted chooses namespaces, as applications name them
+     * @param field counts only the updates that changed this
+     * @param bad counts only the write after which each document first matched this
+     */
+    public record Question(
+            Span span,
+            Predicate<String> wanted,
+            @Nullable FieldPath field,
+            @Nullable Where bad) {}
+
+    /** With no {@code scans} it reads no document, and reports the times that have no summaries as unknown. */
+    public ChangeSearch(ArchiveView view, Question question, Optional<Scans> scans) {
+        this.view = view;
+        this.reader = new RunReader(view.store());
+        this.question = question;
+        this.scans = scans;
+        this.parts = ClusterLog.storedParts(view, question.span());
+        if (parts.isEmpty()) {
+            throw new Refused("the store has no log of those times; 'cutline list' shows the times that it has");
+        }
+        this.axis =
+                TimeAxis.of(new Span(parts.getFirst().from(), parts.getLast().to()));
+    }
+
+    public ChangeReport run() {
+        unknown.addAll(Span.without(List.of(question.span()), parts));
+        List<SchemaChanges.Change> schemaChanges = new ArrayList<>();
+        for (Span part : parts) {
+            ClusterLog log = ClusterLog.of(view, reader, part);
+            count(log);
+            schemaChanges.addAll(SchemaChanges.in(log, question.wanted()));
+        }
+        unknown.sort(Comparator.comparing(Span::from));
+        return new ChangeReport(
+                new Span(parts.getFirst().from(), parts.getLast().to()),
+                axis,
+                activities.entrySet().stream()
+                        .filter(each -> each.getValue().total().count() > 0)
+                        .sorted(Comparator.comparingLong((Map.Entry<String, Activity> each) ->
+                                        -each.getValue().total().count())
+                                .thenComparing(Map.Entry::getKey))
+                        .toList(),
+                schemaChanges,
+                unknown,
+                timeSeries.stream().sorted().toList());
+    }
+
+    private void count(ClusterLog log) {
+        if (question.bad() != null || question.field() != null) {
+            noteTimeSeries(log);
+        }
+        Summaries summaries = new Summaries(log);
+        Span unsummarised = new Span(log.span().from(), summaries.span().from());
+        boolean hasOlderLog = unsummarised.from().isBefore(unsummarised.to());
+        FieldPath field = question.field();
+        if (question.bad() != null) {
+            Set<String> written = ConcurrentHashMap.newKeySet();
+            summaries.read(this::isWanted, (name, _) -> written.add(name));
+            written.addAll(hasOlderLog ? touched(log.limitedTo(unsummarised)) : Set.of());
+            written.forEach(name -> scan(log, name));
+            return;
+        }
+        if (field == null) {
+            summaries.read(this::isWanted, (name, summary) -> activity(name).add(summary));
+        } else {
+            countField(log, summaries, field);
+        }
+        if (hasOlderLog && scans.isEmpty()) {
+            unknown.add(new Span(unsummarised.from().next(), unsummarised.to()));
+        } else if (hasOlderLog) {
+            ClusterLog older = log.limitedTo(unsummarised);
+            touched(older).forEach(name -> scan(older, name));
+        }
+    }
+
+    private void noteTimeSeries(ClusterLog log) {
+        Parallel.forEach(
+                log.groups().size(),
+                log.groups(),
+                group -> group.collections()
+                        .filter(entry -> new Name(entry.db(), entry.name()).holdsBuckets()
+                                && !Namespaces.isStaging(entry.name()))
+                        .map(entry -> Withdrawal.visible(entry.namespace()))
+                        .filter(question.wanted())
+                        .forEach(timeSeries::add));
+    }
+
+    private boolean isWanted(String namespace) {
+        return question.wanted().test(namespace) && !timeSeries.contains(namespace);
+    }
+
+    /** A write that sets what holds the field, or replaces the document, may or may not have changed it. */
+    private void countField(ClusterLog log, Summaries summaries, FieldPath field) {
+        List<String> sure = List.of(field.toString(), field + ".");
+        List<String> unsure = Stream.concat(
+                        field.ancestors().stream(), Stream.of(WriteSummary.REPLACEMENT, WriteSummary.UNLISTED))
+                .toList();
+        Map<String, Activity> counted = new ConcurrentHashMap<>();
+        Map<String, Tally> doubts = new ConcurrentHashMap<>();
+        summaries.read(this::isWanted, (name, summary) -> {
+            Tally tally = summary.total(sure);
+            Activity activity = counted.computeIfAbsent(name, _ -> new Activity(axis));
+            if (tally.count() > 0) {
+                activity.add(Kind.UPDATES, tally);
+                activity.addField(field.toString(), tally);
+            }
+            doubts.merge(name, summary.total(unsure), Tally::plus);
+        });
+        counted.forEach((name, activity) -> {
+            Tally doubt = doubts.getOrDefault(name, Tally.NONE);
+            Tally possible = doubt.plus(activity.total());
+            if (doubt.count() == 0) {
+                activity(name).addAll(activity);
+            } else {
+                scan(log.limitedTo(new Span(possible.first().previous(), possible.last())), name);
+            }
+        });
+    }
+
+    /** The wanted names of the collections that any log names. */
+    private Set<String> touched(ClusterLog log) {
+        Set<String> names = ConcurrentHashMap.newKeySet();
+        Parallel.forEach(
+                log.groups().size(),
+                log.groups(),
+                group -> group.collections()
+                        .filter(entry -> Namespaces.isUserCollection(entry.db(), entry.name()))
+                        .forEach(entry -> {
+                            String name = Withdrawal.visible(entry.namespace());
+                            if (isWanted(name) && !names.contains(name) && group.touches(entry.uuid())) {
+                                names.add(name);
+                            }
+                        }));
+        return names;
+    }
+
+    private void scan(ClusterLog log, String namespace) {
+        Name name = Name.parse(namespace);
+        CollectionHistory history = new CollectionHistory(log, name.db(), name.collection());
+        for (Generation generation : history.generations()) {
+            history.writes(generation).ifPresent(writes -> scan(writes, activity(namespace)));
+        }
+    }
+
+    private void scan(DocumentWrites writes, Activity whole) {
+        Where bad = question.bad();
+        FilterJudge judge = bad == null ? null : bad.judgeFor(writes.collection());
+        scans.orElseThrow().writes(writes, requireNonNullElse(bad, Where.EVERYTHING), piece -> {
+            Activity activity = new Activity(axis);
+            if (judge == null) {
+                piece.forEachRemaining(write -> add(write, activity));
+            } else {
+                addFirstMatches(piece, judge, activity);
+            }
+            whole.addAll(activity);
+        });
+    }
+
+    private void addFirstMatches(Cursor<Write> writes, FilterJudge judge, Activity activity) {
+        AtomicReference<@Nullable Key> counted = new AtomicReference<>();
+        JudgedBatch<Write> batch = new JudgedBatch<>(judge, (write, matched, matches) -> {
+            if (matches && !matched && !write.key().equals(counted.getAndSet(write.key()))) {
+                add(write, activity);
+            }
+        });
+        writes.forEachRemaining(write -> batch.add(write, write.before(), write.after()));
+        batch.flush();
+    }
+
+    private void add(Write write, Activity activity) {
+        FieldPath field = question.field();
+        byte[] before = write.before();
+        byte[] after = write.after();
+        Tally one = Tally.of(write.time());
+        if (before == null || after == null) {
+            if (field == null) {
+                activity.add(before == null ? Kind.INSERTS : Kind.DELETES, one);
+            }
+        } else if (field == null) {
+            activity.add(Kind.UPDATES, one);
+            ChangedPaths.between(before, after, path -> activity.addField(path, one));
+        } else if (field.differs(before, after)) {
+            activity.add(Kind.UPDATES, one);
+            activity.addField(field.toString(), one);
+        }
+    }
+
+    private Activity activity(String namespace) {
+        return activities.computeIfAbsent(namespace, _ -> new Activity(axis));
+    }
+}

@@ -1,0 +1,176 @@
+package cutline.search;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
+import cutline.archive.Archive;
+import cutline.archive.ArchiveView;
+import cutline.archive.Span;
+import cutline.base.ClusterTime;
+import cutline.diff.ClusterLog;
+import cutline.diff.CollectionHistory;
+import cutline.diff.CollectionHistory.Generation;
+import cutline.diff.DocumentWrites;
+import cutline.diff.Write;
+import cutline.fold.Folded;
+import cutline.mongo.FilterJudge;
+import cutline.past.ClusterAt;
+import cutline.past.CollectionAt;
+import cutline.past.CollectionAt.Part;
+import cutline.past.ErasedDocuments;
+import cutline.past.Name;
+import cutline.run.Cursor;
+import cutline.run.Key;
+import cutline.run.RunReader;
+import cutline.run.Version;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** Finds the documents of one name that matched a filter, at one time or at any time in a span. */
+public final class DocumentSearch implements AutoCloseable {
+    private final ArchiveView view;
+    private final RunReader reader;
+    private final Name name;
+    private final Where where;
+    private final Scans scans;
+    private final Results results = new Results();
+    private final Set<Key> erased = ConcurrentHashMap.newKeySet();
+    private final AtomicLong found = new AtomicLong();
+
+    /** A document as it was at {@code time}, the last at which it matched. */
+    @SuppressWarnings("ArrayRecordComponent")
+    public record Match(ClusterTime time, byte[] document) {}
+
+    /** Ends a scan that has found enough. */
+    private static final class Enough extends RuntimeException {}
+
+    public DocumentSearch(ArchiveView view, Name name, Where where, Scans scans) {
+        this.view = view;
+        this.reader = new RunReader(view.store());
+        this.name = name;
+        this.where = where;
+        this.scans = scans;
+    }
+
+    /** It may stop once it has {@code limit}. False if there was no such collection. */
+    public boolean searchAt(ClusterTime time, Predicate<String> shards, long limit) {
+        try {
+            return search(ClusterAt.of(view, time, reader), shards, limit);
+        } catch (Enough enough) {
+            return true;
+        }
+    }
+
+    /** Adds those that stopped matching in {@code span}, or went with their collection. False if there never was one. */
+    public boolean searchBefore(Span span) {
+        view.groupsAt(span.from());
+        ClusterLog log = ClusterLog.of(view, reader, span);
+        CollectionHistory history = new CollectionHistory(log, name.db(), name.collection());
+        for (Generation generation : history.generations()) {
+            history.writes(generation).ifPresent(this::search);
+            if (generation.span().to().isBefore(span.to())) {
+                search(log.at(generation.span().to()), _ -> true, Long.MAX_VALUE);
+            }
+        }
+        return history.generations().stream().anyMatch(generation -> generation.uuid() != null);
+    }
+
+    /** How many matches {@code cutline forget} has recorded as erased. They are left out. */
+    public long erased() {
+        return erased.stream().map(key -> ByteBuffer.wrap(key.id())).distinct().count();
+    }
+
+    /** In order of {@code _id}. It can be called once. */
+    public Cursor<Match> matches() {
+        Cursor<Version> sorted = results.sorted();
+        PeekingIterator<Version> versions = Iterators.peekingIterator(sorted);
+        Deque<Version> latest = new ArrayDeque<>();
+        return Cursor.until(
+                () -> {
+                    if (latest.isEmpty() && versions.hasNext()) {
+                        takeLatest(versions, latest);
+                    }
+                    Version match = latest.poll();
+                    return match == null ? null : new Match(match.time(), match.body());
+                },
+                sorted::close);
+    }
+
+    @Override
+    public void close() {
+        results.close();
+    }
+
+    /** There are several if shards each had a document with the id. */
+    private static void takeLatest(PeekingIterator<Version> versions, Deque<Version> latest) {
+        latest.add(versions.next());
+        while (versions.hasNext()
+                && versions.peek().key().equals(latest.getLast().key())) {
+            if (versions.peek().time().isAfter(latest.getLast().time())) {
+                latest.clear();
+            }
+            latest.add(versions.next());
+        }
+    }
+
+    private boolean search(ClusterAt cluster, Predicate<String> shards, long limit) {
+        Optional<CollectionAt> existing = cluster.collection(name.db(), name.collection());
+        existing.ifPresent(collection -> {
+            FilterJudge judge = where.judgeFor(collection);
+            ErasedDocuments gone = ErasedDocuments.of(view.store(), collection, cluster.time(), cluster.time());
+            List<Part> parts = where.parts(collection).stream()
+                    .filter(part -> shards.test(part.shard()))
+                    .toList();
+            Supplier<ClusterAt> afresh =
+                    () -> ClusterAt.of(new Archive(view.store()).viewWithDirtySpans(), cluster.time());
+            scans.documents(cluster, afresh, collection, parts, where, documents -> {
+                JudgedBatch<Folded> batch = new JudgedBatch<>(judge, (document, matches, _) -> {
+                    if (matches) {
+                        add(document.key(), cluster.time(), document.bytes(), gone);
+                    }
+                    if (found.get() >= limit) {
+                        throw new Enough();
+                    }
+                });
+                documents.forEachRemaining(document -> batch.add(document, document.bytes(), null));
+                batch.flush();
+            });
+        });
+        return existing.isPresent();
+    }
+
+    private void search(DocumentWrites writes) {
+        FilterJudge judge = where.judgeFor(writes.collection());
+        ErasedDocuments gone = ErasedDocuments.of(
+                view.store(),
+                writes.collection(),
+                writes.span().from(),
+                writes.span().to());
+        scans.writes(writes, where, piece -> {
+            JudgedBatch<Write> batch = new JudgedBatch<>(judge, (write, matched, matches) -> {
+                if (matched && !matches) {
+                    add(write.key(), write.time().previous(), requireNonNull(write.before()), gone);
+                }
+            });
+            piece.forEachRemaining(write -> batch.add(write, write.before(), write.after()));
+            batch.flush();
+        });
+    }
+
+    private void add(Key key, ClusterTime time, byte[] document, ErasedDocuments gone) {
+        if (gone.contains(key)) {
+            erased.add(key);
+        } else {
+            found.set(results.add(key, time, document));
+        }
+    }
+}

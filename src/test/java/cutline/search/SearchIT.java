@@ -1,0 +1,404 @@
+package cutline.search;
+
+import static java.util.Objects.requireNonNullElse;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.ObjectArrays;
+import com.google.common.collect.Sets;
+import com.google.common.collect.Table;
+import com.mongodb.client.MongoClient;
+import cutline.archive.Archive;
+import cutline.archive.Group;
+import cutline.archive.LogState;
+import cutline.base.ClusterTime;
+import cutline.bson.Fields;
+import cutline.chain.ChainWriter;
+import cutline.diff.RandomHistory;
+import cutline.diff.RandomHistory.Seen;
+import cutline.kit.Lab;
+import cutline.lab.sandbox.Cli;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Sandbox;
+import cutline.mongo.Server;
+import cutline.run.RunRef;
+import cutline.store.ObjectStore;
+import cutline.store.StoreAddress;
+import cutline.store.Stores;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.bson.BsonDocument;
+import org.bson.BsonInt32;
+import org.bson.BsonNull;
+import org.bson.BsonValue;
+import org.bson.Document;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** {@code changes}, {@code diff} and {@code find}, as a user runs them, against what a client saw and what a router finds. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class SearchIT {
+    @RegisterExtension
+    static final Lab LAB = new Lab();
+
+    private static final Table<String, String, Map<BsonValue, BsonDocument>> FOUND_BEFORE_DDL = HashBasedTable.create();
+    private static Sandbox sandbox;
+    private static MongoClient client;
+    private static RandomHistory history;
+    private static ClusterTime start;
+    private static ClusterTime played;
+    private static ClusterTime beforeDdl;
+    private static ClusterTime end;
+
+    @BeforeAll
+    static void makeHistory() {
+        sandbox = LAB.sandbox(ClusterSpec.sharded(2)
+                .members(1)
+                .mongodArguments(
+                        "--setParameter=orphanCleanupDelaySecs=0",
+                        "--setParameter=minSnapshotHistoryWindowInSeconds=3600"));
+        client = sandbox.cluster().client();
+        run("admin {enableSharding: 'a', primaryShard: 'shard0'}");
+        history = new RandomHistory(client, "a", "parcels", 100, Long.getLong("seed", 1));
+        run("""
+            admin {shardCollection: 'a.scans', key: {depot: 'hashed'}}
+            a {insert: 'scans', documents: [{_id: 1, depot: 1}, {_id: 2, depot: 2.0}, {_id: 3, depot: 'x'}, {_id: 4}]}
+            a {create: 'towns', collation: {locale: 'en', strength: 1}}
+            a {insert: 'towns', documents: [{_id: 'Leith', n: 1}, {_id: 'Perth', n: 2}]}
+            admin {shardCollection: 'a.moving', key: {_id: 1}}
+            a {createIndexes: 'moving', indexes: [{key: {n: 1}, name: 'n'}]}
+            a {insert: 'moving', documents: [{_id: 1}, {_id: 2}]}
+            a {create: 'heat', timeseries: {timeField: 't'}}
+            a {create: 'open', viewOn: 'towns', pipeline: []}
+            """);
+        sandbox.init();
+        sandbox.cli().json("backup");
+        start = history.now();
+        history.play(400, 6);
+        played = history.now();
+        Stream.of("{depot: 2}", "{depot: {$in: [1, 'x']}}", "{depot: null}", "{depot: {$gt: 1}}")
+                .forEach(filter -> FOUND_BEFORE_DDL.put("scans", filter, snapshot("scans", filter, played)));
+        FOUND_BEFORE_DDL.put("towns", "{_id: 'LEITH'}", snapshot("towns", "{_id: 'LEITH'}", played));
+        run("""
+            a {update: 'towns', updates: [{q: {_id: 'Leith'}, u: {$set: {n: 5}}}]}
+            a {update: 'towns', updates: [{q: {}, u: {$set: {seen: true}}, multi: true}]}
+            a {insert: 'scans', documents: [{_id: 5, depot: 5, code: 'brief'}]}
+            a {delete: 'scans', deletes: [{q: {_id: 5, depot: 5}, limit: 1}]}
+            """);
+        beforeDdl = history.now();
+        run("""
+            admin {moveChunk: 'a.moving', find: {_id: 1}, to: 'shard1'}
+            a {createIndexes: 'scans', indexes: [{key: {code: 1}, name: 'code'}]}
+            a {dropIndexes: 'scans', index: 'code'}
+            a {drop: 'scans'}
+            a {aggregate: 'towns', pipeline: [{$match: {n: 5}}, {$set: {n: 6}}, {$out: 'towns'}], cursor: {}}
+            admin {renameCollection: 'a.moving', to: 'a.moved'}
+            """);
+        end = history.now();
+        sandbox.awaitRestorable(end);
+    }
+
+    @Test
+    @Order(1)
+    void findGivesWhatARouterFoundThen() {
+        for (String filter : List.of(
+                "{}",
+                "{_id: {$in: [3, 4.0, 5, 'x']}}",
+                "{_id: {$in: []}}",
+                "{_id: {$gt: 20, $lte: 60}, 'fee.cents': 1}",
+                "{$and: [{depot: {$gte: 30}}, {depot: {$lt: 45}}]}",
+                "{depot: {$in: [0, 7, 21, 50, 63, 77, 99]}}",
+                "{$expr: {$gt: ['$depot', '$_id']}}")) {
+            ClusterTime time = history.seen().get(200).by();
+            assertFinds("parcels", filter, time, snapshot("parcels", filter, time));
+        }
+        FOUND_BEFORE_DDL
+                .cellSet()
+                .forEach(found -> assertFinds(found.getRowKey(), found.getColumnKey(), played, found.getValue()));
+    }
+
+    @Test
+    @Order(1)
+    void findLooksAmongDeletedAndDroppedDocuments() {
+        assertThat(ids(json("find", "a.scans", "--where", "{code: 'brief'}", "--time", beforeDdl.toString())))
+                .isEmpty();
+        assertThat(ids(json("find", "a.scans", "--where", "{depot: {$gt: 1}}", "--since", start.toString())))
+                .containsExactly(2, 5);
+        assertThat(ids(json("find", "a.parcels", "--where", "{}", "--limit", "3")))
+                .hasSize(3);
+        assertThat(cutline("find", "a.scans", "--where", "{}", "--time", "latest")
+                        .status())
+                .isEqualTo(4);
+    }
+
+    @Test
+    @Order(1)
+    void whatCannotBeAnsweredIsNamed() {
+        assertFails(2, "$gtt", "find", "a.parcels", "--where", "{price: {$gtt: 1}}");
+        assertFails(2, "not a filter", "find", "a.parcels", "--where", "price: 1");
+        assertFails(2, "is a view", "find", "a.open", "--where", "{}");
+        assertFails(3, "time series", "find", "a.heat", "--where", "{}");
+        assertFails(3, "time series", "changes", "a.heat", "--since", start.toString(), "--field", "x");
+        assertFails(4, "nothing named", "changes", "a.parcel", "--since", start.toString());
+        Cli alone = sandbox.cli().with("CUTLINE_CLUSTER", "");
+        Function<String, Cli.Result> find = filter -> alone.run(
+                "find",
+                "a.parcels",
+                "--where",
+                filter,
+                "--from",
+                sandbox.store().url(),
+                "--endpoint",
+                sandbox.store().endpoint());
+        assertThat(find.apply("{price: 1}").succeeded().out()).contains("\"price\": 1");
+        assertThat(find.apply("{price: {$mod: [2, 1]}}"))
+                .matches(result -> result.status() == 3 && result.err().contains("$mod"));
+    }
+
+    @Test
+    @Order(1)
+    void diffIsTheDifferenceOfTwoSnapshots() {
+        ClusterTime since = history.seen().get(100).by();
+        Map<BsonValue, BsonDocument> before = snapshot("parcels", "{}", since);
+        Map<BsonValue, BsonDocument> after = snapshot("parcels", "{}", played);
+        List<BsonValue> differing = Sets.union(before.keySet(), after.keySet()).stream()
+                .filter(id -> !RandomHistory.json(before.get(id)).equals(RandomHistory.json(after.get(id))))
+                .toList();
+        BsonDocument all = json("diff", "a.parcels", "--since", since.toString());
+        assertThat(documents(all)).map(each -> each.get("id")).containsExactlyInAnyOrderElementsOf(differing);
+        for (BsonDocument each : documents(all)) {
+            assertThat(each.get("before")).isEqualTo(requireNonNullElse(before.get(each.get("id")), BsonNull.VALUE));
+            assertThat(each.get("after")).isEqualTo(requireNonNullElse(after.get(each.get("id")), BsonNull.VALUE));
+        }
+        BsonValue zero = new BsonInt32(0);
+        List<BsonDocument> chosen = documents(
+                json("diff", "a.parcels", "--since", since.toString(), "--where", "{price: 0}", "--field", "price"));
+        assertThat(chosen)
+                .isNotEmpty()
+                .allMatch(each -> each.getArray("fields").size() == 1)
+                .map(each -> each.get("id"))
+                .containsExactlyInAnyOrderElementsOf(differing.stream()
+                        .filter(id -> before.containsKey(id) && after.containsKey(id))
+                        .filter(id -> zero.equals(before.get(id).get("price"))
+                                != zero.equals(after.get(id).get("price")))
+                        .toList());
+    }
+
+    @Test
+    @Order(1)
+    void diffFollowsANameThroughADropAndAReplacement() {
+        assertThat(json("diff", "a.scans", "--since", start.toString()).getInt32("deleted"))
+                .isEqualTo(new BsonInt32(4));
+        assertThat(cutline("diff", "a.towns", "--since", beforeDdl.toString())
+                        .succeeded()
+                        .out())
+                .contains("n: 5 -> 6", "deleted   \"Perth\"", "1 updated, 0 inserted, 1 deleted");
+    }
+
+    @Test
+    @Order(1)
+    void changesCountsClientsWritesBetweenAnyTwoTimes() {
+        Random random = new Random(1);
+        List<Seen> seen = history.seen();
+        for (int i = 0; i < 4; i++) {
+            int first = random.nextInt(seen.size());
+            List<Seen> some = seen.subList(first, random.nextInt(first, seen.size()) + 1);
+            BsonDocument report = changes(some);
+            // An update that changes a document's shard is logged as a delete and an insert.
+            long moved = count(report, "deletes")
+                    - some.stream().filter(each -> each.now() == null).count();
+            assertThat(moved)
+                    .isBetween(0L, some.stream().filter(changed("depot")).count());
+            assertThat(count(report, "inserts") - moved)
+                    .isEqualTo(some.stream().filter(each -> each.was() == null).count());
+            assertThat(count(report, "inserts") + count(report, "updates") + count(report, "deletes") - moved)
+                    .isEqualTo(some.size());
+            assertEnds(report, some);
+        }
+        assertThat(cutline("changes", "a.parcels", "--since", "1 hour ago").succeeded())
+                .matches(result -> result.err().contains("Taking --since 1 hour ago as the end of"))
+                .matches(result -> result.out().contains("█") && result.out().contains("fee.cents"));
+    }
+
+    @Test
+    @Order(1)
+    void changesFindsTheWritesToAFieldAndTheDamage() {
+        for (String field : List.of("price", "depot", "fee.cents")) {
+            List<Seen> expected = history.seen().stream().filter(changed(field)).toList();
+            BsonDocument report = changes(history.seen(), "--field", field);
+            assertThat(count(report, "updates")).as(field).isEqualTo(expected.size());
+            assertEnds(report, expected);
+        }
+        assertThat(count(json("changes", "a", "--since", start.toString(), "--field", "seen"), "updates"))
+                .isEqualTo(2);
+        Set<Integer> ids = new HashSet<>();
+        List<Seen> damage = history.seen().stream()
+                .filter(each -> isFree(each.now()) && !isFree(each.was()) && ids.add(each.id()))
+                .toList();
+        for (String bad : List.of("{price: 0}", "{$expr: {$eq: ['$price', 0]}}")) {
+            BsonDocument report = changes(history.seen(), "--bad", bad);
+            assertThat(count(report, "updates")).isEqualTo(damage.size());
+            assertEnds(report, damage);
+        }
+    }
+
+    @Test
+    @Order(1)
+    void changesListsEachDdlOnceWithATimeBeforeIt() {
+        BsonDocument report = json("changes", "--since", beforeDdl.toString());
+        List<BsonDocument> events =
+                report.getArray("events").stream().map(BsonValue::asDocument).toList();
+        assertThat(events)
+                .map(event -> Fields.text(event, "collection") + " " + Fields.text(event, "what"))
+                .containsExactly(
+                        "a.scans got the index code",
+                        "a.scans lost the index code",
+                        "a.scans was dropped",
+                        "a.towns was replaced by a rename, $out, a reshard or a restore",
+                        "a.moving was renamed to a.moved",
+                        "a.moved got its name from a.moving");
+        assertThat(report.getArray("collections")).as("migrations and $out").isEmpty();
+        BsonDocument drop = events.get(2);
+        assertThat(ids(json("find", "a.scans", "--where", "{}", "--time", Fields.text(drop, "lastGoodTime"))))
+                .hasSize(4);
+        assertFails(4, "no collection", "find", "a.scans", "--where", "{}", "--time", Fields.text(drop, "time"));
+    }
+
+    @Test
+    @Order(2)
+    void aLogThatAnOlderReleaseHasHeldIsScanned() {
+        try (ObjectStore store = Stores.open(
+                StoreAddress.parse(sandbox.store().url(), sandbox.store().endpoint()))) {
+            Archive archive = new Archive(store);
+            Group group = archive.contents().groups().getLast();
+            ChainWriter<LogState, RunRef> log = archive.log(group.id()).takeOver(1_000, "older");
+            LogState state = log.state();
+            log.commit(
+                    new LogState(
+                            state.epochs(),
+                            state.position(),
+                            state.storedBytes(),
+                            null,
+                            null,
+                            history.seen().get(150).by()),
+                    List.of(),
+                    List.of());
+        }
+        List<Seen> older = history.seen().subList(0, 150);
+        BsonDocument report = changes(older);
+        assertThat(count(report, "inserts"))
+                .isEqualTo(older.stream().filter(each -> each.was() == null).count());
+        assertThat(count(report, "deletes"))
+                .isEqualTo(older.stream().filter(each -> each.now() == null).count());
+        assertThat(report.getArray("collections").getFirst().asDocument().getArray("fields"))
+                .map(BsonValue::asDocument)
+                .filteredOn(field -> Fields.text(field, "path").equals("fee.cents"))
+                .map(field -> count(field, "updates"))
+                .containsExactly(older.stream().filter(changed("fee.cents")).count());
+        assertEnds(report, older);
+        assertThat(count(changes(history.seen(), "--field", "price"), "updates"))
+                .isEqualTo(history.seen().stream().filter(changed("price")).count());
+    }
+
+    private static BsonDocument changes(List<Seen> span, String... options) {
+        List<String> words = new ArrayList<>(List.of("changes", "a.parcels"));
+        words.addAll(List.of("--since", span.getFirst().after().toString()));
+        words.addAll(List.of("--until", span.getLast().by().toString()));
+        words.addAll(List.of(options));
+        return json(words.toArray(String[]::new));
+    }
+
+    private static void assertEnds(BsonDocument report, List<Seen> expected) {
+        Map.of("first", expected.getFirst(), "last", expected.getLast())
+                .forEach((name, write) -> assertThat(Sandbox.time(Document.parse(report.toJson()), name))
+                        .as(name)
+                        .isBetween(write.after().next(), write.by()));
+    }
+
+    private static Predicate<Seen> changed(String path) {
+        return each -> each.was() != null
+                && each.now() != null
+                && !Objects.equals(valueAt(each.was(), path), valueAt(each.now(), path));
+    }
+
+    private static @Nullable BsonValue valueAt(BsonDocument document, String path) {
+        int dot = path.indexOf('.');
+        return dot < 0
+                ? document.get(path)
+                : document.getDocument(path.substring(0, dot)).get(path.substring(dot + 1));
+    }
+
+    private static boolean isFree(@Nullable BsonDocument parcel) {
+        return parcel != null && parcel.getInt32("price").getValue() == 0;
+    }
+
+    private static void assertFinds(
+            String collection, String filter, ClusterTime time, Map<BsonValue, BsonDocument> expected) {
+        assertThat(documents(json("find", "a." + collection, "--where", filter, "--time", time.toString())))
+                .as(filter)
+                .containsExactlyInAnyOrderElementsOf(expected.values());
+    }
+
+    private static Map<BsonValue, BsonDocument> snapshot(String collection, String filter, ClusterTime time) {
+        BsonDocument find = Fields.of("find", collection, "filter", BsonDocument.parse(filter), "batchSize", 1000)
+                .append("readConcern", Server.snapshotAt(time));
+        return client
+                .getDatabase("a")
+                .runCommand(find, BsonDocument.class)
+                .getDocument("cursor")
+                .getArray("firstBatch")
+                .stream()
+                .map(BsonValue::asDocument)
+                .collect(Collectors.toMap(document -> document.get("_id"), document -> document));
+    }
+
+    private static long count(BsonDocument json, String field) {
+        return json.getNumber(field).longValue();
+    }
+
+    private static List<BsonDocument> documents(BsonDocument json) {
+        return json.getArray("documents").stream().map(BsonValue::asDocument).toList();
+    }
+
+    private static List<Integer> ids(BsonDocument json) {
+        return documents(json).stream()
+                .map(each -> each.getInt32("_id").getValue())
+                .toList();
+    }
+
+    private static void assertFails(int status, String message, String... words) {
+        Cli.Result result = cutline(words);
+        assertThat(result.err()).contains(message);
+        assertThat(result.status()).isEqualTo(status);
+    }
+
+    private static BsonDocument json(String... words) {
+        return BsonDocument.parse(
+                cutline(ObjectArrays.concat(words, "--json")).succeeded().out());
+    }
+
+    private static Cli.Result cutline(String... words) {
+        return sandbox.cli().run(words);
+    }
+
+    private static void run(String script) {
+        script.lines().forEach(line -> {
+            int space = line.indexOf(' ');
+            client.getDatabase(line.substring(0, space)).runCommand(BsonDocument.parse(line.substring(space)));
+        });
+    }
+}
