@@ -21,7 +21,7 @@ the product's code, and to find what the model had left out: who starts the serv
 | The sandbox's restarts | A supervisor in the test's JVM | A start script that notes its process id. It also serves the detached sandbox, and tests keep control of members that they kill |
 
 ## What the simulation found
-`FilesSimulation` runs the real `GroupAdoption` and `MemberDuty` on three fake members. Its first 50 seeds passed. The next 12,000 found these.
+`FilesSimulation` runs the real `GroupFileSwap` and `MemberLoop` on three fake members. Its first 50 seeds passed. The next 12,000 found these.
 
 1. **A verified majority could rest on one flawed build** (3 of 4,000 seeds). The first member to finish had a flaw that counts do not show, so its digest
    stood. A second member was emptied and synced from it. It had no ballast and the right counts, so it counted as verified, and the third member's
@@ -40,7 +40,7 @@ the product's code, and to find what the model had left out: who starts the serv
 Eighteen mutants each remove one safeguard. Three of them were at first "caught" only by the faults above, which showed once those were mended. Random faults
 reached them too rarely, so the storm now also aims: a cancel and a crash in mid-swap or right after the arm, and peers that stop replicating while a straggler
 has the arm ahead of it. Random faults never needed the offline test, as the arm covers for it. It takes an agent that freezes between deciding to stop its member and stopping it,
-while the member is synced afresh with its side folder left in place. `AdoptionChecksTest` takes each part of that test alone.
+while the member is synced afresh with its side folder left in place. `FileSwapChecksTest` takes each part of that test alone.
 
 ## What is not covered
 - A group of one has one build. There the read-back and the comparison with the server's own index entries are all the proof.

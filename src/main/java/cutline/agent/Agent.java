@@ -80,7 +80,7 @@ public final class Agent implements AutoCloseable {
         TemporaryFolder.prefer(setup.stateDir().resolve("tmp"));
         try (LoginWatch login = setup.login();
                 Connector connector = new Connector(setup.node(), login);
-                MemberDutyThread files = new MemberDutyThread(setup, connector, clock)) {
+                MemberLoopThread files = new MemberLoopThread(setup, connector, clock)) {
             login.start();
             files.start();
             while (true) {
@@ -128,7 +128,7 @@ public final class Agent implements AutoCloseable {
         }
     }
 
-    private Optional<GroupService> findGroup(Connector connector, MemberDutyThread files) {
+    private Optional<GroupService> findGroup(Connector connector, MemberLoopThread files) {
         try {
             BsonDocument hello = connector.direct(setup.address()).run(Server.ADMIN, Server.command("hello"));
             if (hello.containsKey("arbiterOnly")) {

@@ -13,7 +13,7 @@ import cutline.job.StartedAttempt;
 import cutline.mongo.CommandListener;
 import cutline.mongo.Member;
 import cutline.mongo.MemberStatus;
-import cutline.restore.files.member.MemberDuty;
+import cutline.restore.files.member.MemberLoop;
 import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.util.Map;
@@ -42,7 +42,7 @@ final class GroupService implements AgentLoop.Surroundings, AutoCloseable {
     private final RecurringFailures lapses;
     private final Heartbeat heartbeat;
     private final PeriodicTasks periodicTasks;
-    private final MemberDutyThread files;
+    private final MemberLoopThread files;
     private final Thread commandListener;
     private boolean identityInDoubt;
     private volatile boolean inspected;
@@ -52,7 +52,7 @@ final class GroupService implements AgentLoop.Surroundings, AutoCloseable {
             Member.Place place,
             Function<StoreAddress, Archive> archives,
             Agent.Setup setup,
-            MemberDutyThread files,
+            MemberLoopThread files,
             Clock clock) {
         this.files = files;
         this.fitness = new Fitness(member, clock);
@@ -97,7 +97,7 @@ final class GroupService implements AgentLoop.Surroundings, AutoCloseable {
 
     @Override
     public Optional<Map<Duty, Supplier<Job>>> requiredJobs(ControlSnapshot controlSnapshot) {
-        files.tell(new MemberDuty.Sighting(
+        files.tell(new MemberLoop.AgentView(
                 RequiredJobs.restoreByFiles(controlSnapshot).filter(_ -> !shardMembership.isDisplaced()),
                 fitness.status().isPresent()));
         if (!shardMembership.isKnown()) {
@@ -144,7 +144,7 @@ final class GroupService implements AgentLoop.Surroundings, AutoCloseable {
 
     @Override
     public void close() {
-        files.tell(MemberDuty.Sighting.NOTHING);
+        files.tell(MemberLoop.AgentView.NOTHING);
         commandListener.interrupt();
         periodicTasks.close();
         // The interrupt that stops the agent would cut the hand-over short too.

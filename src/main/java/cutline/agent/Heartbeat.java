@@ -20,7 +20,7 @@ final class Heartbeat {
     private final Fitness fitness;
     private final Readiness readiness;
     private final RecurringFailures lapses;
-    private final MemberDutyThread files;
+    private final MemberLoopThread files;
     private final String version;
     private final List<String> supported = Stream.concat(
                     RequiredJobs.SUPPORTED.stream(), KeyFile.fromEnvironment().map(_ -> AgentInfo.ENCRYPTION).stream())
@@ -33,7 +33,7 @@ final class Heartbeat {
             Fitness fitness,
             Readiness readiness,
             RecurringFailures lapses,
-            MemberDutyThread files,
+            MemberLoopThread files,
             String version) {
         this.files = files;
         this.context = context;

@@ -75,11 +75,11 @@ final class FilesDrill {
                         .findAny());
     }
 
-    /** Until it has built its files and knows the order, which is all that it needs to take them late. */
-    void awaitOrder(Node member) {
+    /** Until it has built its files and knows the plan, which is all that it needs to take them late. */
+    void awaitSwapPlan(Node member) {
         Await.until(
-                member + " to keep the order",
-                () -> sideFiles(member).anyMatch(entry -> Files.exists(entry.resolve("order"))));
+                member + " to keep the plan",
+                () -> sideFiles(member).anyMatch(entry -> Files.exists(entry.resolve("plan"))));
     }
 
     ProcessHandle awaitBuild(Node member) {

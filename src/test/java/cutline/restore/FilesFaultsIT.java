@@ -109,7 +109,7 @@ class FilesFaultsIT {
                 .filter(Node::isSecondary)
                 .findAny()
                 .orElseThrow();
-        drill.awaitOrder(late);
+        drill.awaitSwapPlan(late);
         late.admin(new Document("fsync", 1));
         long syncs = FilesDrill.initialSyncs(late);
         drill.sandbox.agent(late).pause();

@@ -25,7 +25,7 @@ class WrongEncoderIT {
     private static final ChangedSource OTHER_TYPE_BITS =
             new ChangedSource("index/KeyEncoder.java", "LONG_BITS = 0b01;", "LONG_BITS = 0b10;");
     private static final ChangedSource NO_FORMAT_CHECK =
-            new ChangedSource("restore/files/member/FormatVerdict.java", "ATTEMPTS = 3;", "ATTEMPTS = 0;");
+            new ChangedSource("restore/files/member/FormatCheckRun.java", "ATTEMPTS = 3;", "ATTEMPTS = 0;");
 
     private final Sandbox sandbox =
             LAB.sandboxWithoutAgents(ClusterSpec.replicaSet().members(1));

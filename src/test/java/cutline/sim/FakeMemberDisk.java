@@ -7,7 +7,7 @@ import cutline.filebuild.BuildRequest;
 import cutline.filebuild.BuiltCollection;
 import cutline.filebuild.BuiltFiles;
 import cutline.past.Name;
-import cutline.restore.files.AdoptionOrder;
+import cutline.restore.files.FileSwapPlan;
 import cutline.restore.files.Tripwire;
 import cutline.restore.files.member.MemberDisk;
 import cutline.restore.files.member.MemberServer.TripwireDocument;
@@ -36,7 +36,7 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
     private static final int BUILD_STEPS = 8;
 
     /** @param documents null once they have been moved into place */
-    record Files(int steps, BuiltFiles built, Documents documents, AdoptionOrder order) {}
+    record Files(int steps, BuiltFiles built, Documents documents, FileSwapPlan plan) {}
 
     /** All but the server's own data. Emptying the folder replaces this object, and so the lock too. */
     static final class Folder {
@@ -117,11 +117,11 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
     }
 
     @Override
-    public Optional<Locked> lock(Duration patience) {
+    public Optional<Locked> lock(Duration timeout) {
         Duration began = world.uptime();
         process.mayBeStruck(1);
         while (member.state != FakeMongod.State.DOWN || member.folder.isLocked()) {
-            if (world.since(began).compareTo(patience) >= 0) {
+            if (world.since(began).compareTo(timeout) >= 0) {
                 return Optional.empty();
             }
             process.sleep(Duration.ofMillis(90));
@@ -170,8 +170,8 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
             }
 
             @Override
-            public Optional<BuiltFiles> await(Duration patience) {
-                process.sleep(patience);
+            public Optional<BuiltFiles> await(Duration timeout) {
+                process.sleep(timeout);
                 Files files = files(operation).orElseThrow(FakeMemberDisk::gone);
                 if (files.built() == null && world.strikes(member.buildPace)) {
                     side().files
@@ -200,21 +200,21 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
     }
 
     @Override
-    public void keep(AdoptionOrder order) {
+    public void keep(FileSwapPlan plan) {
         Folder folder = side();
-        Files files = files(order.operation()).orElseThrow(FakeMemberDisk::gone);
-        folder.files.put(order.operation(), new Files(files.steps(), files.built(), files.documents(), order));
+        Files files = files(plan.operation()).orElseThrow(FakeMemberDisk::gone);
+        folder.files.put(plan.operation(), new Files(files.steps(), files.built(), files.documents(), plan));
     }
 
     @Override
-    public Optional<AdoptionOrder> order(String operation) {
-        return files(operation).map(Files::order);
+    public Optional<FileSwapPlan> plan(String operation) {
+        return files(operation).map(Files::plan);
     }
 
     @Override
     public void discardBuild(String operation) {
         process.mayBeStruck(RISK);
-        member.folder.files.computeIfPresent(operation, (_, files) -> new Files(0, null, null, files.order()));
+        member.folder.files.computeIfPresent(operation, (_, files) -> new Files(0, null, null, files.plan()));
     }
 
     @Override
@@ -316,7 +316,7 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
                 if (member.disk.staging().containsKey(restore)) {
                     member.disk = member.disk.with(restore, files.documents(), TripwireDocument.WITHOUT_BALLAST);
                 }
-                folder.files.put(restore, new Files(files.steps(), files.built(), null, files.order()));
+                folder.files.put(restore, new Files(files.steps(), files.built(), null, files.plan()));
                 folder.swappedSinceStart = true;
                 member.seenOnDisk = member.disk;
             }
@@ -350,17 +350,17 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
         }
 
         @Override
-        public void swap(AdoptionOrder order, BuiltFiles built) {
+        public void swap(FileSwapPlan plan, BuiltFiles built) {
             FakeMongod member = member();
-            if (disk.files(order.operation()).map(Files::documents).isEmpty()) {
+            if (disk.files(plan.operation()).map(Files::documents).isEmpty()) {
                 throw new Refused("the files are gone");
             }
-            disk.world.files.invariants.swaps(member, order.operation());
-            folder.barrier = order.operation();
+            disk.world.files.invariants.swaps(member, plan.operation());
+            folder.barrier = plan.operation();
             disk.world.files.duringASwap.accept(member);
             if (disk.world.strikes(disk.world.lastingErrors)) {
                 // The worst moment for both.
-                disk.world.files.switches.putIfAbsent(order.operation(), false);
+                disk.world.files.switches.putIfAbsent(plan.operation(), false);
                 disk.process.crash();
             }
             finishBegun();

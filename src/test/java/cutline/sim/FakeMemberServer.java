@@ -1,6 +1,6 @@
 package cutline.sim;
 
-import cutline.restore.files.AdoptionOrder.Destination;
+import cutline.restore.files.FileSwapPlan.Destination;
 import cutline.restore.files.Tripwire;
 import cutline.restore.files.member.MemberServer;
 import cutline.sim.ReplicatedData.Documents;
@@ -37,12 +37,12 @@ record FakeMemberServer(World world, FakeMongod member, SimProcess process) impl
     }
 
     @Override
-    public Optional<Holding> holding(Destination collection) {
+    public Optional<CollectionStats> collectionStats(Destination collection) {
         String restore = collection.name().collection().replace(Tripwire.PREFIX, "");
         return read(() -> FakeMemberDisk.stored(member.data, collection.name()).map(stored -> {
             Documents documents = member.data.staging().get(restore);
             boolean whole = documents == Documents.EXACT || documents == Documents.ALTERED;
-            return new Holding(whole ? FakeMemberDisk.DOCUMENTS : 1, FakeMemberDisk.DOCUMENTS, stored);
+            return new CollectionStats(whole ? FakeMemberDisk.DOCUMENTS : 1, FakeMemberDisk.DOCUMENTS, stored);
         }));
     }
 

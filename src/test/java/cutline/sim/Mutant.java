@@ -40,37 +40,38 @@ enum Mutant {
     NO_BLOCK_REPAIR("restore/protocol/WriteBlock.java", "if (wrong) {", "if (false) {"),
     NO_DURABLE_STEPS("restore/protocol/Leader.java", "target.awaitMajority();", "if (true) { return true; }"),
     NO_FIRST_RUN_CHECK("restore/protocol/Leadership.java", "requireFirstRun(control, operation);", ""),
-    NO_ARM("restore/files/GroupAdoption.java", "switch (group.arm(order)) {", "switch (StagedGroup.Arming.ARMED) {"),
-    NO_ARM_NOTICE("restore/files/GroupAdoption.java", "rows.raise(new ArmNotice(operation, order.laidAt()));", ""),
+    NO_ARM("restore/files/GroupFileSwap.java", "switch (group.arm(plan)) {", "switch (StagedGroup.Arming.ARMED) {"),
+    NO_ARM_NOTICE("restore/files/GroupFileSwap.java", "rows.raise(new ArmNotice(operation, plan.tripwireAt()));", ""),
     NOTICE_AFTER_THE_ARM(
-            "restore/files/GroupAdoption.java",
-            "rows.raise(new ArmNotice(operation, order.laidAt()));",
-            "if (group.arm(order) == StagedGroup.Arming.ARMED) { rows.raise(new ArmNotice(operation, order.laidAt())); }"),
-    NO_MATCH_FOR_THE_ARM("restore/files/GroupAdoption.java", "switch (group.arm(order)) {", """
-            StagedGroup.Arming arming = group.arm(order);
+            "restore/files/GroupFileSwap.java",
+            "rows.raise(new ArmNotice(operation, plan.tripwireAt()));",
+            "if (group.arm(plan) == StagedGroup.Arming.ARMED) { rows.raise(new ArmNotice(operation, plan.tripwireAt())); }"),
+    NO_MATCH_FOR_THE_ARM("restore/files/GroupFileSwap.java", "switch (group.arm(plan)) {", """
+            StagedGroup.Arming arming = group.arm(plan);
             switch (arming == StagedGroup.Arming.NOTHING_TO_ARM ? StagedGroup.Arming.ARMED : arming) {"""),
     NO_VERIFIED_MAJORITY(
-            "restore/files/GroupAdoption.java", "restarts.round()) >= membership.majority()", "restarts.round()) >= 1"),
+            "restore/files/GroupFileSwap.java", "restarts.round()) >= membership.majority()", "restarts.round()) >= 1"),
     NO_WAIT_FOR_THE_SLOW(
-            "restore/files/GroupAdoption.java",
+            "restore/files/GroupFileSwap.java",
             "!member.hasStalled();",
             "!member.hasStalled() && !member.is(Stage.BUILDING);"),
     NO_DIGEST(
-            new ChangedSource("restore/files/member/MemberPart.java", ".equals(own.get().digest())", ".length() > 0"),
             new ChangedSource(
-                    "restore/files/member/AdoptionChecks.java", "!files.digest().equals(order.digest())", "false")),
-    NO_COUNTS("restore/files/member/AdoptionChecks.java", "holding.documents() != built.documents()", "false"),
+                    "restore/files/member/MemberRestore.java", ".equals(own.get().digest())", ".length() > 0"),
+            new ChangedSource(
+                    "restore/files/member/FileSwapChecks.java", "!files.digest().equals(plan.digest())", "false")),
+    NO_COUNTS("restore/files/member/FileSwapChecks.java", "collectionStats.documents() != built.documents()", "false"),
     NO_OFFLINE_TEST(
             "restore/files/member/MemberRestart.java",
-            "new AdoptionChecks(order, built).whyNotSwap(folder)",
+            "new FileSwapChecks(plan, built).whyNotSwap(folder)",
             "Optional.<String>empty()"),
     NO_SWAP_FINISHED_FIRST(
             new ChangedSource(
-                    "restore/files/member/MemberDuty.java",
+                    "restore/files/member/MemberLoop.java",
                     "restart.advance();",
-                    "if (disk.isBarred()) { settleEnded(Optional.empty()); } restart.advance();"),
+                    "if (disk.isBarred()) { handleEndedRestores(Optional.empty()); } restart.advance();"),
             new ChangedSource("restore/files/member/MissedRestores.java", "if (disk.isBarred()) {", "if (false) {")),
-    NO_SYNC_AFTER_A_BROKEN_SWAP("restore/files/member/MemberDuty.java", "missed.mendBrokenSwap();", ""),
+    NO_SYNC_AFTER_A_BROKEN_SWAP("restore/files/member/MemberLoop.java", "missed.recoverFromBrokenSwap();", ""),
     NO_START_AFTER_AN_EARLIER_AGENT(
             "restore/files/member/MemberRestart.java",
             "if (stopped.isEmpty()) {",
@@ -83,8 +84,8 @@ enum Mutant {
             "folder.setAside(); disk.discardAside();"),
     NO_BALLAST_AS_A_SIGN("restore/files/member/MissedRestores.java", "|| folder.hasBallast(notice.operation())", ""),
     NO_OLD_CHECKPOINT_AS_A_SIGN(
-            "restore/files/member/MissedRestores.java", "notice.laidAt().isAfter(checkpoint) ||", ""),
-    NO_OWN_BUILD("restore/files/member/MemberPart.java", "kept || prepareFiles(wanted)", "true");
+            "restore/files/member/MissedRestores.java", "notice.tripwireAt().isAfter(checkpoint) ||", ""),
+    NO_OWN_BUILD("restore/files/member/MemberRestore.java", "kept || prepareFiles(wanted)", "true");
 
     @SuppressWarnings("ImmutableEnumChecker") // Nothing changes it.
     private final List<ChangedSource> changes;

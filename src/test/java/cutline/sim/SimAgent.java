@@ -17,7 +17,7 @@ import cutline.job.StartedAttempt;
 import cutline.owner.AdmittedJob;
 import cutline.owner.OwnerCheck;
 import cutline.owner.OwnerWatch;
-import cutline.restore.files.member.MemberDuty;
+import cutline.restore.files.member.MemberLoop;
 import cutline.restore.protocol.Acceptance;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -26,7 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 
-/** The real agent's loop on simulated threads, with the real turns, backup job, majority watch and member's duty. */
+/** The real agent's loop on simulated threads, with the real turns, backup job, majority watch and member's loop. */
 final class SimAgent implements AgentLoop.Surroundings, MemberFitness {
     private static final Duration STEP = Duration.ofSeconds(1);
     private static final Duration LOOK_EVERY = Duration.ofSeconds(5);
@@ -171,8 +171,8 @@ final class SimAgent implements AgentLoop.Surroundings, MemberFitness {
                 .filter(one -> one.host.equals(host))
                 .findAny()
                 .orElseThrow();
-        MemberDuty duty = new MemberDuty(
-                new MemberDuty.Setting(
+        MemberLoop memberLoop = new MemberLoop(
+                new MemberLoop.Context(
                         host,
                         group.group,
                         process.control,
@@ -180,7 +180,7 @@ final class SimAgent implements AgentLoop.Surroundings, MemberFitness {
                         new FakeMemberDisk(world, member, process)),
                 process);
         while (true) {
-            process.sleep(process.insist(() -> duty.step(new MemberDuty.Sighting(
+            process.sleep(process.insist(() -> memberLoop.step(new MemberLoop.AgentView(
                     Optional.ofNullable(loop.controlSnapshot().operation()).map(Operation::id), member.answers()))));
         }
     }

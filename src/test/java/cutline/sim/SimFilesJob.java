@@ -9,10 +9,10 @@ import cutline.filebuild.BuiltFiles;
 import cutline.job.HeldLease;
 import cutline.job.Job;
 import cutline.past.Name;
-import cutline.restore.files.AdoptionOrder;
-import cutline.restore.files.AdoptionOrder.Destination;
+import cutline.restore.files.FileSwapPlan;
+import cutline.restore.files.FileSwapPlan.Destination;
 import cutline.restore.files.FilesRows;
-import cutline.restore.files.GroupAdoption;
+import cutline.restore.files.GroupFileSwap;
 import cutline.restore.files.StagedGroup;
 import cutline.restore.files.Tripwire;
 import cutline.restore.files.member.MemberServer.TripwireDocument;
@@ -25,7 +25,7 @@ import java.util.function.Function;
 import org.bson.BsonDocument;
 
 /**
- * The real {@link GroupAdoption} over a {@link FakeReplicaSet}. The switch and the ending around it are one write each here;
+ * The real {@link GroupFileSwap} over a {@link FakeReplicaSet}. The switch and the ending around it are one write each here;
  * {@link RestoreSimulation} runs the real ones.
  */
 record SimFilesJob(World world, SimProcess process, String id) implements Job, StagedGroup {
@@ -35,7 +35,7 @@ record SimFilesJob(World world, SimProcess process, String id) implements Job, S
             FilesRows rows = new FilesRows(process.control, id, world.config().group);
             rows.buildRequest()
                     .fix(() -> new BuildRequest(new StoreAddress("", "", null), ClusterTime.MIN, null, List.of()));
-            GroupAdoption adoption = new GroupAdoption(id, rows, this, heldLease, process);
+            GroupFileSwap adoption = new GroupFileSwap(id, rows, this, heldLease, process);
             adoption.awaitFormatChecks().ifPresent(difference -> {
                 throw new Failure("it would be loaded: " + difference);
             });
@@ -64,9 +64,9 @@ record SimFilesJob(World world, SimProcess process, String id) implements Job, S
     }
 
     @Override
-    public AdoptionOrder layTripwire(BuiltFiles built) {
+    public FileSwapPlan insertTripwire(BuiltFiles built) {
         Entry staged = commit(primary -> find(primary, Kind.STAGE).orElseGet(() -> world.files.append(Kind.STAGE, id)));
-        return new AdoptionOrder(
+        return new FileSwapPlan(
                 id,
                 built.digest(),
                 ClusterTime.of(staged.time(), 1),
@@ -74,14 +74,14 @@ record SimFilesJob(World world, SimProcess process, String id) implements Job, S
     }
 
     @Override
-    public void requireUnchanged(AdoptionOrder order) {
+    public void requireUnchanged(FileSwapPlan plan) {
         if (onPrimary(primary -> find(primary, Kind.DROP_TRIPWIRE)).isPresent()) {
             throw new Failure("a client wrote to the tripwire");
         }
     }
 
     @Override
-    public Arming arm(AdoptionOrder order) {
+    public Arming arm(FileSwapPlan plan) {
         process.mayBeStruck(FakeMemberDisk.RISK * 4);
         if (world.strikes(world.lastingErrors)) {
             onPrimary(_ -> world.files.append(Kind.DROP_TRIPWIRE, id));

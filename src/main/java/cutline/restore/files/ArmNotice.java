@@ -6,6 +6,6 @@ import cutline.base.ClusterTime;
  * Says that a group's tripwire may have been armed. It is written before the arm, outlives the restore and never goes
  * back, so that an agent can tell why its member keeps exiting.
  *
- * @param laidAt when that restore's tripwire was laid
+ * @param tripwireAt when that restore's tripwire was inserted
  */
-public record ArmNotice(String operation, ClusterTime laidAt) {}
+public record ArmNotice(String operation, ClusterTime tripwireAt) {}

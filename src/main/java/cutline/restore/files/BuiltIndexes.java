@@ -10,7 +10,7 @@ import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 
 /**
- * Compares the indexes that were built, which were ordered from the backup, with those that the target has made.
+ * Compares the indexes that were built, which were requested from the backup, with those that the target has made.
  *
  * @param distrusted what {@link SampledKeys} found
  */
@@ -32,7 +32,7 @@ record BuiltIndexes(BuiltCollection built, Map<String, String> distrusted) {
                                 && Definitions.sameIndex(index.spec(), listed));
     }
 
-    /** Why each index that was ordered cannot be used, by name. */
+    /** Why each index that was requested cannot be used, by name. */
     Map<String, String> reasons() {
         Map<String, String> reasons = new TreeMap<>(distrusted);
         built.givenUp().forEach(index -> reasons.put(index.name(), index.reason()));

@@ -8,10 +8,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * How far one group has come in taking its files. Its holder saves it in the lease.
  *
- * @param sweptTo no client has changed staging up to here; see {@link StagingWatch}. Null before the first search
+ * @param searchedTo no client has changed staging up to here; see {@link StagingWatch}. Null before the first search
  */
 public record FilesProgress(
-        Group group, Step step, @Nullable ClusterTime sweptTo) {
+        Group group, Step step, @Nullable ClusterTime searchedTo) {
     /** It only moves down this list. */
     public enum Step {
         /** The config group waits for the shards. */
@@ -22,11 +22,11 @@ public record FilesProgress(
         FINISHED
     }
 
-    FilesProgress at(Step next, ClusterTime swept) {
-        return new FilesProgress(group, next, swept);
+    FilesProgress at(Step next, ClusterTime searched) {
+        return new FilesProgress(group, next, searched);
     }
 
-    ClusterTime requireSweptTo() {
-        return Objects.requireNonNull(sweptTo);
+    ClusterTime requireSearchedTo() {
+        return Objects.requireNonNull(searchedTo);
     }
 }

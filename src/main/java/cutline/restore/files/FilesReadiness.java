@@ -15,7 +15,7 @@ import cutline.past.ClusterAt;
 import java.util.List;
 import java.util.Optional;
 
-/** Refuses a restore by files that would stop a member without the operator's leave, fill its disk, or not suit its version. */
+/** Refuses a restore by files that would stop a member without the operator's permission, fill its disk, or not suit its version. */
 public final class FilesReadiness {
     private FilesReadiness() {}
 
@@ -71,9 +71,9 @@ public final class FilesReadiness {
                         + " would start its TTL monitor, which has been stopped");
             }
         }
-        List<String> attended = hosts(agents.all());
+        List<String> hasAgent = hosts(agents.all());
         List<String> absent =
-                members.stream().filter(member -> !attended.contains(member)).toList();
+                members.stream().filter(member -> !hasAgent.contains(member)).toList();
         if (!absent.isEmpty()) {
             throw new Refused("--method files would be faster, but no agent is running beside " + Units.some(absent));
         }

@@ -37,7 +37,7 @@ import java.util.stream.Stream;
  * meanwhile. {@link #stage} gives out the tasks, and {@link GroupFiles} is a group's part in them.
  */
 public final class FilesRoute extends StagingRoute {
-    private static final String ORDER = "order files";
+    private static final String REQUEST = "request files";
     private static final String DEFINE = "create indexes";
     private static final String LOAD = "fill";
     private static final String BUILD = "build files";
@@ -72,10 +72,10 @@ public final class FilesRoute extends StagingRoute {
                                 .isPresent())
                         .map(collection -> collection.source().uuid())
                         .toList());
-        if (!dispatcher.hasStarted(ORDER)) {
+        if (!dispatcher.hasStarted(REQUEST)) {
             new MetadataRestorer(job).createDatabases(); // That settles where unsharded collections go.
         }
-        dispatcher.start(ORDER);
+        dispatcher.start(REQUEST);
         new Staging(job, DEFINE, all).create(dispatcher);
         fill(dispatcher, LOAD);
         guard.keepUpDuring(dispatcher, loadedBy(LOAD), () -> dispatcher.run(BUILD));
@@ -96,7 +96,7 @@ public final class FilesRoute extends StagingRoute {
     @Override
     public void work(TaskRun taskRun) {
         switch (taskRun.task()) {
-            case ORDER -> own.order(writtenAtFirst());
+            case REQUEST -> own.requestBuilds(writtenAtFirst());
             case DEFINE -> own.define(writtenAtFirst());
             case BUILD -> taskRun.save(own.awaitBuilt(writtenAtFirst()));
             case LOAD, LOAD_LATE -> staging(taskRun.task()).fill(taskRun);
@@ -119,9 +119,9 @@ public final class FilesRoute extends StagingRoute {
     @Override
     protected List<Swap.Staged> staged(TaskDispatcher dispatcher, Map<Name, UUID> live) {
         SetMultimap<UUID, String> filledOn = HashMultimap.create();
-        adoptions(dispatcher)
-                .forEach((group, order) ->
-                        order.collections().forEach(collection -> filledOn.put(collection.uuid(), group.shard())));
+        swapPlans(dispatcher)
+                .forEach((group, plan) ->
+                        plan.collections().forEach(collection -> filledOn.put(collection.uuid(), group.shard())));
         FilePlacement placement = new FilePlacement(job.desired(), job.hosts());
         List<Swap.Staged> staged = new ArrayList<>();
         Staging written = new Staging(job, TAKE, written());
@@ -143,7 +143,7 @@ public final class FilesRoute extends StagingRoute {
                 Hosts.SIDE_BY_SIDE,
                 onTargets(dispatcher),
                 progress -> watches.computeIfAbsent(progress.group(), _ -> watch(progress, written))
-                        .sweep());
+                        .search());
         guard.requireShardKeys(written);
         guard.requireIntact(dispatcher, loadedBy(LOAD, LOAD_LATE));
     }
@@ -179,9 +179,9 @@ public final class FilesRoute extends StagingRoute {
     }
 
     private void load(String task, Supplier<List<UUID>> collections) {
-        TaskArguments.Order order = taskArguments.fix(
+        TaskArguments.Order arguments = taskArguments.fix(
                 task, () -> new TaskArguments.Order(job.request().time(), collections.get()));
-        toLoad.put(task, Set.copyOf(order.collections()));
+        toLoad.put(task, Set.copyOf(arguments.collections()));
     }
 
     private void fill(TaskDispatcher dispatcher, String task) {
@@ -230,23 +230,23 @@ public final class FilesRoute extends StagingRoute {
         Endpoint group = job.hosts().shard(shard);
         List<StagingCopy> copies =
                 List.copyOf(StagingCopy.on(job, shard, group, written).values());
-        return new StagingWatch(job.hosts(), group, copies, progress.requireSweptTo());
+        return new StagingWatch(job.hosts(), group, copies, progress.requireSearchedTo());
     }
 
-    private Map<Group, AdoptionOrder> adoptions(TaskDispatcher dispatcher) {
-        Map<Group, AdoptionOrder> adoptions = new ConcurrentHashMap<>();
+    private Map<Group, FileSwapPlan> swapPlans(TaskDispatcher dispatcher) {
+        Map<Group, FileSwapPlan> swapPlans = new ConcurrentHashMap<>();
         Parallel.forEach(
                 Hosts.SIDE_BY_SIDE,
                 onTargets(dispatcher),
                 progress -> new FilesRows(job.context().control(), job.operation(), progress.group())
-                        .adoption()
+                        .swapPlan()
                         .value()
-                        .ifPresent(order -> adoptions.put(progress.group(), order)));
-        return adoptions;
+                        .ifPresent(plan -> swapPlans.put(progress.group(), plan)));
+        return swapPlans;
     }
 
     private Set<String> filledGroups(TaskDispatcher dispatcher) {
-        return adoptions(dispatcher).keySet().stream().map(Group::id).collect(Collectors.toSet());
+        return swapPlans(dispatcher).keySet().stream().map(Group::id).collect(Collectors.toSet());
     }
 
     private FillHistory history(TaskDispatcher dispatcher) {

@@ -17,7 +17,7 @@ import java.util.function.UnaryOperator;
  * <ol>
  *   <li>The holder fixes the {@link #buildRequest}. A group without one has nothing to write.
  *   <li>Each member builds and offers its result as {@link #built}. The first stands, and no other digest is adopted.
- *   <li>The holder inserts the witnesses, lays the {@link Tripwire} and fixes the {@link #adoption}.
+ *   <li>The holder inserts the witnesses and the {@link Tripwire} and fixes the {@link #swapPlan}.
  *   <li>Members stop when {@link #restarts} lets them, take their files, and are checked. They say so in {@link #report}.
  *   <li>The holder raises the {@link #armNotice}, and arms the tripwire.
  * </ol>
@@ -46,26 +46,26 @@ public final class FilesRows {
         return new LargeRow<>(control.table(), prefix + "built", BuiltFiles.class);
     }
 
-    public LargeRow<AdoptionOrder> adoption() {
-        return new LargeRow<>(control.table(), prefix + "adoption", AdoptionOrder.class);
+    public LargeRow<FileSwapPlan> swapPlan() {
+        return new LargeRow<>(control.table(), prefix + "plan", FileSwapPlan.class);
     }
 
-    public RestartOrder restarts() {
-        return restartRow().value(Rows.ONLY).orElse(RestartOrder.NONE);
+    public RestartPermit restarts() {
+        return restartRow().value(Rows.ONLY).orElse(RestartPermit.NONE);
     }
 
-    RestartOrder order(UnaryOperator<RestartOrder> change) {
+    RestartPermit permit(UnaryOperator<RestartPermit> change) {
         while (true) {
-            Optional<Row<RestartOrder>> seen = restartRow().get(Rows.ONLY);
-            RestartOrder next = change.apply(seen.map(Row::value).orElse(RestartOrder.NONE));
+            Optional<Row<RestartPermit>> seen = restartRow().get(Rows.ONLY);
+            RestartPermit next = change.apply(seen.map(Row::value).orElse(RestartPermit.NONE));
             if (restartRow().writeOver(seen, Rows.ONLY, next).isPresent()) {
                 return next;
             }
         }
     }
 
-    private Rows<RestartOrder> restartRow() {
-        return new Rows<>(control.table(), prefix + "restarts", RestartOrder.class);
+    private Rows<RestartPermit> restartRow() {
+        return new Rows<>(control.table(), prefix + "restarts", RestartPermit.class);
     }
 
     public void report(MemberReport report) {
@@ -88,7 +88,7 @@ public final class FilesRows {
     void raise(ArmNotice notice) {
         Rows<ArmNotice> notices = notices(control);
         if (notices.insert(group.id(), notice).isEmpty()) {
-            notices.update(group.id(), last -> notice.laidAt().isAfter(last.laidAt()) ? notice : last);
+            notices.update(group.id(), last -> notice.tripwireAt().isAfter(last.tripwireAt()) ? notice : last);
         }
     }
 

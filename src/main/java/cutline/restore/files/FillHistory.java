@@ -30,7 +30,7 @@ import java.util.UUID;
  * step may be repeated. Groups are given by their ids.
  */
 public record FillHistory(TargetArchive history, State state) {
-    private static final Duration LOG_PATIENCE = Duration.ofMinutes(2);
+    private static final Duration LOG_TIMEOUT = Duration.ofMinutes(2);
 
     /** What the arm of the target's {@code shard} says of one collection that it got by files. */
     public static Fill fill(
@@ -107,14 +107,14 @@ public record FillHistory(TargetArchive history, State state) {
 
     private void awaitLogs(Archive own, List<Group> groups, ClusterTime time, HeldLease heldLease) {
         Duration start = history.clock().uptime();
-        PollBackoff patience = new PollBackoff(heldLease, history.clock());
+        PollBackoff backoff = new PollBackoff(heldLease, history.clock());
         for (Group group : groups) {
             while (heldLease.waiting(() -> own.log(group.id()).tail().state().isBehind(time))) {
-                if (history.clock().since(start).compareTo(LOG_PATIENCE) > 0) {
+                if (history.clock().since(start).compareTo(LOG_TIMEOUT) > 0) {
                     throw new Failure("the log of " + group.name() + " has not reached the present in "
-                            + LOG_PATIENCE.toSeconds() + " s; see 'cutline status', or pass --method load --no-undo");
+                            + LOG_TIMEOUT.toSeconds() + " s; see 'cutline status', or pass --method load --no-undo");
                 }
-                patience.pause("waiting for the log of " + group.name());
+                backoff.pause("waiting for the log of " + group.name());
             }
         }
     }

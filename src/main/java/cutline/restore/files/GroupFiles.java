@@ -44,7 +44,7 @@ import org.bson.BsonDocument;
 
 /** One group's part in each of the tasks of {@link FilesRoute}, in their order. Each takes the collections to write. */
 final class GroupFiles {
-    private static final Duration SWEEP_EVERY = Duration.ofSeconds(1);
+    private static final Duration SEARCH_EVERY = Duration.ofSeconds(1);
     private static final int SAMPLES_AT_ONCE = 4;
 
     /** The collections that this group must load after all, by their UUIDs in the backup. */
@@ -63,7 +63,7 @@ final class GroupFiles {
     }
 
     /** Sets the members building. That needs no staging, so it comes first. */
-    void order(List<Planned> written) {
+    void requestBuilds(List<Planned> written) {
         List<CollectionRequest> collections =
                 new ArrayList<>(new FilePlacement(job.desired(), job.hosts()).requests(written, job.shard()));
         if (collections.isEmpty()) {
@@ -83,10 +83,10 @@ final class GroupFiles {
 
     /** Gives staging the indexes that are being written. */
     void define(List<Planned> written) {
-        Map<String, CollectionRequest> ordered = ordered();
+        Map<String, CollectionRequest> requested = requested();
         Parallel.forEach(Hosts.SIDE_BY_SIDE, copies(written), copy -> {
             copy.dropStandIns();
-            CollectionRequest request = ordered.get(nameInBuild(copy));
+            CollectionRequest request = requested.get(nameInBuild(copy));
             if (request != null) {
                 copy.indexes()
                         .build(request.indexes().stream()
@@ -103,8 +103,8 @@ final class GroupFiles {
             return new Unwritten(List.of());
         }
         Map<String, Map<String, String>> distrusted = checkSamples(copies);
-        GroupAdoption adoption = adoption(new MongoStagedGroup(job, group, copies, null, _ -> {}));
-        Optional<String> otherFormat = adoption.awaitFormatChecks();
+        GroupFileSwap fileSwap = fileSwap(new MongoStagedGroup(job, group, copies, null, _ -> {}));
+        Optional<String> otherFormat = fileSwap.awaitFormatChecks();
         if (otherFormat.isPresent()) {
             job.heldLease()
                     .post("loading its collections, as a member's files are not as Cutline writes them: "
@@ -112,11 +112,11 @@ final class GroupFiles {
             return new Unwritten(
                     Lists.transform(copies, copy -> copy.planned().source().uuid()));
         }
-        BuiltFiles built = adoption.awaitBuilt();
+        BuiltFiles built = fileSwap.awaitBuilt();
         return new Unwritten(Parallel.map(
                         Hosts.SIDE_BY_SIDE,
                         copies,
-                        copy -> fit(
+                        copy -> keepWrittenIndexes(
                                 copy,
                                 new BuiltIndexes(
                                         built.collection(nameInBuild(copy)),
@@ -136,24 +136,24 @@ final class GroupFiles {
             progress = progress.at(Step.ARMED, adopt(takingFiles(copies), together, progress, taskRun));
             taskRun.checkpoint(progress);
         }
-        StagingWatch watch = new StagingWatch(job.hosts(), group, copies, progress.requireSweptTo());
+        StagingWatch watch = new StagingWatch(job.hosts(), group, copies, progress.requireSearchedTo());
         if (progress.step() == Step.ARMED) {
             buildOtherIndexes(copies, watch, progress, taskRun);
-            watch.sweepDocuments();
+            watch.searchDocuments();
             watch.requireDefinitions();
-            taskRun.checkpoint(progress.at(Step.FINISHED, watch.sweptTo()));
+            taskRun.checkpoint(progress.at(Step.FINISHED, watch.searchedTo()));
         }
         // The leader takes over the watch only when the slowest group has finished, and an oplog can wrap by then.
         while (context.group().role() == Group.Role.SHARD && !copies.isEmpty() && isStillPreparing()) {
-            watch.sweep();
-            taskRun.save(progress.at(Step.FINISHED, watch.sweptTo()));
+            watch.search();
+            taskRun.save(progress.at(Step.FINISHED, watch.searchedTo()));
         }
     }
 
     private BuildRequest checked(BuildRequest request) {
         FilesReadiness.requireKnownVersion(group);
         FilesReadiness.requireOfMembers(
-                new GroupMembers(context, job.heldLease()).survey().members(),
+                new GroupMembers(context, job.heldLease()).read().members(),
                 context.control().agents().list().stream().map(Row::value).toList());
         LiveAgents agents = FilesReadiness.onShard(LiveAgents.of(context.control()), job.shard());
         return job.heldLease().waiting(() -> {
@@ -164,7 +164,7 @@ final class GroupFiles {
 
     /** For each collection, the indexes for which this group's server makes other keys than we do. */
     private Map<String, Map<String, String>> checkSamples(List<StagingCopy> copies) {
-        Map<String, CollectionRequest> ordered = ordered();
+        Map<String, CollectionRequest> requested = requested();
         SampledKeys samples = new SampledKeys(job.desired().past(), group, copies.size());
         Map<String, Map<String, String>> distrusted = new ConcurrentHashMap<>();
         Parallel.forEach(
@@ -176,12 +176,12 @@ final class GroupFiles {
                                 .waiting(() -> samples.distrusted(
                                         new FileChoice(copy.planned()),
                                         job.desired().partsFor(copy.planned(), job.shard()),
-                                        Objects.requireNonNull(ordered.get(nameInBuild(copy)))))));
+                                        Objects.requireNonNull(requested.get(nameInBuild(copy)))))));
         return distrusted;
     }
 
     /** Drops the indexes that were not built as staging has them. The result is the collection, if that is not enough. */
-    private Optional<UUID> fit(StagingCopy copy, BuiltIndexes files) {
+    private Optional<UUID> keepWrittenIndexes(StagingCopy copy, BuiltIndexes files) {
         files.reasons()
                 .forEach((index, why) -> job.heldLease()
                         .post("cannot write the index " + index + " of "
@@ -208,13 +208,17 @@ final class GroupFiles {
             return group.awaitMajority();
         }
         MongoStagedGroup staged = new MongoStagedGroup(
-                job, group, copies, progress.sweptTo(), sweptTo -> taskRun.save(progress.at(Step.ADOPTING, sweptTo)));
+                job,
+                group,
+                copies,
+                progress.searchedTo(),
+                searchedTo -> taskRun.save(progress.at(Step.ADOPTING, searchedTo)));
         List<String> hosts =
                 staged.membership().members().stream().map(DataMember::host).toList();
-        try (ElectionCaller _ = together ? new ElectionCaller(context, hosts) : null) {
-            staged.requireUnchanged(adoption(staged).adopt(together));
+        try (ElectionTrigger _ = together ? new ElectionTrigger(context, hosts) : null) {
+            staged.requireUnchanged(fileSwap(staged).adopt(together));
         }
-        return staged.sweptTo();
+        return staged.searchedTo();
     }
 
     private void buildOtherIndexes(
@@ -229,33 +233,33 @@ final class GroupFiles {
             });
             built.countDown();
         };
-        Runnable sweep = () -> {
+        Runnable search = () -> {
             while (!hasEnded(built)) {
-                watch.sweepDocuments();
-                taskRun.save(progress.at(Step.ARMED, watch.sweptTo()));
+                watch.searchDocuments();
+                taskRun.save(progress.at(Step.ARMED, watch.searchedTo()));
             }
         };
-        Parallel.forEach(2, List.of(build, sweep), Runnable::run);
+        Parallel.forEach(2, List.of(build, search), Runnable::run);
     }
 
     private static boolean hasEnded(CountDownLatch work) {
         try {
-            return work.await(SWEEP_EVERY.toMillis(), TimeUnit.MILLISECONDS);
+            return work.await(SEARCH_EVERY.toMillis(), TimeUnit.MILLISECONDS);
         } catch (InterruptedException e) {
             throw Parallel.cancelled();
         }
     }
 
     private boolean isStillPreparing() {
-        job.heldLease().pause(SWEEP_EVERY);
+        job.heldLease().pause(SEARCH_EVERY);
         return State.rows(context.control())
                 .value(Rows.ONLY)
                 .filter(state -> state.operation().equals(job.operation()) && state.phase() == Phase.PREPARING)
                 .isPresent();
     }
 
-    private GroupAdoption adoption(StagedGroup staged) {
-        return new GroupAdoption(job.operation(), rows, staged, job.heldLease(), context.clock());
+    private GroupFileSwap fileSwap(StagedGroup staged) {
+        return new GroupFileSwap(job.operation(), rows, staged, job.heldLease(), context.clock());
     }
 
     private List<StagingCopy> copies(List<Planned> written) {
@@ -266,13 +270,13 @@ final class GroupFiles {
 
     /** A shard may also hold a collection of which it owns nothing. */
     private List<StagingCopy> takingFiles(List<StagingCopy> copies) {
-        Set<String> ordered = ordered().keySet();
+        Set<String> requested = requested().keySet();
         return copies.stream()
-                .filter(copy -> ordered.contains(nameInBuild(copy)))
+                .filter(copy -> requested.contains(nameInBuild(copy)))
                 .toList();
     }
 
-    private Map<String, CollectionRequest> ordered() {
+    private Map<String, CollectionRequest> requested() {
         return rows.buildRequest().value().stream()
                 .flatMap(request -> request.collections().stream())
                 .collect(Collectors.toMap(CollectionRequest::name, request -> request));

@@ -30,7 +30,7 @@ final class GroupMembers {
     private final AgentContext context;
     private final HeldLease heldLease;
     private final Clock clock;
-    private List<String> attended = List.of();
+    private List<String> hasAgent = List.of();
     private Duration agentsDue;
 
     GroupMembers(AgentContext context, HeldLease heldLease) {
@@ -40,11 +40,11 @@ final class GroupMembers {
         this.agentsDue = clock.uptime();
     }
 
-    Membership survey() {
+    Membership read() {
         Duration began = clock.uptime();
         while (true) {
             try {
-                return heldLease.waiting(this::surveyOnce);
+                return heldLease.waiting(this::readOnce);
             } catch (MongoException e) {
                 if (clock.since(began).compareTo(WITHOUT_PRIMARY) > 0) {
                     throw e;
@@ -54,7 +54,7 @@ final class GroupMembers {
         }
     }
 
-    private Membership surveyOnce() {
+    private Membership readOnce() {
         Server primary = context.place().primary();
         BsonDocument status = primary.run(Server.ADMIN, Server.command("replSetGetStatus"), PROBE);
         Map<String, BsonDocument> states = new HashMap<>();
@@ -62,7 +62,7 @@ final class GroupMembers {
             states.put(Fields.text(member.asDocument(), "name"), member.asDocument());
         }
         if (clock.uptime().compareTo(agentsDue) >= 0) {
-            attended = LiveAgents.of(context.control()).all().stream()
+            hasAgent = LiveAgents.of(context.control()).all().stream()
                     .map(AgentInfo::host)
                     .toList();
             agentsDue = clock.uptime().plus(AGENTS_EVERY);
@@ -81,6 +81,6 @@ final class GroupMembers {
                 member.delaySeconds() > 0,
                 state.isString("stateStr") && Fields.text(state, "stateStr").equals("PRIMARY"),
                 Fields.flag(state, "health", false),
-                attended.contains(member.host()));
+                hasAgent.contains(member.host()));
     }
 }

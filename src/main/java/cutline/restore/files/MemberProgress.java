@@ -19,7 +19,7 @@ final class MemberProgress {
      * @param silence since its report last changed, or it was last given something to do
      * @param absence for how much of that silence it or its agent has been down
      */
-    record Standing(DataMember member, MemberReport report, Duration silence, Duration absence) {
+    record MemberState(DataMember member, MemberReport report, Duration silence, Duration absence) {
         String host() {
             return member.host();
         }
@@ -39,7 +39,7 @@ final class MemberProgress {
         String describe() {
             String state = !report.note().isEmpty()
                     ? report.note()
-                    : !member.attended() ? "its agent is not running" : member.up() ? "no progress" : "it is down";
+                    : !member.hasAgent() ? "its agent is not running" : member.up() ? "no progress" : "it is down";
             return host() + ": " + state;
         }
     }
@@ -54,9 +54,9 @@ final class MemberProgress {
     }
 
     /** A member that has not reported counts as having just begun. */
-    List<Standing> observe(List<DataMember> members, List<MemberReport> reports) {
+    List<MemberState> observe(List<DataMember> members, List<MemberReport> reports) {
         return members.stream()
-                .map(member -> standing(
+                .map(member -> stateOf(
                         member,
                         reports.stream()
                                 .filter(report -> report.host().equals(member.host()))
@@ -66,19 +66,19 @@ final class MemberProgress {
     }
 
     /** For a member that was rightly silent, as it waited for the holder. */
-    void forgive(String host) {
+    void resetSilence(String host) {
         seen.remove(host);
     }
 
-    private Standing standing(DataMember member, MemberReport report) {
+    private MemberState stateOf(DataMember member, MemberReport report) {
         List<Object> progress = List.of(report.stage(), report.bytesDone(), report.steps(), report.round());
         Seen last = seen.get(member.host());
         if (last == null || !last.progress().equals(progress)) {
             last = new Seen(progress, clock.uptime(), clock.uptime());
-        } else if (member.attended() && (member.up() || report.stage() == Stage.RESTARTING)) {
+        } else if (member.hasAgent() && (member.up() || report.stage() == Stage.RESTARTING)) {
             last = new Seen(progress, last.at(), clock.uptime());
         }
         seen.put(member.host(), last);
-        return new Standing(member, report, clock.since(last.at()), clock.since(last.presentAt()));
+        return new MemberState(member, report, clock.since(last.at()), clock.since(last.presentAt()));
     }
 }

@@ -5,7 +5,7 @@ package cutline.restore.files;
  *
  * @param steps changes whenever the member gets nearer to {@link Stage#VERIFIED}: it builds, replicates towards the
  *     tripwire, stops, swaps or starts. The holder waits for as long as this or the stage changes
- * @param round for {@link Stage#VERIFIED}, the {@link RestartOrder#round} that was read before the check began
+ * @param round for {@link Stage#VERIFIED}, the {@link RestartPermit#round} that was read before the check began
  * @param note what it waits for or why it has failed, for the operator; else empty
  */
 public record MemberReport(
@@ -14,7 +14,7 @@ public record MemberReport(
         /** It is building, and does not yet know whether its server's files are as we write them. */
         CHECKING,
         BUILDING,
-        /** It has files with the group's digest. It waits for the tripwire to be laid and committed on its member. */
+        /** It has files with the group's digest. It waits for the tripwire to be inserted and committed on its member. */
         BUILT,
         /** It would stop at once if it were allowed to. */
         READY,

@@ -15,7 +15,7 @@ import cutline.mongo.Rejected;
 import cutline.mongo.Server;
 import cutline.past.Name;
 import cutline.restore.fence.Hosts;
-import cutline.restore.files.AdoptionOrder.Destination;
+import cutline.restore.files.FileSwapPlan.Destination;
 import cutline.restore.route.RestoreContext;
 import cutline.restore.schema.LiveCatalog;
 import cutline.restore.staging.StagingCopy;
@@ -37,34 +37,34 @@ final class MongoStagedGroup implements StagedGroup {
     private final Endpoint group;
     private final GroupMembers members;
     private final List<StagingCopy> copies;
-    private final Consumer<ClusterTime> onSwept;
-    private ClusterTime sweptTo;
+    private final Consumer<ClusterTime> onSearched;
+    private ClusterTime searchedTo;
 
     /**
      * @param copies those that take files here
-     * @param sweptTo how far earlier holders have searched the oplog, if at all; {@code onSwept} gets each later time
+     * @param searchedTo how far earlier holders have searched the oplog, if at all; {@code onSearched} gets each later time
      */
     MongoStagedGroup(
             RestoreContext job,
             Endpoint group,
             List<StagingCopy> copies,
-            @Nullable ClusterTime sweptTo,
-            Consumer<ClusterTime> onSwept) {
+            @Nullable ClusterTime searchedTo,
+            Consumer<ClusterTime> onSearched) {
         this.job = job;
         this.group = group;
         this.members = new GroupMembers(job.context(), job.heldLease());
         this.copies = copies;
-        this.sweptTo = sweptTo == null ? ClusterTime.MIN : sweptTo;
-        this.onSwept = onSwept;
+        this.searchedTo = searchedTo == null ? ClusterTime.MIN : searchedTo;
+        this.onSearched = onSearched;
     }
 
     @Override
     public Membership membership() {
-        return members.survey();
+        return members.read();
     }
 
     @Override
-    public AdoptionOrder layTripwire(BuiltFiles built) {
+    public FileSwapPlan insertTripwire(BuiltFiles built) {
         String election = group.election();
         Parallel.forEach(Hosts.SIDE_BY_SIDE, copies, copy -> insertWitnesses(copy, built));
         ClusterTime now = group.awaitMajority();
@@ -75,7 +75,7 @@ final class MongoStagedGroup implements StagedGroup {
         BsonDocument insert = Fields.of(
                 "insert", tripwire.collection(), "documents", List.of(Tripwire.withBallast()), "collectionUUID", uuid);
         group.change(tripwire.db(), insert, Set.of(ErrorCodes.DUPLICATE_KEY));
-        ClusterTime laidAt = group.awaitMajority();
+        ClusterTime tripwireAt = group.awaitMajority();
         if (!group.election().equals(election)) {
             throw new MongoException("an election may have undone the witnesses");
         }
@@ -86,24 +86,24 @@ final class MongoStagedGroup implements StagedGroup {
                 copy -> destination(new FileChoice(copy.planned()).nameInBuild(), copy.name(), copy.uuid())));
         destinations.add(destination(tripwire.toString(), tripwire, uuid));
         destinations.forEach(destination -> requireBuiltFor(destination, built));
-        return new AdoptionOrder(job.operation(), built.digest(), laidAt, destinations);
+        return new FileSwapPlan(job.operation(), built.digest(), tripwireAt, destinations);
     }
 
     @Override
-    public void requireUnchanged(AdoptionOrder order) {
-        StagingWatch watch = new StagingWatch(job.hosts(), group, copies, sweptTo.max(order.laidAt()));
-        watch.sweepBeforeArm(order);
-        sweptTo = watch.sweptTo();
-        onSwept.accept(sweptTo);
+    public void requireUnchanged(FileSwapPlan plan) {
+        StagingWatch watch = new StagingWatch(job.hosts(), group, copies, searchedTo.max(plan.tripwireAt()));
+        watch.searchBeforeArm(plan);
+        searchedTo = watch.searchedTo();
+        onSearched.accept(searchedTo);
     }
 
-    ClusterTime sweptTo() {
-        return sweptTo;
+    ClusterTime searchedTo() {
+        return searchedTo;
     }
 
     @Override
-    public Arming arm(AdoptionOrder order) {
-        Destination tripwire = order.tripwire();
+    public Arming arm(FileSwapPlan plan) {
+        Destination tripwire = plan.tripwire();
         BsonDocument fields = Tripwire.arming();
         fields.append(Fill.ARM_FIELD, Fill.toArray(Lists.transform(copies, this::fill)));
         BsonDocument update = Fields.of("q", Tripwire.withoutBallast(), "u", Fields.of("$set", fields));

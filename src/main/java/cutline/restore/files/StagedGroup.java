@@ -4,7 +4,7 @@ import cutline.filebuild.BuiltFiles;
 import java.util.List;
 
 /**
- * What {@link GroupAdoption} needs of the group that holds the staging collections. A call that throws may or may not
+ * What {@link GroupFileSwap} needs of the group that holds the staging collections. A call that throws may or may not
  * take effect, then or later.
  */
 public interface StagedGroup {
@@ -13,9 +13,9 @@ public interface StagedGroup {
 
     /**
      * @param up the primary can reach it
-     * @param attended its agent is running
+     * @param hasAgent its agent is running
      */
-    record DataMember(String host, boolean votes, boolean delayed, boolean primary, boolean up, boolean attended) {}
+    record DataMember(String host, boolean votes, boolean delayed, boolean primary, boolean up, boolean hasAgent) {}
 
     enum Arming {
         ARMED,
@@ -27,14 +27,14 @@ public interface StagedGroup {
 
     Membership membership();
 
-    /** Inserts the witnesses, and then lays the tripwire, at majority. Repeating it writes nothing. */
-    AdoptionOrder layTripwire(BuiltFiles built);
+    /** Inserts the witnesses, and then the tripwire, at majority. Repeating it writes nothing. */
+    FileSwapPlan insertTripwire(BuiltFiles built);
 
-    /** Fails if anything but the arm has written to one of the order's collections since the tripwire was laid. */
-    void requireUnchanged(AdoptionOrder order);
+    /** Fails if anything but the arm has written to one of the plan's collections since the tripwire was inserted. */
+    void requireUnchanged(FileSwapPlan plan);
 
     /** At majority. Repeating it writes nothing. */
-    Arming arm(AdoptionOrder order);
+    Arming arm(FileSwapPlan plan);
 
     /** Asks the primary to hand over to another member. */
     void stepDown();

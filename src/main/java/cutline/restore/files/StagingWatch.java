@@ -17,7 +17,7 @@ import java.util.UUID;
 import org.bson.BsonDocument;
 
 /**
- * Follows one group's oplog from the moment that its tripwire was laid. A write to staging after that is kept by the
+ * Follows one group's oplog from the moment that its tripwire was inserted. A write to staging after that is kept by the
  * members that have taken their files and lost on the rest, and no reading of one member shows it. So nothing can stand in
  * for a stretch that the oplog has lost, and the restore then fails.
  */
@@ -27,48 +27,48 @@ final class StagingWatch {
     private final Hosts hosts;
     private final Endpoint group;
     private final Map<UUID, StagingCopy> copies = new HashMap<>();
-    private ClusterTime sweptTo;
+    private ClusterTime searchedTo;
 
-    StagingWatch(Hosts hosts, Endpoint group, List<StagingCopy> copies, ClusterTime sweptTo) {
+    StagingWatch(Hosts hosts, Endpoint group, List<StagingCopy> copies, ClusterTime searchedTo) {
         this.hosts = hosts;
         this.group = group;
-        this.sweptTo = sweptTo;
+        this.searchedTo = searchedTo;
         copies.forEach(copy -> this.copies.put(copy.uuid(), copy));
     }
 
-    ClusterTime sweptTo() {
-        return sweptTo;
+    ClusterTime searchedTo() {
+        return searchedTo;
     }
 
     /** Until the arm, members differ. So a command fails the restore too, as does any other change to the tripwire. */
-    void sweepBeforeArm(AdoptionOrder order) {
+    void searchBeforeArm(FileSwapPlan plan) {
         Set<UUID> adopted = new HashSet<>();
-        order.collections().forEach(collection -> adopted.add(collection.uuid()));
+        plan.collections().forEach(collection -> adopted.add(collection.uuid()));
         StagingWrites oplog = new StagingWrites(hosts, group, adopted);
         ClusterTime now =
-                requireNoWrite(oplog, Tripwire.armInOplog(order.tripwire().uuid()));
-        oplog.commanded(sweptTo).stream().findAny().ifPresent(uuid -> {
+                requireNoWrite(oplog, Tripwire.armInOplog(plan.tripwire().uuid()));
+        oplog.commanded(searchedTo).stream().findAny().ifPresent(uuid -> {
             throw changed(uuid, "a command, while the members took their files");
         });
-        sweptTo = now;
+        searchedTo = now;
     }
 
     /** While the server builds indexes. Compare the definitions afterwards. */
-    void sweepDocuments() {
+    void searchDocuments() {
         if (!copies.isEmpty()) {
-            sweptTo = requireNoWrite(oplog(), NO_ENTRY);
+            searchedTo = requireNoWrite(oplog(), NO_ENTRY);
         }
     }
 
     /** A stale holder's commands are logged even if they change nothing, so after one the definition is compared again. */
-    void sweep() {
+    void search() {
         if (copies.isEmpty()) {
             return;
         }
         ClusterTime now = requireNoWrite(oplog(), NO_ENTRY);
-        Set<UUID> commanded = oplog().commanded(sweptTo);
+        Set<UUID> commanded = oplog().commanded(searchedTo);
         requireDefinitions(commanded);
-        sweptTo = now;
+        searchedTo = now;
     }
 
     void requireDefinitions() {
@@ -77,7 +77,7 @@ final class StagingWatch {
 
     /** For a transaction that was prepared before the tripwire and commits after it. */
     void requireNoneUncommitted() {
-        oplog().firstUncommitted(sweptTo).ifPresent(write -> {
+        oplog().firstUncommitted(searchedTo).ifPresent(write -> {
             throw changed(write.collection(), "a transaction at " + write.time());
         });
     }
@@ -94,7 +94,7 @@ final class StagingWatch {
     /** Returns how far it has surely looked: no election can put an entry before a time that a majority holds. */
     private ClusterTime requireNoWrite(StagingWrites oplog, BsonDocument expected) {
         ClusterTime now = group.awaitMajority();
-        oplog.firstWrite(sweptTo, expected).ifPresent(write -> {
+        oplog.firstWrite(searchedTo, expected).ifPresent(write -> {
             throw changed(write.collection(), "a write at " + write.time());
         });
         return now;

@@ -19,7 +19,7 @@ import cutline.mongo.OpenTransactions;
 import cutline.past.Name;
 import cutline.restore.audit.StagingWrites;
 import cutline.restore.fence.Hosts;
-import cutline.restore.files.AdoptionOrder.Destination;
+import cutline.restore.files.FileSwapPlan.Destination;
 import cutline.restore.schema.LiveCatalog;
 import java.util.List;
 import java.util.Set;
@@ -40,7 +40,7 @@ class StagingWatchIT {
 
     private MongoCollection<BsonDocument> staging;
     private MongoCollection<BsonDocument> tripwire;
-    private AdoptionOrder order;
+    private FileSwapPlan plan;
 
     @BeforeAll
     static void start() {
@@ -51,7 +51,7 @@ class StagingWatchIT {
     }
 
     @BeforeEach
-    void layTripwire() {
+    void insertTripwire() {
         String operation = UUID.randomUUID().toString();
         Name name = new Name("shop", "orders").staging(operation, UUID.randomUUID());
         staging = collection(name);
@@ -59,7 +59,7 @@ class StagingWatchIT {
         staging.insertOne(Fields.of("_id", "witness"));
         tripwire.insertOne(Tripwire.withoutBallast().append(Tripwire.BALLAST, Fields.of()));
         List<Destination> collections = List.of(destination(name), destination(Tripwire.name(operation)));
-        order = new AdoptionOrder(operation, "", hosts.leading().awaitMajority(), collections);
+        plan = new FileSwapPlan(operation, "", hosts.leading().awaitMajority(), collections);
     }
 
     @Test
@@ -67,7 +67,7 @@ class StagingWatchIT {
         collection(new Name("shop", "live")).insertOne(Fields.of());
         tripwire.updateOne(Fields.of(), Fields.of("$set", Tripwire.arming()));
 
-        assertThat(sweep()).isGreaterThan(order.laidAt());
+        assertThat(search()).isGreaterThan(plan.tripwireAt());
     }
 
     @Test
@@ -75,7 +75,7 @@ class StagingWatchIT {
         tripwire.updateOne(
                 Fields.of(), Updates.combine(Fields.of("$set", Tripwire.arming()), Updates.unset(Tripwire.BALLAST)));
 
-        assertThatThrownBy(this::sweep).isInstanceOf(Failure.class).hasMessageContaining("a write at");
+        assertThatThrownBy(this::search).isInstanceOf(Failure.class).hasMessageContaining("a write at");
     }
 
     @Test
@@ -84,22 +84,22 @@ class StagingWatchIT {
             session.withTransaction(() -> staging.deleteMany(session, Fields.of()));
         }
 
-        assertThatThrownBy(this::sweep).isInstanceOf(Failure.class).hasMessageContaining("a write at");
+        assertThatThrownBy(this::search).isInstanceOf(Failure.class).hasMessageContaining("a write at");
     }
 
     @Test
     void aCommandFails() {
         staging.createIndex(Fields.of("n", 1));
 
-        assertThatThrownBy(this::sweep).isInstanceOf(Failure.class).hasMessageContaining("a command");
+        assertThatThrownBy(this::search).isInstanceOf(Failure.class).hasMessageContaining("a command");
     }
 
     @Test
     void aTransactionThatIsPreparedBeforeTheTripwireIsFoundFromItsStart() {
-        UUID uuid = order.collections().getFirst().uuid();
+        UUID uuid = plan.collections().getFirst().uuid();
         StagingWrites oplog = new StagingWrites(hosts, hosts.leading(), Set.of(uuid));
         staging.insertMany(List.of(Fields.of(), Fields.of()));
-        assertThat(oplog.firstUncommitted(order.laidAt())).isEmpty();
+        assertThat(oplog.firstUncommitted(plan.tripwireAt())).isEmpty();
 
         try (ClientSession session = client.startSession()) {
             session.startTransaction();
@@ -114,10 +114,10 @@ class StagingWatchIT {
         }
     }
 
-    private ClusterTime sweep() {
-        StagingWatch watch = new StagingWatch(hosts, hosts.leading(), List.of(), order.laidAt());
-        watch.sweepBeforeArm(order);
-        return watch.sweptTo();
+    private ClusterTime search() {
+        StagingWatch watch = new StagingWatch(hosts, hosts.leading(), List.of(), plan.tripwireAt());
+        watch.searchBeforeArm(plan);
+        return watch.searchedTo();
     }
 
     private static Destination destination(Name name) {

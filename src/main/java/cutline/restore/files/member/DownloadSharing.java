@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The operator's leave for this agent's builds to share their download with the others of its group.
+ * The operator's permission for this agent's builds to share their download with the others of its group.
  *
  * @param address where a build listens, as the agent's heartbeat tells the others
  * @param secret comes from a file. In the control tables, anyone who may read the status could use it to read the store

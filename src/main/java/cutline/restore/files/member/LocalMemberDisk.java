@@ -13,7 +13,7 @@ import cutline.filebuild.BuildSettings;
 import cutline.filebuild.BuiltFiles;
 import cutline.filebuild.peers.PeerGroup;
 import cutline.mongo.Server;
-import cutline.restore.files.AdoptionOrder;
+import cutline.restore.files.FileSwapPlan;
 import cutline.wiredtiger.swap.LockedFolder;
 import cutline.wiredtiger.swap.MemberFolder;
 import java.io.File;
@@ -38,7 +38,7 @@ import java.util.stream.Stream;
  * <pre>
  * cutline.side/stopped           the run that was asked to stop
  * cutline.side/RESTORE/build/    the built files
- * cutline.side/RESTORE/order     what the folder must show before they go in
+ * cutline.side/RESTORE/plan      what the folder must show before they go in
  * cutline.side/RESTORE/swap/     a swap that has begun
  * cutline.side/aside-TIME/       the member's own files, while it syncs afresh
  * </pre>
@@ -98,10 +98,10 @@ public final class LocalMemberDisk implements MemberDisk {
     }
 
     @Override
-    public Optional<Locked> lock(Duration patience) {
+    public Optional<Locked> lock(Duration timeout) {
         Duration began = clock.uptime();
         Optional<LockedFolder> locked = folder.tryLock();
-        while (locked.isEmpty() && clock.since(began).compareTo(patience) < 0) {
+        while (locked.isEmpty() && clock.since(began).compareTo(timeout) < 0) {
             clock.sleep(LOCK_POLL);
             locked = folder.tryLock();
         }
@@ -153,13 +153,13 @@ public final class LocalMemberDisk implements MemberDisk {
     }
 
     @Override
-    public void keep(AdoptionOrder order) {
-        DurableFiles.write(orderFile(order.operation()), Records.toBytes(order));
+    public void keep(FileSwapPlan plan) {
+        DurableFiles.write(planFile(plan.operation()), Records.toBytes(plan));
     }
 
     @Override
-    public Optional<AdoptionOrder> order(String operation) {
-        return bytes(orderFile(operation)).map(bytes -> Records.fromBytes(bytes, AdoptionOrder.class));
+    public Optional<FileSwapPlan> plan(String operation) {
+        return bytes(planFile(operation)).map(bytes -> Records.fromBytes(bytes, FileSwapPlan.class));
     }
 
     @Override
@@ -169,7 +169,7 @@ public final class LocalMemberDisk implements MemberDisk {
 
     @Override
     public void discard(String operation) {
-        delete(orderFile(operation));
+        delete(planFile(operation));
         delete(side.resolve(operation));
     }
 
@@ -216,8 +216,8 @@ public final class LocalMemberDisk implements MemberDisk {
         return side.resolve(operation).resolve("build");
     }
 
-    private Path orderFile(String operation) {
-        return side.resolve(operation).resolve("order");
+    private Path planFile(String operation) {
+        return side.resolve(operation).resolve("plan");
     }
 
     private Path stopFile() {
@@ -268,7 +268,7 @@ public final class LocalMemberDisk implements MemberDisk {
         }
 
         @Override
-        public Optional<BuiltFiles> await(Duration patience) {
+        public Optional<BuiltFiles> await(Duration timeout) {
             if (clock.since(observedAt).compareTo(OBSERVE_EVERY) >= 0) {
                 observedAt = clock.uptime();
                 try {
@@ -277,7 +277,7 @@ public final class LocalMemberDisk implements MemberDisk {
                     // A member that is down has no clients to yield to.
                 }
             }
-            return process.await(patience);
+            return process.await(timeout);
         }
 
         @Override

@@ -7,8 +7,8 @@ import cutline.filebuild.BuiltCollection.BuiltTable;
 import cutline.filebuild.BuiltFiles;
 import cutline.index.IndexSpec;
 import cutline.past.Name;
-import cutline.restore.files.AdoptionOrder;
-import cutline.restore.files.AdoptionOrder.Destination;
+import cutline.restore.files.FileSwapPlan;
+import cutline.restore.files.FileSwapPlan.Destination;
 import cutline.restore.files.Tripwire;
 import cutline.restore.files.WitnessEntries;
 import cutline.wiredtiger.swap.FolderState;
@@ -78,16 +78,16 @@ final class LockedMemberDisk implements MemberDisk.Locked {
     }
 
     @Override
-    public void swap(AdoptionOrder order, BuiltFiles built) {
-        Destination tripwire = order.tripwire();
-        order.collections().stream()
+    public void swap(FileSwapPlan plan, BuiltFiles built) {
+        Destination tripwire = plan.tripwire();
+        plan.collections().stream()
                 .filter(collection -> !collection.equals(tripwire))
                 .forEach(collection ->
                         WitnessEntries.requireSame(state(), collection.name().toString()));
-        Path files = LocalMemberDisk.buildFolder(side, order.operation());
+        Path files = LocalMemberDisk.buildFolder(side, plan.operation());
         folder.beginSwap(
-                side.resolve(order.operation()).resolve("swap"),
-                order.collections().stream()
+                side.resolve(plan.operation()).resolve("swap"),
+                plan.collections().stream()
                         .map(collection -> replacement(collection, built.collection(collection.built()), files))
                         .toList());
         finishBegun();

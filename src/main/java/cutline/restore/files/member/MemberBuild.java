@@ -20,7 +20,7 @@ final class MemberBuild implements AutoCloseable {
     private static final int LONGEST_PAUSES = 15;
 
     /** After this many in a row, redoing the same work no longer counts as progress. */
-    private static final int FORGIVEN_INTERRUPTIONS = 3;
+    private static final int TOLERATED_INTERRUPTIONS = 3;
 
     private final String operation;
     private final MemberDisk disk;
@@ -95,7 +95,7 @@ final class MemberBuild implements AutoCloseable {
             furthest = now.bytesDone();
             interruptions = 0;
         }
-        if (interruptions <= FORGIVEN_INTERRUPTIONS) {
+        if (interruptions <= TOLERATED_INTERRUPTIONS) {
             progress = now;
         }
     }

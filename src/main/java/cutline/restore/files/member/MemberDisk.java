@@ -5,7 +5,7 @@ import cutline.filebuild.BuildProgress;
 import cutline.filebuild.BuildRequest;
 import cutline.filebuild.BuiltFiles;
 import cutline.past.Name;
-import cutline.restore.files.AdoptionOrder;
+import cutline.restore.files.FileSwapPlan;
 import cutline.wiredtiger.swap.StoredCollection;
 import java.time.Duration;
 import java.util.List;
@@ -37,7 +37,7 @@ public interface MemberDisk {
         Optional<StoredCollection> collection(Name name);
 
         /** Atomic, behind the barrier. Throws {@link cutline.base.Refused}, having changed nothing, if a table's format differs. */
-        void swap(AdoptionOrder order, BuiltFiles built);
+        void swap(FileSwapPlan plan, BuiltFiles built);
 
         /** The id of the replica set whose data this is. */
         Optional<String> groupId();
@@ -54,7 +54,7 @@ public interface MemberDisk {
         BuildProgress progress();
 
         /** Empty while it is at work. A {@link cutline.base.Failure} is final; after any other exception, start another. */
-        Optional<BuiltFiles> await(Duration patience);
+        Optional<BuiltFiles> await(Duration timeout);
 
         @Override
         void close();
@@ -69,8 +69,8 @@ public interface MemberDisk {
     /** Whether a swap has begun and not ended, so that the server refuses to start. */
     boolean isBarred();
 
-    /** Empty if a server still has the folder after {@code patience}. */
-    Optional<Locked> lock(Duration patience);
+    /** Empty if a server still has the folder after {@code timeout}. */
+    Optional<Locked> lock(Duration timeout);
 
     boolean hasSideFolder();
 
@@ -89,12 +89,12 @@ public interface MemberDisk {
 
     Optional<BuiltFiles> built(String operation);
 
-    /** Saves the order with the built files, which may have to outlive the restore's rows. */
-    void keep(AdoptionOrder order);
+    /** Saves the plan with the built files, which may have to outlive the restore's rows. */
+    void keep(FileSwapPlan plan);
 
-    Optional<AdoptionOrder> order(String operation);
+    Optional<FileSwapPlan> plan(String operation);
 
-    /** Keeps the order, as the proof that this member's own build agreed with its group's. */
+    /** Keeps the plan, as the proof that this member's own build agreed with its group's. */
     void discardBuild(String operation);
 
     void discard(String operation);

@@ -3,7 +3,7 @@ package cutline.restore.files.member;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.filebuild.BuildProgress;
-import cutline.restore.files.AdoptionOrder;
+import cutline.restore.files.FileSwapPlan;
 import cutline.restore.files.FilesRows;
 import cutline.restore.files.MemberReport;
 import cutline.restore.files.MemberReport.Stage;
@@ -102,16 +102,16 @@ final class MemberReporter {
         }
     }
 
-    void observe(Optional<Condition> member, @Nullable AdoptionOrder order) {
+    void observe(Optional<Condition> member, @Nullable FileSwapPlan plan) {
         if (member.filter(now -> now.serving() || now.syncing()).isPresent()) {
             lastAtWork = clock.uptime();
         }
-        if (order == null) {
+        if (plan == null) {
             return;
         }
         if (member.filter(Condition::serving).isEmpty()) {
             observeFiles();
-        } else if (!member.get().servesAt(order.laidAt())
+        } else if (!member.get().servesAt(plan.tripwireAt())
                 && member.get().applied().isAfter(applied)) {
             applied = member.get().applied();
             steps++;

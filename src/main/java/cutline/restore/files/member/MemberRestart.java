@@ -4,7 +4,7 @@ import com.google.common.collect.Comparators;
 import cutline.base.Clock;
 import cutline.base.Refused;
 import cutline.filebuild.BuiltFiles;
-import cutline.restore.files.AdoptionOrder;
+import cutline.restore.files.FileSwapPlan;
 import cutline.restore.files.member.MemberDisk.Locked;
 import java.time.Duration;
 import java.util.Optional;
@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * RUNNING  -> STOPPING  {@link #stop}, or an earlier agent's note is found
- * RUNNING  -> STARTING  a swap was found begun, or a crashed member was mended
+ * RUNNING  -> STARTING  a swap was found begun, or a crashed member was recovered
  * STOPPING -> STARTING  the lock was won, and the swap tried
  * STOPPING -> WATCHING  the server refused or goes on answering, or another was started before the lock was won
  * STARTING -> RUNNING   the server answers, or every start has failed
@@ -126,10 +126,10 @@ final class MemberRestart {
     boolean adopt(Locked folder) {
         boolean adopted = false;
         for (String operation : disk.restores()) {
-            Optional<AdoptionOrder> order = disk.order(operation);
+            Optional<FileSwapPlan> plan = disk.plan(operation);
             Optional<BuiltFiles> built = disk.built(operation);
-            if (order.isPresent() && built.isPresent()) {
-                adopted |= adopt(folder, order.get(), built.get());
+            if (plan.isPresent() && built.isPresent()) {
+                adopted |= adopt(folder, plan.get(), built.get());
             }
         }
         return adopted;
@@ -146,18 +146,18 @@ final class MemberRestart {
         abandoned = false;
     }
 
-    private boolean adopt(Locked folder, AdoptionOrder order, BuiltFiles built) {
+    private boolean adopt(Locked folder, FileSwapPlan plan, BuiltFiles built) {
         try {
-            new AdoptionChecks(order, built).whyNotSwap(folder).ifPresent(why -> {
+            new FileSwapChecks(plan, built).whyNotSwap(folder).ifPresent(why -> {
                 throw new Refused(why);
             });
-            folder.swap(order, built);
+            folder.swap(plan, built);
         } catch (Refused refusal) {
             miss("its data folder was left as it was: " + refusal.getMessage());
             return false;
         }
-        LOG.info("swapped in the files of restore {}", order.operation());
-        disk.discardBuild(order.operation());
+        LOG.info("swapped in the files of restore {}", plan.operation());
+        disk.discardBuild(plan.operation());
         return true;
     }
 

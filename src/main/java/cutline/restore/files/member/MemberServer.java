@@ -1,7 +1,7 @@
 package cutline.restore.files.member;
 
 import cutline.base.ClusterTime;
-import cutline.restore.files.AdoptionOrder.Destination;
+import cutline.restore.files.FileSwapPlan.Destination;
 import cutline.wiredtiger.swap.StoredCollection;
 import java.util.Optional;
 import java.util.concurrent.Future;
@@ -23,7 +23,7 @@ public interface MemberServer {
         }
     }
 
-    record Holding(long documents, long bytes, StoredCollection stored) {}
+    record CollectionStats(long documents, long bytes, StoredCollection stored) {}
 
     enum TripwireDocument {
         ABSENT,
@@ -40,7 +40,7 @@ public interface MemberServer {
     TripwireDocument tripwire(String operation);
 
     /** Empty unless it has a collection of that name and UUID. */
-    Optional<Holding> holding(Destination collection);
+    Optional<CollectionStats> collectionStats(Destination collection);
 
     /**
      * Asks it to shut down, and returns at once. The result is its reason for refusing. With none, it may stop now, later

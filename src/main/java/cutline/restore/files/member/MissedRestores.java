@@ -4,8 +4,8 @@ import cutline.archive.Group;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
 import cutline.control.Control;
-import cutline.restore.files.AdoptionOrder;
 import cutline.restore.files.ArmNotice;
+import cutline.restore.files.FileSwapPlan;
 import cutline.restore.files.FilesRows;
 import cutline.restore.files.member.MemberDisk.Locked;
 import cutline.restore.files.member.MemberServer.Condition;
@@ -33,7 +33,7 @@ final class MissedRestores {
     private static final Logger LOG = LoggerFactory.getLogger(MissedRestores.class);
     private static final Duration LOCK_WAIT = Duration.ofSeconds(2);
 
-    private enum Remedy {
+    private enum NextAction {
         NONE,
         /** It has new files or an empty folder. */
         RESTART,
@@ -41,28 +41,28 @@ final class MissedRestores {
     }
 
     /** A crash for which nothing is left to do. */
-    private record Settled(String run, ArmNotice notice) {}
+    private record HandledCrash(String run, ArmNotice notice) {}
 
     private final Control control;
     private final Group group;
     private final MemberServer server;
     private final MemberDisk disk;
     private final MemberRestart restart;
-    private @Nullable Settled settled;
+    private @Nullable HandledCrash handled;
     private @Nullable String firstCrash;
     private volatile @Nullable String trouble;
 
-    MissedRestores(MemberDuty.Setting setting, MemberRestart restart) {
-        this.control = setting.control();
-        this.group = setting.group();
-        this.server = setting.server();
-        this.disk = setting.disk();
+    MissedRestores(MemberLoop.Context context, MemberRestart restart) {
+        this.control = context.control();
+        this.group = context.group();
+        this.server = context.server();
+        this.disk = context.disk();
         this.restart = restart;
     }
 
-    static boolean mayBeArmed(Control control, Group group, AdoptionOrder order) {
+    static boolean mayBeArmed(Control control, Group group, FileSwapPlan plan) {
         return FilesRows.armNotice(control, group)
-                .filter(notice -> !order.laidAt().isAfter(notice.laidAt()))
+                .filter(notice -> !plan.tripwireAt().isAfter(notice.tripwireAt()))
                 .isPresent();
     }
 
@@ -72,7 +72,7 @@ final class MissedRestores {
     }
 
     /** Takes or discards the files of restores that have ended. Returns those that it discarded. */
-    List<String> settleFiles(List<String> ended, Optional<Condition> member) {
+    List<String> takeOrDiscardFiles(List<String> ended, Optional<Condition> member) {
         List<String> useless =
                 ended.stream().filter(operation -> !takeLate(operation, member)).toList();
         // Reading the rows takes time, in which a disk from the middle of a swap may have been put back.
@@ -90,23 +90,23 @@ final class MissedRestores {
     }
 
     /** For a member that does not answer. */
-    void mendIfCrashed(boolean filesAreComing) {
+    void recoverIfCrashed(boolean filesAreComing) {
         Optional<String> run = disk.run();
         Optional<ArmNotice> notice = run.flatMap(_ -> FilesRows.armNotice(control, group));
-        if (notice.isEmpty() || new Settled(run.orElseThrow(), notice.get()).equals(settled)) {
+        if (notice.isEmpty() || new HandledCrash(run.orElseThrow(), notice.get()).equals(handled)) {
             return;
         }
         disk.createSideFolder();
-        Remedy remedy = Remedy.NONE;
+        NextAction action = NextAction.NONE;
         Optional<Locked> locked = disk.lock(LOCK_WAIT);
         if (locked.isPresent()) {
             try (Locked folder = locked.get()) {
-                remedy = disk.run()
-                        .map(crashed -> mend(folder, new Settled(crashed, notice.get()), filesAreComing))
-                        .orElse(Remedy.NONE);
+                action = disk.run()
+                        .map(crashed -> recover(folder, new HandledCrash(crashed, notice.get()), filesAreComing))
+                        .orElse(NextAction.NONE);
             }
         }
-        switch (remedy) {
+        switch (action) {
             case RESTART -> restart.start();
             case TRY_ONCE_MORE -> server.start();
             case NONE -> {}
@@ -115,7 +115,7 @@ final class MissedRestores {
     }
 
     /** For a member that cannot start, as its swap has begun and the rest of it is gone. */
-    void mendBrokenSwap() {
+    void recoverFromBrokenSwap() {
         disk.createSideFolder();
         Optional<Locked> locked = disk.lock(LOCK_WAIT);
         if (locked.isEmpty()) {
@@ -161,54 +161,56 @@ final class MissedRestores {
 
     /** Whether the member may still need these files. */
     private boolean takeLate(String operation, Optional<Condition> member) {
-        Optional<AdoptionOrder> order =
-                disk.order(operation).filter(kept -> disk.hasBuilt(operation) && mayBeArmed(control, group, kept));
-        if (order.isEmpty()) {
+        Optional<FileSwapPlan> plan =
+                disk.plan(operation).filter(kept -> disk.hasBuilt(operation) && mayBeArmed(control, group, kept));
+        if (plan.isEmpty()) {
             return false;
         }
-        ClusterTime laidAt = order.get().laidAt();
-        if (member.filter(now -> now.servesAt(laidAt)).isEmpty()) {
+        ClusterTime tripwireAt = plan.get().tripwireAt();
+        if (member.filter(now -> now.servesAt(tripwireAt)).isEmpty()) {
             return true;
         }
         if (server.tripwire(operation) != TripwireDocument.WITH_BALLAST) {
             return false;
         }
-        if (member.orElseThrow().hasCommitted(laidAt) && server.obstacle().isEmpty() && restart.mayStop(operation)) {
+        if (member.orElseThrow().hasCommitted(tripwireAt)
+                && server.obstacle().isEmpty()
+                && restart.mayStop(operation)) {
             restart.stop(operation, true);
         }
         return true;
     }
 
-    private Remedy mend(Locked folder, Settled crash, boolean filesAreComing) {
+    private NextAction recover(Locked folder, HandledCrash crash, boolean filesAreComing) {
         if (disk.isBarred() || !hasMissed(folder, crash.notice())) {
-            settled = crash;
-            return Remedy.NONE;
+            handled = crash;
+            return NextAction.NONE;
         }
         String missed = "its member missed restore " + crash.notice().operation();
         disk.noteStop(crash.run());
         if (restart.adopt(folder)) {
-            settled = crash;
-            return Remedy.RESTART;
+            handled = crash;
+            return NextAction.RESTART;
         }
         disk.forgetStop();
         if (filesAreComing) {
-            return Remedy.NONE;
+            return NextAction.NONE;
         }
         if (firstCrash == null || firstCrash.equals(crash.run())) {
             firstCrash = crash.run();
-            settled = crash;
+            handled = crash;
             report(missed + " and is down; once it is started, it will be synced afresh");
-            return Remedy.TRY_ONCE_MORE;
+            return NextAction.TRY_ONCE_MORE;
         }
         Optional<String> obstacle = whyNotSetAside();
         if (obstacle.isPresent()) {
             report(missed + " and exits at each start. " + obstacle.get());
-            return Remedy.NONE;
+            return NextAction.NONE;
         }
         setAside(folder);
-        settled = crash;
+        handled = crash;
         report(missed + ", and is being synced afresh; its old files are kept in its data folder until then");
-        return Remedy.RESTART;
+        return NextAction.RESTART;
     }
 
     private void setAside(Locked folder) {
@@ -223,7 +225,7 @@ final class MissedRestores {
             return checkpoint.isAfter(ClusterTime.MIN)
                     && !folder.hasUnstartedSwap()
                     && folder.groupId().equals(Optional.of(group.id()))
-                    && (notice.laidAt().isAfter(checkpoint) || folder.hasBallast(notice.operation()));
+                    && (notice.tripwireAt().isAfter(checkpoint) || folder.hasBallast(notice.operation()));
         } catch (Refused unreadable) {
             return false;
         }

@@ -15,7 +15,7 @@ import cutline.mongo.NoOp;
 import cutline.mongo.RawCursor;
 import cutline.mongo.Server;
 import cutline.past.Name;
-import cutline.restore.files.AdoptionOrder.Destination;
+import cutline.restore.files.FileSwapPlan.Destination;
 import cutline.restore.files.Tripwire;
 import cutline.wiredtiger.swap.StoredCollection;
 import java.net.InetAddress;
@@ -33,7 +33,7 @@ import org.bson.BsonValue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A real {@code mongod}, as {@link MemberDuty} uses it. */
+/** A real {@code mongod}, as {@link MemberLoop} uses it. */
 public final class MongoMemberServer implements MemberServer {
     private static final Logger LOG = LoggerFactory.getLogger(MongoMemberServer.class);
     private static final Duration PROBE = Duration.ofSeconds(2);
@@ -112,7 +112,7 @@ public final class MongoMemberServer implements MemberServer {
     }
 
     @Override
-    public Optional<Holding> holding(Destination collection) {
+    public Optional<CollectionStats> collectionStats(Destination collection) {
         Name name = collection.name();
         try {
             BsonDocument stats = storageStats(member.server(), name.db(), name.collection());
@@ -123,8 +123,8 @@ public final class MongoMemberServer implements MemberServer {
             return aggregate(member.server(), name, "{$listCatalog: {}}")
                     .map(entry -> StoredCollection.of(entry.getDocument("md")))
                     .filter(stored -> stored.uuid().equals(collection.uuid()))
-                    .map(stored ->
-                            new Holding(documents, stats.getNumber("size").longValue(), stored));
+                    .map(stored -> new CollectionStats(
+                            documents, stats.getNumber("size").longValue(), stored));
         } catch (MongoCommandException e) {
             if (e.getCode() == ErrorCodes.NAMESPACE_NOT_FOUND) {
                 return Optional.empty();

@@ -15,8 +15,8 @@ import org.slf4j.LoggerFactory;
  * Calls an election as soon as members that restarted together can hold one. Left alone they would wait for the election
  * timeout, usually 10 s. It has its own thread, as the control tables may be in this very group. It only saves time.
  */
-final class ElectionCaller implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(ElectionCaller.class);
+final class ElectionTrigger implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ElectionTrigger.class);
     private static final Duration EVERY = Duration.ofMillis(50);
     private static final Duration PROBE = Duration.ofSeconds(1);
 
@@ -24,7 +24,7 @@ final class ElectionCaller implements AutoCloseable {
     private final List<String> hosts;
     private final Thread thread;
 
-    ElectionCaller(AgentContext context, List<String> hosts) {
+    ElectionTrigger(AgentContext context, List<String> hosts) {
         this.context = context;
         this.hosts = hosts;
         this.thread = Thread.startVirtualThread(this::run);

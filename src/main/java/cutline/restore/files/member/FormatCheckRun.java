@@ -11,8 +11,8 @@ import org.slf4j.LoggerFactory;
  * Runs one restore's {@link FormatCheck} beside its build. A member on which the check keeps being interrupted goes on
  * without it, as the same comparison is made again before its swap.
  */
-final class FormatVerdict {
-    private static final Logger LOG = LoggerFactory.getLogger(FormatVerdict.class);
+final class FormatCheckRun {
+    private static final Logger LOG = LoggerFactory.getLogger(FormatCheckRun.class);
     private static final int ATTEMPTS = 3;
 
     private final MemberDisk disk;
@@ -20,7 +20,7 @@ final class FormatVerdict {
     private int attemptsLeft = ATTEMPTS;
     private Optional<String> difference = Optional.empty();
 
-    FormatVerdict(MemberDisk disk) {
+    FormatCheckRun(MemberDisk disk) {
         this.disk = disk;
     }
 

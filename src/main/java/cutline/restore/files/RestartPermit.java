@@ -9,6 +9,6 @@ import java.util.List;
  * @param together nothing uses the cluster, so a primary need not wait for a successor, nor anyone for a majority
  * @param round rises when the holder wants every adopted member checked afresh; see {@link MemberReport#round}
  */
-public record RestartOrder(List<String> mayStop, boolean together, long round) {
-    public static final RestartOrder NONE = new RestartOrder(List.of(), false, 0);
+public record RestartPermit(List<String> mayStop, boolean together, long round) {
+    public static final RestartPermit NONE = new RestartPermit(List.of(), false, 0);
 }

@@ -8,10 +8,10 @@ import cutline.base.Refused;
 import cutline.control.Control;
 import cutline.filebuild.BuildRequest;
 import cutline.filebuild.BuiltFiles;
-import cutline.restore.files.AdoptionOrder;
+import cutline.restore.files.FileSwapPlan;
 import cutline.restore.files.FilesRows;
 import cutline.restore.files.MemberReport.Stage;
-import cutline.restore.files.RestartOrder;
+import cutline.restore.files.RestartPermit;
 import cutline.restore.files.member.MemberServer.Condition;
 import cutline.restore.files.member.MemberServer.TripwireDocument;
 import java.time.Duration;
@@ -26,16 +26,16 @@ import org.jspecify.annotations.Nullable;
  * CHECKING    its {@link FormatCheck} is running, beside its build
  * BUILDING    it has no files yet
  * BUILT       it has files, and the tripwire is not committed on it
- * READY       it has files and the committed tripwire, and waits for its turn to stop
+ * READY       it has files and the committed tripwire, and waits for permission to stop
  * RESTARTING  from then until it serves again; see {@link MemberRestart}
- * VERIFIED    its own build had the group's digest, it has no ballast, and it passed {@link AdoptionChecks}
+ * VERIFIED    its own build had the group's digest, it has no ballast, and it passed {@link FileSwapChecks}
  * UNABLE      it may not be restarted, its build differs from the group's, or its restarts did not help
  * UNSUITED    its server's files are not as we write them
  * FAILED      the build or the check failed
  * REFUSED     the build found that the target cannot hold the documents
  * </pre>
  */
-final class MemberPart implements AutoCloseable {
+final class MemberRestore implements AutoCloseable {
     private static final Duration SHORTEST_PAUSE = Duration.ofMillis(10);
     private static final Duration LONGEST_PAUSE = Duration.ofSeconds(1);
 
@@ -50,26 +50,26 @@ final class MemberPart implements AutoCloseable {
     private final MemberDisk disk;
     private final MemberRestart restart;
     private final MemberBuild build;
-    private final FormatVerdict format;
+    private final FormatCheckRun format;
     private final MemberReporter reporter;
     private @Nullable BuildRequest request;
-    private @Nullable AdoptionOrder order;
+    private @Nullable FileSwapPlan plan;
     private boolean checking;
     private boolean agreed;
     private boolean kept;
     private Optional<String> verifiedRun = Optional.empty();
 
-    MemberPart(String operation, MemberDuty.Setting setting, MemberRestart restart, Clock clock) {
+    MemberRestore(String operation, MemberLoop.Context context, MemberRestart restart, Clock clock) {
         this.operation = operation;
-        this.control = setting.control();
-        this.group = setting.group();
+        this.control = context.control();
+        this.group = context.group();
         this.rows = new FilesRows(control, operation, group);
-        this.server = setting.server();
-        this.disk = setting.disk();
+        this.server = context.server();
+        this.disk = context.disk();
         this.restart = restart;
         this.build = new MemberBuild(operation, disk, clock);
-        this.format = new FormatVerdict(disk);
-        this.reporter = new MemberReporter(setting.host(), rows, disk, clock);
+        this.format = new FormatCheckRun(disk);
+        this.reporter = new MemberReporter(context.host(), rows, disk, clock);
     }
 
     String operation() {
@@ -110,14 +110,14 @@ final class MemberPart implements AutoCloseable {
             reporter.enter(Stage.UNABLE, obstacle.get());
             return;
         }
-        if (order == null) {
-            order = rows.adoption().value().orElse(null);
+        if (plan == null) {
+            plan = rows.swapPlan().value().orElse(null);
         }
-        AdoptionOrder ordered = order;
+        FileSwapPlan swapPlan = plan;
         boolean serving = member.filter(Condition::serving).isPresent();
-        reporter.observe(member, ordered);
+        reporter.observe(member, swapPlan);
         // Once staging is ready it is too late to load instead.
-        checking = ordered == null && serving && !format.advance();
+        checking = swapPlan == null && serving && !format.advance();
         if (format.difference().isPresent()) {
             build.close();
             disk.discard(operation);
@@ -126,10 +126,10 @@ final class MemberPart implements AutoCloseable {
         }
         if (restart.isUnderWay() || (member.isEmpty() && reporter.isIn(Stage.RESTARTING))) {
             reporter.enter(Stage.RESTARTING, "");
-        } else if (ordered != null
-                && member.filter(now -> now.servesAt(ordered.laidAt())).isPresent()) {
-            advanceAtTripwire(wanted, ordered, member.orElseThrow());
-        } else if (disk.hasBuilt(operation) || ordered == null || serving || build.isRunning()) {
+        } else if (swapPlan != null
+                && member.filter(now -> now.servesAt(swapPlan.tripwireAt())).isPresent()) {
+            advanceAtTripwire(wanted, swapPlan, member.orElseThrow());
+        } else if (disk.hasBuilt(operation) || swapPlan == null || serving || build.isRunning()) {
             if (prepareFiles(wanted)) {
                 reporter.enter(checking ? Stage.CHECKING : Stage.BUILT, "");
             }
@@ -139,7 +139,7 @@ final class MemberPart implements AutoCloseable {
         }
     }
 
-    private void advanceAtTripwire(BuildRequest wanted, AdoptionOrder ordered, Condition member) {
+    private void advanceAtTripwire(BuildRequest wanted, FileSwapPlan swapPlan, Condition member) {
         Optional<String> run = disk.run();
         TripwireDocument tripwire = reporter.isIn(Stage.VERIFIED) && run.equals(verifiedRun)
                 ? TripwireDocument.WITHOUT_BALLAST
@@ -148,17 +148,17 @@ final class MemberPart implements AutoCloseable {
             case ABSENT -> build.close(); // The restore is ending.
             case WITHOUT_BALLAST -> {
                 // One that was synced from a peer builds too, or a majority could rest on one member's flawed build.
-                kept = kept || disk.order(operation).isPresent();
+                kept = kept || disk.plan(operation).isPresent();
                 if (kept || prepareFiles(wanted)) {
-                    verify(ordered, run);
+                    verify(swapPlan, run);
                 }
             }
             case WITH_BALLAST -> {
                 if (!prepareFiles(wanted)) {
                     return;
                 }
-                if (member.hasCommitted(ordered.laidAt())) {
-                    stopInTurn(ordered);
+                if (member.hasCommitted(swapPlan.tripwireAt())) {
+                    stopWhenPermitted(swapPlan);
                 } else {
                     reporter.enter(Stage.BUILT, "");
                 }
@@ -178,8 +178,8 @@ final class MemberPart implements AutoCloseable {
         if (!agreed && !agree()) {
             return false;
         }
-        if (order != null && !kept) {
-            disk.keep(order);
+        if (plan != null && !kept) {
+            disk.keep(plan);
             kept = true;
         }
         return true;
@@ -209,7 +209,7 @@ final class MemberPart implements AutoCloseable {
         return agreed;
     }
 
-    private void stopInTurn(AdoptionOrder ordered) {
+    private void stopWhenPermitted(FileSwapPlan swapPlan) {
         if (restart.hasGivenUp(operation)) {
             reporter.enter(Stage.UNABLE, restart.lastMiss(operation));
             return;
@@ -218,17 +218,17 @@ final class MemberPart implements AutoCloseable {
         if (!restart.mayStop(operation)) {
             return;
         }
-        RestartOrder turns = rows.restarts();
-        if (turns.mayStop().contains(reporter.host()) || MissedRestores.mayBeArmed(control, group, ordered)) {
+        RestartPermit permit = rows.restarts();
+        if (permit.mayStop().contains(reporter.host()) || MissedRestores.mayBeArmed(control, group, swapPlan)) {
             reporter.enter(Stage.RESTARTING, "");
-            if (!turns.together()) {
+            if (!permit.together()) {
                 reporter.sendIfDue();
             }
-            restart.stop(operation, !turns.together());
+            restart.stop(operation, !permit.together());
         }
     }
 
-    private void verify(AdoptionOrder ordered, Optional<String> run) {
+    private void verify(FileSwapPlan swapPlan, Optional<String> run) {
         build.close();
         long round = rows.restarts().round();
         if (reporter.isVerifiedIn(round) && run.equals(verifiedRun)) {
@@ -238,7 +238,7 @@ final class MemberPart implements AutoCloseable {
         if (built.isEmpty()) {
             return;
         }
-        AdoptionChecks.Verdict verdict = new AdoptionChecks(ordered, built.get()).verify(server);
+        FileSwapChecks.Verdict verdict = new FileSwapChecks(swapPlan, built.get()).verify(server);
         // What two runs have answered may be of two different disks.
         if (server.tripwire(operation) != TripwireDocument.WITHOUT_BALLAST
                 || !disk.run().equals(run)) {
@@ -246,12 +246,12 @@ final class MemberPart implements AutoCloseable {
             return;
         }
         switch (verdict) {
-            case AdoptionChecks.Right _ -> {
+            case FileSwapChecks.Right _ -> {
                 verifiedRun = run;
                 reporter.verified(round);
             }
-            case AdoptionChecks.Wrong(String how) -> reporter.end(Stage.FAILED, how);
-            case AdoptionChecks.Gone _ -> {} // The switch has begun, or the restore has failed.
+            case FileSwapChecks.Wrong(String how) -> reporter.end(Stage.FAILED, how);
+            case FileSwapChecks.Gone _ -> {} // The switch has begun, or the restore has failed.
         }
     }
 }

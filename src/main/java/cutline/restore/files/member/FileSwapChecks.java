@@ -4,10 +4,10 @@ import cutline.filebuild.BuiltCollection;
 import cutline.filebuild.BuiltCollection.BuiltIndex;
 import cutline.filebuild.BuiltFiles;
 import cutline.fold.Definitions;
-import cutline.restore.files.AdoptionOrder;
-import cutline.restore.files.AdoptionOrder.Destination;
+import cutline.restore.files.FileSwapPlan;
+import cutline.restore.files.FileSwapPlan.Destination;
 import cutline.restore.files.member.MemberDisk.Locked;
-import cutline.restore.files.member.MemberServer.Holding;
+import cutline.restore.files.member.MemberServer.CollectionStats;
 import cutline.wiredtiger.swap.StoredCollection;
 import cutline.wiredtiger.swap.StoredIndex;
 import java.util.List;
@@ -19,7 +19,7 @@ import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
 
 /** Compares a member with the files that were built for it: its stopped folder before the swap, and its server afterwards. */
-record AdoptionChecks(AdoptionOrder order, BuiltFiles files) {
+record FileSwapChecks(FileSwapPlan plan, BuiltFiles files) {
     /** The parts of a definition that decide what its table holds. */
     private static final List<String> INDEX_FIELDS = List.of("key", "unique", "sparse", "partialFilterExpression");
 
@@ -37,19 +37,19 @@ record AdoptionChecks(AdoptionOrder order, BuiltFiles files) {
      * there holds no live data, and whatever the oplog has after the checkpoint is applied to the new files.
      */
     Optional<String> whyNotSwap(Locked folder) {
-        if (!files.digest().equals(order.digest())) {
+        if (!files.digest().equals(plan.digest())) {
             return Optional.of("its files are not those that the group agreed on");
         }
         if (folder.hasUnstartedSwap()) {
             return Optional.of("it has not been started since its last swap");
         }
-        if (order.laidAt().isAfter(folder.checkpointTime())) {
+        if (plan.tripwireAt().isAfter(folder.checkpointTime())) {
             return Optional.of("its last checkpoint is from before the staging collections were ready");
         }
-        if (!folder.hasBallast(order.operation())) {
+        if (!folder.hasBallast(plan.operation())) {
             return Optional.of("it has its files already, or the restore has ended");
         }
-        return order.collections().stream()
+        return plan.collections().stream()
                 .flatMap(collection ->
                         whyNotSwap(collection, folder).map(why -> collection.built() + " " + why).stream())
                 .findFirst();
@@ -57,14 +57,14 @@ record AdoptionChecks(AdoptionOrder order, BuiltFiles files) {
 
     /** For a member whose tripwire has no ballast. */
     Verdict verify(MemberServer server) {
-        for (Destination collection : order.collections()) {
-            Optional<Holding> holding = server.holding(collection);
-            if (holding.isEmpty()) {
+        for (Destination collection : plan.collections()) {
+            Optional<CollectionStats> collectionStats = server.collectionStats(collection);
+            if (collectionStats.isEmpty()) {
                 return new Gone();
             }
             // The arm changes the tripwire's size.
-            if (!collection.equals(order.tripwire())) {
-                Optional<String> difference = difference(holding.get(), files.collection(collection.built()));
+            if (!collection.equals(plan.tripwire())) {
+                Optional<String> difference = difference(collectionStats.get(), files.collection(collection.built()));
                 if (difference.isPresent()) {
                     return new Wrong(collection.built() + " " + difference.get());
                 }
@@ -94,12 +94,12 @@ record AdoptionChecks(AdoptionOrder order, BuiltFiles files) {
         return unmarkedArrays(stored.get(), built);
     }
 
-    private static Optional<String> difference(Holding holding, BuiltCollection built) {
-        if (holding.documents() != built.documents() || holding.bytes() != built.bytes()) {
+    private static Optional<String> difference(CollectionStats collectionStats, BuiltCollection built) {
+        if (collectionStats.documents() != built.documents() || collectionStats.bytes() != built.bytes()) {
             return Optional.of("has %d documents of %d bytes, and %d of %d were built"
-                    .formatted(holding.documents(), holding.bytes(), built.documents(), built.bytes()));
+                    .formatted(collectionStats.documents(), collectionStats.bytes(), built.documents(), built.bytes()));
         }
-        return unmarkedArrays(holding.stored(), built);
+        return unmarkedArrays(collectionStats.stored(), built);
     }
 
     /** Queries would give wrong answers with no error. A mark too many is harmless. */

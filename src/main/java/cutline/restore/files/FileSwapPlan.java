@@ -10,10 +10,10 @@ import org.bson.BsonDocument;
  * What a member's data folder must show before built files may go into it. It is written once for each group.
  *
  * @param digest of the only build that may be adopted
- * @param laidAt when the tripwire was laid; all of {@code collections} were ready by then
+ * @param tripwireAt when the tripwire was inserted; all of {@code collections} were ready by then
  * @param collections those of the build that are adopted, the tripwire too
  */
-public record AdoptionOrder(String operation, String digest, ClusterTime laidAt, List<Destination> collections) {
+public record FileSwapPlan(String operation, String digest, ClusterTime tripwireAt, List<Destination> collections) {
     /**
      * A collection whose files are replaced.
      *

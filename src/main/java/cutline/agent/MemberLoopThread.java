@@ -9,8 +9,8 @@ import cutline.mongo.Connector;
 import cutline.mongo.Member;
 import cutline.restore.files.member.DownloadSharing;
 import cutline.restore.files.member.LocalMemberDisk;
-import cutline.restore.files.member.MemberDuty;
 import cutline.restore.files.member.MemberInspection;
+import cutline.restore.files.member.MemberLoop;
 import cutline.restore.files.member.MemberSetup;
 import cutline.restore.files.member.MongoMemberServer;
 import cutline.restore.files.member.Supervision;
@@ -23,10 +23,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the agent's {@link MemberDuty}. It starts from the state folder before the member has answered, because the member
- * may be unable to start until the duty has finished a swap.
+ * Runs the agent's {@link MemberLoop}. It starts from the state folder before the member has answered, because the member
+ * may be unable to start until the loop has finished a swap.
  */
-final class MemberDutyThread implements AutoCloseable {
+final class MemberLoopThread implements AutoCloseable {
     private static final String NOT_ALLOWED = "its agent has neither --supervised nor --start-command";
     private static final Duration PAUSE = Duration.ofMillis(500);
     private static final Duration TIME_TO_END = Duration.ofSeconds(5);
@@ -41,12 +41,12 @@ final class MemberDutyThread implements AutoCloseable {
     private volatile @Nullable MemberSetup setup;
     private volatile @Nullable String obstacle;
     private volatile boolean restartResumesExpiry;
-    private volatile @Nullable MemberDuty duty;
-    private volatile MemberDuty.Sighting sighting = MemberDuty.Sighting.NOTHING;
-    private @Nullable MemberSetup dutyIsFor;
+    private volatile @Nullable MemberLoop loop;
+    private volatile MemberLoop.AgentView agentView = MemberLoop.AgentView.NOTHING;
+    private @Nullable MemberSetup loopIsFor;
     private Duration pause = PAUSE;
 
-    MemberDutyThread(Agent.Setup agent, Connector connector, Clock clock) {
+    MemberLoopThread(Agent.Setup agent, Connector connector, Clock clock) {
         this.agent = agent;
         this.connector = connector;
         this.clock = clock;
@@ -82,9 +82,9 @@ final class MemberDutyThread implements AutoCloseable {
         }
     }
 
-    void tell(MemberDuty.Sighting latest) {
-        if (!latest.equals(sighting)) {
-            sighting = latest;
+    void tell(MemberLoop.AgentView latest) {
+        if (!latest.equals(agentView)) {
+            agentView = latest;
             news.ring();
         }
     }
@@ -122,7 +122,7 @@ final class MemberDutyThread implements AutoCloseable {
     }
 
     private Optional<String> trouble() {
-        return Optional.ofNullable(duty).flatMap(MemberDuty::trouble);
+        return Optional.ofNullable(loop).flatMap(MemberLoop::trouble);
     }
 
     private void run() {
@@ -133,7 +133,7 @@ final class MemberDutyThread implements AutoCloseable {
                 news.await(pause);
             }
         } catch (CancellationException _) {
-            Optional.ofNullable(duty).ifPresent(MemberDuty::close);
+            Optional.ofNullable(loop).ifPresent(MemberLoop::close);
         }
     }
 
@@ -142,21 +142,21 @@ final class MemberDutyThread implements AutoCloseable {
         if (known == null) {
             return;
         }
-        MemberDuty current = duty;
-        if (current == null || !known.equals(dutyIsFor)) {
-            Optional.ofNullable(current).ifPresent(MemberDuty::close);
-            current = newDuty(known);
-            duty = current;
-            dutyIsFor = known;
+        MemberLoop current = loop;
+        if (current == null || !known.equals(loopIsFor)) {
+            Optional.ofNullable(current).ifPresent(MemberLoop::close);
+            current = newLoop(known);
+            loop = current;
+            loopIsFor = known;
         }
-        pause = current.step(sighting);
+        pause = current.step(agentView);
     }
 
-    private MemberDuty newDuty(MemberSetup known) {
+    private MemberLoop newLoop(MemberSetup known) {
         Member member = new Member(connector, agent.address(), known.host());
         Member.Place place = known.place(member);
-        return new MemberDuty(
-                new MemberDuty.Setting(
+        return new MemberLoop(
+                new MemberLoop.Context(
                         known.host(),
                         known.group(),
                         place.cluster().control(),

@@ -16,40 +16,40 @@ import org.jspecify.annotations.Nullable;
  * stale it is: stopping a member at any time costs only a restart, and whether files go in is decided under the lock, from the
  * data folder alone. One thread takes its steps.
  *
- * <p>In each step {@link MemberRestart} goes first, as a member may be down for it. Then {@link MemberPart} takes part in the
+ * <p>In each step {@link MemberRestart} goes first, as a member may be down for it. Then {@link MemberRestore} takes part in the
  * running restore, and {@link MissedRestores} sees to those that have ended.
  */
-public final class MemberDuty implements AutoCloseable {
+public final class MemberLoop implements AutoCloseable {
     private static final Duration IDLE = Duration.ofSeconds(1);
     private static final Duration RESTARTING = Duration.ofMillis(10);
 
     /** @param host the member's name in its group's configuration */
-    public record Setting(String host, Group group, Control control, MemberServer server, MemberDisk disk) {}
+    public record Context(String host, Group group, Control control, MemberServer server, MemberDisk disk) {}
 
     /**
-     * What the agent last saw, which spares an idle duty every request. It may be out of date either way.
+     * What the agent last saw, which spares an idle loop every request. It may be out of date either way.
      *
      * @param restore the running restore by files
      */
-    public record Sighting(Optional<String> restore, boolean memberAnswers) {
-        public static final Sighting NOTHING = new Sighting(Optional.empty(), false);
+    public record AgentView(Optional<String> restore, boolean memberAnswers) {
+        public static final AgentView NOTHING = new AgentView(Optional.empty(), false);
     }
 
-    private final Setting setting;
+    private final Context context;
     private final MemberServer server;
     private final MemberDisk disk;
     private final Clock clock;
     private final MemberRestart restart;
     private final MissedRestores missed;
-    private @Nullable MemberPart part;
+    private @Nullable MemberRestore restore;
 
-    public MemberDuty(Setting setting, Clock clock) {
-        this.setting = setting;
-        this.server = setting.server();
-        this.disk = setting.disk();
+    public MemberLoop(Context context, Clock clock) {
+        this.context = context;
+        this.server = context.server();
+        this.disk = context.disk();
         this.clock = clock;
         this.restart = new MemberRestart(server, disk, clock);
-        this.missed = new MissedRestores(setting, restart);
+        this.missed = new MissedRestores(context, restart);
     }
 
     /** What the operator should know about the member. Any thread may ask. */
@@ -60,14 +60,14 @@ public final class MemberDuty implements AutoCloseable {
     }
 
     /** Returns how long to pause before the next step. After an exception, take another. */
-    public Duration step(Sighting sighting) {
-        if (sighting.restore().isEmpty() && sighting.memberAnswers() && isAtRest()) {
+    public Duration step(AgentView agentView) {
+        if (agentView.restore().isEmpty() && agentView.memberAnswers() && isAtRest()) {
             return IDLE;
         }
         try {
-            return advance(sighting.restore());
+            return advance(agentView.restore());
         } catch (UnfinishableChange _) {
-            missed.mendBrokenSwap();
+            missed.recoverFromBrokenSwap();
             return IDLE;
         }
     }
@@ -84,10 +84,10 @@ public final class MemberDuty implements AutoCloseable {
             missed.noteServing();
         }
         follow(running);
-        Duration pause = part == null ? IDLE : part.step(member);
-        settleEnded(member);
+        Duration pause = restore == null ? IDLE : restore.step(member);
+        handleEndedRestores(member);
         if (member.isEmpty() && !restart.isStopping() && server.obstacle().isEmpty()) {
-            missed.mendIfCrashed(part != null && part.isBuilding());
+            missed.recoverIfCrashed(restore != null && restore.isBuilding());
         }
         return restart.isUnderWay() ? RESTARTING : pause;
     }
@@ -95,42 +95,42 @@ public final class MemberDuty implements AutoCloseable {
     /** Ends a running build, which keeps its progress. */
     @Override
     public void close() {
-        if (part != null) {
-            part.close();
-            part = null;
+        if (restore != null) {
+            restore.close();
+            restore = null;
         }
     }
 
     private boolean isAtRest() {
-        return part == null && !restart.isUnderWay() && trouble().isEmpty() && !disk.hasSideFolder();
+        return restore == null && !restart.isUnderWay() && trouble().isEmpty() && !disk.hasSideFolder();
     }
 
     private void follow(Optional<String> running) {
-        if (part != null && !running.equals(Optional.of(part.operation())) && hasEnded(part.operation())) {
-            part.close();
+        if (restore != null && !running.equals(Optional.of(restore.operation())) && hasEnded(restore.operation())) {
+            restore.close();
             // A report may have landed after the restore removed its rows.
-            FilesRows.discard(setting.control(), part.operation());
-            part = null;
+            FilesRows.discard(context.control(), restore.operation());
+            restore = null;
         }
-        if (part == null && running.isPresent() && !hasEnded(running.get())) {
-            part = new MemberPart(running.get(), setting, restart, clock);
+        if (restore == null && running.isPresent() && !hasEnded(running.get())) {
+            restore = new MemberRestore(running.get(), context, restart, clock);
         }
     }
 
-    private void settleEnded(Optional<Condition> member) {
+    private void handleEndedRestores(Optional<Condition> member) {
         List<String> ended = disk.restores().stream()
-                .filter(operation -> part == null || !operation.equals(part.operation()))
+                .filter(operation -> restore == null || !operation.equals(restore.operation()))
                 .filter(this::hasEnded)
                 .toList();
-        for (String discarded : missed.settleFiles(ended, member)) {
-            FilesRows.discard(setting.control(), discarded);
+        for (String discarded : missed.takeOrDiscardFiles(ended, member)) {
+            FilesRows.discard(context.control(), discarded);
         }
-        if (part == null) {
+        if (restore == null) {
             disk.tidy();
         }
     }
 
     private boolean hasEnded(String operation) {
-        return !setting.control().operations().isRunning(operation);
+        return !context.control().operations().isRunning(operation);
     }
 }

@@ -8,8 +8,8 @@ import cutline.filebuild.BuiltCollection.BuiltIndex;
 import cutline.filebuild.BuiltCollection.BuiltTable;
 import cutline.filebuild.BuiltFiles;
 import cutline.past.Name;
-import cutline.restore.files.AdoptionOrder;
-import cutline.restore.files.AdoptionOrder.Destination;
+import cutline.restore.files.FileSwapPlan;
+import cutline.restore.files.FileSwapPlan.Destination;
 import cutline.wiredtiger.swap.StoredCollection;
 import cutline.wiredtiger.swap.StoredIndex;
 import java.util.List;
@@ -20,7 +20,7 @@ import org.bson.BsonDocument;
 import org.junit.jupiter.api.Test;
 
 /** The parts of the offline test cover for each other, so no simulated run misses one. Here each is missed alone. */
-class AdoptionChecksTest {
+class FileSwapChecksTest {
     private static final ClusterTime LAID = ClusterTime.of(100, 5);
     private static final Name STAGING = new Name("shop", "cutline.staging.1.a");
     private static final UUID ID = new UUID(1, 2);
@@ -92,8 +92,8 @@ class AdoptionChecksTest {
         BuiltCollection built =
                 new BuiltCollection("shop.orders", 1, 1, "snappy", table, List.of(index), List.of(), List.of());
         Destination destination = new Destination("shop.orders", STAGING, ID, NONE, List.of());
-        return new AdoptionChecks(
-                        new AdoptionOrder("restore", "digest", LAID, List.of(destination)),
+        return new FileSwapChecks(
+                        new FileSwapPlan("restore", "digest", LAID, List.of(destination)),
                         new BuiltFiles("digest", List.of(built)))
                 .whyNotSwap(folder);
     }
@@ -150,7 +150,7 @@ class AdoptionChecksTest {
         }
 
         @Override
-        public void swap(AdoptionOrder order, BuiltFiles built) {
+        public void swap(FileSwapPlan plan, BuiltFiles built) {
             throw new AssertionError("a check changes nothing");
         }
 

@@ -6,7 +6,7 @@ import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.filebuild.BuiltFiles;
 import cutline.job.HeldLease;
-import cutline.restore.files.MemberProgress.Standing;
+import cutline.restore.files.MemberProgress.MemberState;
 import cutline.restore.files.MemberReport.Stage;
 import cutline.restore.files.StagedGroup.Membership;
 import java.time.Duration;
@@ -17,15 +17,15 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * A holder's steps in getting its group's members to take the built files: wait for the first build, lay the tripwire,
+ * A holder's steps in getting its group's members to take the built files: wait for the first build, insert the tripwire,
  * let the members restart, wait until they are verified, and arm. It keeps nothing that a successor could not read back,
  * and every step is safe to repeat, also while a stale holder still runs it.
  */
-public final class GroupAdoption {
+public final class GroupFileSwap {
     private static final Duration POLL = Duration.ofMillis(25);
     private static final Duration SLOW_POLL = Duration.ofMillis(500);
     private static final Duration SLOW_AFTER = Duration.ofMinutes(1);
-    private static final Duration SURVEY_EVERY = Duration.ofSeconds(1);
+    private static final Duration REFRESH_EVERY = Duration.ofSeconds(1);
 
     /** For how long members that have stalled are waited for, when the restore cannot go on without them. */
     private static final Duration GIVE_UP_AFTER = Duration.ofMinutes(5);
@@ -38,7 +38,7 @@ public final class GroupAdoption {
     private final MemberProgress progress;
     private final Duration began;
 
-    public GroupAdoption(String operation, FilesRows rows, StagedGroup group, HeldLease heldLease, Clock clock) {
+    public GroupFileSwap(String operation, FilesRows rows, StagedGroup group, HeldLease heldLease, Clock clock) {
         this.operation = operation;
         this.rows = rows;
         this.group = group;
@@ -51,13 +51,13 @@ public final class GroupAdoption {
     /** Why the group's collections must be loaded after all. It waits only for members that are there to be checked. */
     public Optional<String> awaitFormatChecks() {
         while (true) {
-            List<Standing> members = observe(group.membership());
+            List<MemberState> members = observe(group.membership());
             Optional<String> difference = members.stream()
                     .filter(member -> member.is(Stage.UNSUITED))
-                    .map(Standing::describe)
+                    .map(MemberState::describe)
                     .findFirst();
             boolean pending = members.stream()
-                    .filter(member -> member.member().up() && member.member().attended())
+                    .filter(member -> member.member().up() && member.member().hasAgent())
                     .anyMatch(member -> member.is(Stage.CHECKING) && !member.hasStalled());
             if (difference.isPresent() || !pending) {
                 return difference;
@@ -69,17 +69,17 @@ public final class GroupAdoption {
     /** The group's first finished build. */
     public BuiltFiles awaitBuilt() {
         Membership membership = group.membership();
-        Duration surveyed = clock.uptime();
+        Duration membersReadAt = clock.uptime();
         while (true) {
             Optional<BuiltFiles> built = rows.built().value();
             if (built.isPresent()) {
                 return built.get();
             }
-            if (clock.since(surveyed).compareTo(SURVEY_EVERY) >= 0) {
+            if (clock.since(membersReadAt).compareTo(REFRESH_EVERY) >= 0) {
                 membership = group.membership();
-                surveyed = clock.uptime();
+                membersReadAt = clock.uptime();
             }
-            requireHope(observe(membership), membership);
+            requireMajorityPossible(observe(membership), membership);
             pause("building files");
         }
     }
@@ -89,15 +89,15 @@ public final class GroupAdoption {
      *
      * @param together whether members may all be down at once
      */
-    public AdoptionOrder adopt(boolean together) {
-        AdoptionOrder order = rows.adoption().fix(() -> group.layTripwire(awaitBuilt()));
+    public FileSwapPlan adopt(boolean together) {
+        FileSwapPlan plan = rows.swapPlan().fix(() -> group.insertTripwire(awaitBuilt()));
         while (true) {
-            roll(order, together);
-            group.requireUnchanged(order);
-            rows.raise(new ArmNotice(operation, order.laidAt()));
-            switch (group.arm(order)) {
+            restartMembers(plan, together);
+            group.requireUnchanged(plan);
+            rows.raise(new ArmNotice(operation, plan.tripwireAt()));
+            switch (group.arm(plan)) {
                 case ARMED -> {
-                    return order;
+                    return plan;
                 }
                 case PRIMARY_LACKS_FILES -> group.stepDown();
                 case NOTHING_TO_ARM ->
@@ -107,27 +107,27 @@ public final class GroupAdoption {
     }
 
     /** Returns once a majority has been verified afresh, and no other member is making progress. */
-    private void roll(AdoptionOrder order, boolean together) {
-        RestartOrder restarts = rows.restarts();
+    private void restartMembers(FileSwapPlan plan, boolean together) {
+        RestartPermit restarts = rows.restarts();
         boolean askedAfresh = false;
-        Duration swept = clock.uptime();
+        Duration searched = clock.uptime();
         while (true) {
             Membership membership = group.membership();
-            List<Standing> members = observe(membership);
-            requireHope(members, membership);
-            forgiveThoseWaiting(members, restarts);
-            List<Standing> unfinished = members.stream()
+            List<MemberState> members = observe(membership);
+            requireMajorityPossible(members, membership);
+            resetSilenceOfThoseWaiting(members, restarts);
+            List<MemberState> unfinished = members.stream()
                     .filter(member -> isAwaited(member) && !member.is(Stage.VERIFIED))
                     .toList();
             List<String> mayStop = together ? hosts(members) : mayStop(members, unfinished, restarts);
             if (!mayStop.equals(restarts.mayStop())) {
-                restarts = rows.order(last -> new RestartOrder(mayStop, together, last.round()));
+                restarts = rows.permit(last -> new RestartPermit(mayStop, together, last.round()));
             }
             if (!unfinished.isEmpty()) {
                 askedAfresh = false;
             } else if (!askedAfresh) {
                 // A member may have been emptied or lost since it was verified.
-                restarts = rows.order(last -> new RestartOrder(mayStop, together, last.round() + 1));
+                restarts = rows.permit(last -> new RestartPermit(mayStop, together, last.round() + 1));
                 askedAfresh = true;
             } else if (haveAnswered(members, restarts.round())) {
                 if (verified(members, restarts.round()) >= membership.majority()) {
@@ -136,77 +136,78 @@ public final class GroupAdoption {
                 }
                 askedAfresh = false;
             }
-            if (clock.since(swept).compareTo(SURVEY_EVERY) >= 0) {
-                group.requireUnchanged(order);
-                swept = clock.uptime();
+            if (clock.since(searched).compareTo(REFRESH_EVERY) >= 0) {
+                group.requireUnchanged(plan);
+                searched = clock.uptime();
             }
             pause(unfinished.isEmpty() ? "verifying members" : describe(unfinished));
         }
     }
 
     /** A delayed member takes its files when it reaches the tripwire, which may be hours away. */
-    private static boolean isAwaited(Standing member) {
+    private static boolean isAwaited(MemberState member) {
         return !member.member().delayed() && !member.isUnable() && !member.hasStalled();
     }
 
-    private void forgiveThoseWaiting(List<Standing> members, RestartOrder restarts) {
-        for (Standing member : members) {
-            boolean forItsTurn = member.is(Stage.READY) && !restarts.mayStop().contains(member.host());
-            if (forItsTurn || (member.is(Stage.VERIFIED) && member.report().round() >= restarts.round())) {
-                progress.forgive(member.host());
+    private void resetSilenceOfThoseWaiting(List<MemberState> members, RestartPermit restarts) {
+        for (MemberState member : members) {
+            boolean forPermit = member.is(Stage.READY) && !restarts.mayStop().contains(member.host());
+            if (forPermit || (member.is(Stage.VERIFIED) && member.report().round() >= restarts.round())) {
+                progress.resetSilence(member.host());
             }
         }
     }
 
-    /** Those that nobody waits for take no turn. */
-    private static List<String> mayStop(List<Standing> members, List<Standing> unfinished, RestartOrder current) {
-        Optional<Standing> next = nextToStop(members, unfinished, current);
+    /** Those that nobody waits for may stop at any time. */
+    private static List<String> mayStop(
+            List<MemberState> members, List<MemberState> unfinished, RestartPermit current) {
+        Optional<MemberState> next = nextToStop(members, unfinished, current);
         return hosts(members.stream()
                 .filter(member -> !isAwaited(member) || next.equals(Optional.of(member)))
                 .toList());
     }
 
     /** One at a time, and the primary only once it has a successor with files, so that there is one election. */
-    private static Optional<Standing> nextToStop(
-            List<Standing> members, List<Standing> unfinished, RestartOrder current) {
+    private static Optional<MemberState> nextToStop(
+            List<MemberState> members, List<MemberState> unfinished, RestartPermit current) {
         boolean oneCameBack = members.stream().anyMatch(member -> member.is(Stage.VERIFIED));
-        for (Standing member : members) {
-            if (!oneCameBack && member.is(Stage.RESTARTING) && member.member().attended() && member.hasStalled()) {
+        for (MemberState member : members) {
+            if (!oneCameBack && member.is(Stage.RESTARTING) && member.member().hasAgent() && member.hasStalled()) {
                 throw new Failure(member.host() + " was stopped and has not come back, so no other member is stopped;"
                         + " see what should restart it");
             }
         }
-        Stream<Standing> underWay = unfinished.stream()
+        Stream<MemberState> underWay = unfinished.stream()
                 .filter(member -> member.is(Stage.RESTARTING)
                         || (member.is(Stage.READY) && current.mayStop().contains(member.host())));
-        Stream<Standing> ready = unfinished.stream()
+        Stream<MemberState> ready = unfinished.stream()
                 .filter(member -> member.is(Stage.READY))
                 .filter(member -> !member.member().primary() || oneCameBack || unfinished.size() == 1)
                 .sorted(Comparator.comparing(member -> member.member().primary()));
         return Stream.concat(underWay, ready).findFirst();
     }
 
-    private static boolean haveAnswered(List<Standing> members, long round) {
+    private static boolean haveAnswered(List<MemberState> members, long round) {
         return members.stream()
-                .filter(GroupAdoption::isAwaited)
+                .filter(GroupFileSwap::isAwaited)
                 .allMatch(member -> member.report().round() >= round);
     }
 
-    private static long verified(List<Standing> members, long round) {
+    private static long verified(List<MemberState> members, long round) {
         return members.stream()
                 .filter(member -> member.member().votes() && isVerified(member, round))
                 .count();
     }
 
-    private static boolean isVerified(Standing member, long round) {
+    private static boolean isVerified(MemberState member, long round) {
         return member.is(Stage.VERIFIED)
                 && member.report().round() >= round
                 && member.member().up();
     }
 
-    private List<Standing> observe(Membership membership) {
-        List<Standing> members = progress.observe(membership.members(), rows.reports());
-        for (Standing member : members) {
+    private List<MemberState> observe(Membership membership) {
+        List<MemberState> members = progress.observe(membership.members(), rows.reports());
+        for (MemberState member : members) {
             if (member.is(Stage.FAILED)) {
                 throw new Failure(member.describe());
             }
@@ -215,7 +216,7 @@ public final class GroupAdoption {
             }
         }
         members.stream()
-                .map(Standing::report)
+                .map(MemberState::report)
                 .filter(report -> report.bytesTotal() > 0)
                 .max(Comparator.comparingLong(MemberReport::bytesDone))
                 .ifPresent(furthest -> heldLease.report(furthest.bytesDone(), furthest.bytesTotal()));
@@ -223,27 +224,27 @@ public final class GroupAdoption {
     }
 
     /** Fails if too few members are left to make a majority. */
-    private static void requireHope(List<Standing> members, Membership membership) {
-        List<Standing> voters =
+    private static void requireMajorityPossible(List<MemberState> members, Membership membership) {
+        List<MemberState> voters =
                 members.stream().filter(member -> member.member().votes()).toList();
-        List<Standing> lost = voters.stream()
+        List<MemberState> lost = voters.stream()
                 .filter(member -> member.isUnable() || member.silence().compareTo(GIVE_UP_AFTER) > 0)
                 .toList();
         if (voters.size() - lost.size() < membership.majority()) {
             throw new Failure("no majority of the members can take the files ("
-                    + lost.stream().map(Standing::describe).collect(Collectors.joining("; "))
-                    + "); mend that, or use --method load");
+                    + lost.stream().map(MemberState::describe).collect(Collectors.joining("; "))
+                    + "); fix that, or use --method load");
         }
     }
 
-    private void noteLeftBehind(List<Standing> members, long round) {
+    private void noteLeftBehind(List<MemberState> members, long round) {
         members.stream()
                 .filter(member -> !isVerified(member, round))
                 .forEach(member -> heldLease.post("going on without " + member.describe()));
     }
 
-    private static String describe(List<Standing> unfinished) {
-        List<Standing> stopped = unfinished.stream()
+    private static String describe(List<MemberState> unfinished) {
+        List<MemberState> stopped = unfinished.stream()
                 .filter(member -> member.is(Stage.RESTARTING))
                 .toList();
         return stopped.isEmpty()
@@ -251,8 +252,8 @@ public final class GroupAdoption {
                 : "restarting " + Units.some(hosts(stopped));
     }
 
-    private static List<String> hosts(List<Standing> members) {
-        return members.stream().map(Standing::host).toList();
+    private static List<String> hosts(List<MemberState> members) {
+        return members.stream().map(MemberState::host).toList();
     }
 
     private void pause(String note) {
