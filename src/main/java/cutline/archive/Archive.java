@@ -34,6 +34,10 @@ public record Archive(ObjectStore store) {
         return new KeptBackups(store, "kept");
     }
 
+    public Exclusions exclusions() {
+        return new Exclusions(store, "excluded");
+    }
+
     public WrongTimes wrongTimes() {
         return new WrongTimes(store, "clocks");
     }

@@ -92,7 +92,11 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
 
         boolean lacksRestoredDocuments =
                 AwaitedBase.in(ledger).stream().anyMatch(awaited -> awaited.withholdsPresentOf(stored));
-        if (request.full() || bases.isEmpty() || badUntil.isPresent() || lacksRestoredDocuments) {
+        if (request.full()
+                || bases.isEmpty()
+                || badUntil.isPresent()
+                || lacksRestoredDocuments
+                || source.lacksIncludedCollection(fresh, heldLease)) {
             // Retention keeps the log from the last good backup on, so a base that starts there cannot lose its own.
             ClusterTime notBefore = ledger.lastDone()
                     .map(Outcome::time)

@@ -187,9 +187,12 @@ final class Cut {
                 Math.max(0, logBytes - ledger.lastDone().map(Outcome::logBytes).orElse(0L));
         long imageBytes = bases.stream().mapToLong(Base::storedBytes).sum();
         boolean full = bases.size() == parts.size();
-        String omitted = Omissions.sentence(parts.stream()
-                .flatMap(part -> Stream.ofNullable(partOf(part).omissions()).flatMap(List::stream))
-                .toList());
+        String omitted = Omissions.sentence(
+                archive.exclusions().read().names(),
+                parts.stream()
+                        .flatMap(part ->
+                                Stream.ofNullable(partOf(part).omissions()).flatMap(List::stream))
+                        .toList());
         return new Outcome(
                 id, time, omitted, job.clock().now(), full, bytesRead, imageBytes + newLogBytes, logBytes, bases);
     }

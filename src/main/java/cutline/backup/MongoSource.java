@@ -3,6 +3,7 @@ package cutline.backup;
 import cutline.archive.Archive;
 import cutline.archive.Base;
 import cutline.archive.Group;
+import cutline.archive.GroupView;
 import cutline.archive.LogPosition;
 import cutline.archive.LogState;
 import cutline.base.ClusterTime;
@@ -16,8 +17,10 @@ import cutline.mongo.RawCursor;
 import cutline.mongo.Release;
 import cutline.mongo.Server;
 import cutline.mongo.Shard;
+import cutline.oplog.ExcludedNames;
 import cutline.oplog.Unsupported;
 import cutline.owner.Lineage;
+import cutline.past.GroupAt;
 import cutline.selfcheck.CatalogCheck;
 import cutline.store.StoreUnavailable;
 import java.util.List;
@@ -69,9 +72,33 @@ public record MongoSource(AgentContext context, Archive archive) implements Sour
 
     @Override
     public Base copy(ImageRequest request, HeldLease heldLease) {
-        Base base = ImageCopy.run(context, archive, heldLease, request);
-        awaitLogged(base, heldLease);
-        return base;
+        while (true) {
+            ExcludedNames excluded = archive.exclusions().read();
+            Base base = ImageCopy.run(context, archive, heldLease, request.excluding(excluded));
+            awaitLogged(base, heldLease);
+            // The image is sound only if the log followed the same list while it was read.
+            if (archive.exclusions().read().equals(excluded)) {
+                return base;
+            }
+            heldLease.post("copying " + group().name() + " again, as the excluded names have changed");
+        }
+    }
+
+    @Override
+    public boolean lacksIncludedCollection(ClusterTime time, HeldLease heldLease) {
+        ExcludedNames excluded = archive.exclusions().read();
+        if (excluded.version() == 0) {
+            return false;
+        }
+        PollBackoff patience = new PollBackoff(heldLease, context.clock());
+        while (archive.log(group().id()).tail().state().isBehind(time)) {
+            patience.pause("waiting for the log of " + group().name());
+        }
+        GroupView stored = archive.group(group(), archive.contents());
+        ClusterTime settled = stored.log().settled();
+        return stored.coverage().baseFor(settled).isPresent()
+                && heldLease.waiting(() -> new GroupAt(archive.store(), stored.sourcesAt(settled)).catalog()).stream()
+                        .anyMatch(entry -> entry.isExcluded() && !excluded.contains(entry.namespace()));
     }
 
     @Override

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Omissions {
     private static final String OPENING = "Not in the backup: ";
+    private static final String EXCLUDED = "the excluded ";
     private static final String BETWEEN = "; ";
     private static final String SEARCH_DATABASE = "__mdb_internal_search";
     private static final String SEARCH_TABLE = "indexCatalog";
@@ -71,12 +72,16 @@ public final class Omissions {
     }
 
     /** Null if there are none. */
-    static @Nullable String sentence(Collection<String> phrases) {
-        List<String> distinct = phrases.stream().distinct().limit(MOST_NAMED).toList();
+    static @Nullable String sentence(List<String> excluded, Collection<String> phrases) {
+        Stream<String> first = excluded.isEmpty() ? Stream.of() : Stream.of(EXCLUDED + String.join(", ", excluded));
+        List<String> distinct = Stream.concat(first, phrases.stream())
+                .distinct()
+                .limit(MOST_NAMED)
+                .toList();
         return distinct.isEmpty() ? null : OPENING + String.join(BETWEEN, distinct);
     }
 
-    /** The phrases of the backups on either side of {@code time}. */
+    /** The phrases of the backups on either side of {@code time}. A restore finds out for itself what was excluded. */
     public static List<String> around(ClusterTime time, LedgerState ledger) {
         List<Outcome> done = ledger.backups().stream().filter(Outcome::isDone).toList();
         Comparator<Outcome> byTime = Comparator.comparing(Omissions::timeOf);
@@ -90,6 +95,7 @@ public final class Omissions {
                 .flatMap(backup -> backup.map(Outcome::reason).stream())
                 .filter(reason -> reason.startsWith(OPENING))
                 .flatMap(reason -> Splitter.on(BETWEEN).splitToStream(reason.substring(OPENING.length())))
+                .filter(phrase -> !phrase.startsWith(EXCLUDED))
                 .distinct()
                 .toList();
     }

@@ -20,6 +20,11 @@ public interface Source {
     /** Asks for a new image if the folded catalog is not the database's. Returns what there is to tell. */
     List<String> compareCatalog();
 
+    /** Whether, at {@code time}, the store still lacks a collection that has left the excluded names. */
+    default boolean lacksIncludedCollection(ClusterTime time, HeldLease heldLease) {
+        return false;
+    }
+
     /** See {@link Omissions}. */
     default List<String> omissions() {
         return List.of();

@@ -87,6 +87,16 @@ final class ExportCommand implements Runnable {
         List<ViewAt> views = cluster.views().stream()
                 .filter(each -> isWanted(each.db(), each.name()))
                 .toList();
+        List<String> excluded = cluster.excluded().stream()
+                .filter(each -> isWanted(each.db(), each.name()))
+                .map(each -> each.db() + "." + each.visibleName())
+                .toList();
+        excluded.stream().filter(only::contains).findFirst().ifPresent(name -> {
+            throw cluster.exclusionOf(name);
+        });
+        if (!excluded.isEmpty()) {
+            output.note("Not exported, as they were excluded from the backups: " + String.join(", ", excluded) + ".");
+        }
         requireEachFound(cluster, collections, views);
         Predicate<CollectionAt.Part> parts = wantedParts(cluster);
         long total = collections.stream()
@@ -111,6 +121,8 @@ final class ExportCommand implements Runnable {
                         collections.size(),
                         "views",
                         views.size(),
+                        "excluded",
+                        excluded,
                         "documents",
                         documents,
                         "bytes",

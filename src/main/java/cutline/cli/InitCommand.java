@@ -1,6 +1,7 @@
 package cutline.cli;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Suppliers;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.KeepPolicy;
@@ -13,6 +14,7 @@ import cutline.control.AgentInfo;
 import cutline.control.BackupRules;
 import cutline.control.Control;
 import cutline.control.LiveAgents;
+import cutline.control.Operation;
 import cutline.control.Row;
 import cutline.control.Rows;
 import cutline.control.Schedule;
@@ -21,7 +23,9 @@ import cutline.mongo.Access;
 import cutline.mongo.Cluster;
 import cutline.mongo.Release;
 import cutline.monitor.Topology;
+import cutline.oplog.ExcludedNames;
 import cutline.owner.StoreOwnership;
+import cutline.restore.fence.Hosts;
 import cutline.store.KeyFile;
 import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
@@ -30,8 +34,11 @@ import cutline.store.Stores;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -46,7 +53,8 @@ import picocli.CommandLine.Option;
             "  cutline init --store s3://backups/prod --endpoint http://minio:9000",
             "  cutline init --schedule '*/30 * * * *' --retain 14d",
             "  cutline init --keep-daily 30d --keep-weekly 3mo --keep-monthly 7y",
-            "  cutline init --full-schedule 'sun 02:00' --max-rate 50MB --prefer-tag use=backup"
+            "  cutline init --full-schedule 'sun 02:00' --max-rate 50MB --prefer-tag use=backup",
+            "  cutline init --exclude shop.sessions --exclude scratch"
         })
 final class InitCommand implements Runnable {
     private static final Duration USUAL_RETENTION = Duration.ofDays(7);
@@ -92,7 +100,10 @@ final class InitCommand implements Runnable {
     KeepOptions keep;
 
     @Mixin
-    CopyOptions copies;
+    FullCopyOptions copies;
+
+    @Mixin
+    ExcludeOptions exclusions;
 
     @Mixin
     ClusterOption cluster;
@@ -100,8 +111,10 @@ final class InitCommand implements Runnable {
     @Mixin
     Output output;
 
-    /** @param startsAgain whether the cluster has been backed up, and the store holds nothing of that */
-    private record Saved(SavedSettings all, boolean startsAgain) {}
+    /** @param startsAgain whether the cluster has been backed up, and the store holds nothing of that
+     * @param includesMore whether the store lacks something that is no longer excluded
+     */
+    private record Saved(SavedSettings all, boolean startsAgain, boolean includesMore) {}
 
     @Override
     public void run() {
@@ -122,6 +135,7 @@ final class InitCommand implements Runnable {
     }
 
     private void checkOptions() {
+        exclusions.validate();
         keep.applyTo(KeepPolicy.NONE);
         copies.applyTo(BackupRules.NONE, Instant.EPOCH);
         if (url != null) {
@@ -162,7 +176,8 @@ final class InitCommand implements Runnable {
                 // A store that has no policy of its own goes on with the last one's.
                 KeepPolicy policy =
                         keep.applyTo(oldKept.equals(KeptList.EMPTY) ? oldRules.keep() : oldKept.agreedPolicy());
-                BackupRules rules = copies.applyTo(oldRules, now).keeping(policy);
+                BackupRules rules =
+                        copies.applyTo(oldRules, now).storing(policy, excluded(connected, archive, oldRules));
                 if (!rules.equals(oldRules) && !rules.equals(BackupRules.NONE)) {
                     LiveAgents.of(control).requireSupport(BackupRules.FEATURE);
                 }
@@ -171,6 +186,7 @@ final class InitCommand implements Runnable {
                 KeepChange keeping = new KeepChange(oldKept, !isEmpty, policy, now);
                 confirm(retention, keeping);
                 claim(new StoreOwnership(connected, store, archive));
+                archive.exclusions().set(rules.excluded());
                 wanted = new SavedSettings(
                         retention.applyTo(settings),
                         rules,
@@ -191,9 +207,32 @@ final class InitCommand implements Runnable {
                         wanted,
                         isEmpty
                                 && old.filter(Settings::keepLog).isPresent()
-                                && (moved || control.operations().running().isEmpty()));
+                                && (moved || control.operations().running().isEmpty()),
+                        !isEmpty && !wanted.rules().excluded().containsAll(oldRules.excluded()));
             }
         }
+    }
+
+    /** A store that has no list of its own goes on with the last one's. */
+    private List<String> excluded(Cluster connected, Archive archive, BackupRules saved) {
+        ExcludedNames stored = archive.exclusions().read();
+        List<String> before = stored.version() == 0 ? saved.excluded() : stored.names();
+        Supplier<Set<String>> live = Suppliers.memoize(() ->
+                TypedName.namesIn(new Hosts(connected, connected.connector().hosts(), () -> {})));
+        List<String> wanted = exclusions.applyTo(before, live);
+        exclusions.warnings(before, wanted, live).forEach(output::note);
+        if (!wanted.equals(before)) {
+            // A restore has fixed what it leaves alone, and a rewind reads the log of its own writes.
+            connected
+                    .control()
+                    .operations()
+                    .running()
+                    .filter(running -> running.kind() != Operation.Kind.BACKUP)
+                    .ifPresent(running -> {
+                        throw new Refused("what is excluded cannot change while " + running.describe() + " is running");
+                    });
+        }
+        return wanted;
     }
 
     private void announce(Cluster connected, Optional<SavedSettings> old, SavedSettings saved) {
@@ -319,7 +358,10 @@ final class InitCommand implements Runnable {
                     + " holds no backups, so history starts again: nothing from before now can be restored from it.");
         }
         if (result.startsAgain() && schedule == null) {
-            return startFirstBackup(connected, result.all().rules());
+            return startBackup(connected, result.all().rules(), "first backup");
+        }
+        if (result.includesMore()) {
+            return startBackup(connected, result.all().rules(), "backup that copies what was excluded");
         }
         if (saved.schedule() == null) {
             return "No backups are scheduled; 'cutline backup' takes one.";
@@ -328,15 +370,15 @@ final class InitCommand implements Runnable {
             return "The next backup starts at "
                     + new Schedule(saved.schedule()).firstAfter(Instant.now()).orElseThrow() + ".";
         }
-        return startFirstBackup(connected, result.all().rules());
+        return startBackup(connected, result.all().rules(), "first backup");
     }
 
-    private static String startFirstBackup(Cluster connected, BackupRules rules) {
+    private static String startBackup(Cluster connected, BackupRules rules, String which) {
         try {
             String id = BackupCommand.start(connected, new BackupRequest(false, rules.bytesPerSecond()));
-            return "Started the first backup. Follow it with: cutline wait " + id;
+            return "Started the " + which + ". Follow it with: cutline wait " + id;
         } catch (Refused busy) {
-            return "The first backup has to wait: " + busy.getMessage();
+            return "The " + which + " has to wait: " + busy.getMessage();
         }
     }
 }

@@ -22,7 +22,6 @@ import cutline.restore.preview.Forecast;
 import cutline.restore.preview.Preview;
 import cutline.restore.preview.SideEffects;
 import cutline.restore.protocol.UndoPoint;
-import cutline.restore.schema.LiveCatalog;
 import cutline.store.StoreAddress;
 import java.time.Instant;
 import java.util.List;
@@ -226,7 +225,7 @@ final class RestoreCommand implements Callable<Integer> {
     private Request request(Restores restores, @Nullable StoreAddress from) {
         Archive source = restores.source(from);
         ClusterTime time = TypedTime.settle(source, time(source), output);
-        Scope scope = part.scope(() -> knownNames(restores, source, time));
+        Scope scope = restores.sparingExcluded(part.scope(() -> knownNames(restores, source, time)), from, time);
         List<BsonDocument> ids = part.ids(source, time, scope, undoPoint(restores, from, time));
         return new Request(
                 time,
@@ -242,9 +241,7 @@ final class RestoreCommand implements Callable<Integer> {
 
     private static Set<String> knownNames(Restores restores, Archive source, ClusterTime time) {
         Set<String> names = TypedName.namesAt(source.view(), List.of(time));
-        LiveCatalog live = LiveCatalog.read(hosts(restores), _ -> true);
-        TypedName.add(names, live.collections().keySet());
-        TypedName.add(names, live.views().keySet());
+        names.addAll(TypedName.namesIn(hosts(restores)));
         return names;
     }
 

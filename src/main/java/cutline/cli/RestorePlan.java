@@ -90,7 +90,7 @@ record RestorePlan(Request request, String cluster, Forecast forecast, Map<Strin
             return "";
         }
         return "Discarded: every write since that time to " + (request.ids().isEmpty() ? "" : "those documents of ")
-                + request.scope() + ".\n";
+                + request.scope() + (request.scope().except().isEmpty() ? "" : ", but for what is left alone") + ".\n";
     }
 
     private String restarts() {

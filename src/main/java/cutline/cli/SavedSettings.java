@@ -44,6 +44,9 @@ record SavedSettings(Settings settings, BackupRules rules, KeptList kept) {
                                     : " (from " + later.from() + ": "
                                             + later.policy().describe() + ")"));
         }
+        if (!rules.excluded().isEmpty()) {
+            details.put("Excluded", String.join(", ", rules.excluded()));
+        }
         if (rules.fullCopy() != null) {
             details.put("Full copies", rules.fullCopy().schedule());
         }
@@ -78,7 +81,8 @@ record SavedSettings(Settings settings, BackupRules rules, KeptList kept) {
                 "keepMonthlySeconds", policy.monthly().toSeconds(),
                 "fullSchedule", rules.fullCopy() == null ? "auto" : rules.fullCopy().schedule(),
                 "maxRate", rules.bytesPerSecond() == 0 ? null : rules.bytesPerSecond(),
-                "preferTags", tags);
+                "preferTags", tags,
+                "excluded", rules.excluded());
         // spotless:on
     }
 }

@@ -7,7 +7,9 @@ import cutline.cli.input.WrongUsage;
 import cutline.oplog.Namespaces;
 import cutline.past.ClusterAt;
 import cutline.past.Name;
+import cutline.restore.fence.Hosts;
 import cutline.restore.plan.Scope;
+import cutline.restore.schema.LiveCatalog;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -81,6 +83,15 @@ final class TypedName {
                     cluster.soundCollections().forEach(each -> add(names, List.of(new Name(each.db(), each.name()))));
                     cluster.views().forEach(each -> add(names, List.of(new Name(each.db(), each.name()))));
                 });
+        return names;
+    }
+
+    /** The names in use in the live cluster. */
+    static Set<String> namesIn(Hosts hosts) {
+        Set<String> names = new HashSet<>();
+        LiveCatalog live = LiveCatalog.read(hosts, _ -> true);
+        add(names, live.collections().keySet());
+        add(names, live.views().keySet());
         return names;
     }
 

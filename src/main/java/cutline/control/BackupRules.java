@@ -3,6 +3,7 @@ package cutline.control;
 import com.google.common.base.Joiner;
 import cutline.archive.KeepPolicy;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -14,19 +15,24 @@ import org.jspecify.annotations.Nullable;
  * @param bytesPerSecond each group's limit in the backups that agents start, or 0 for none
  * @param preferredTags the members that have all of these replica set tags get the first offer of a backup
  * @param keep what a new store starts with; a store's own {@link cutline.archive.KeptList} is what counts
+ * @param excluded likewise a copy of the store's {@link cutline.archive.Exclusions}
  */
 public record BackupRules(
-        @Nullable FullCopy fullCopy, long bytesPerSecond, Map<String, String> preferredTags, KeepPolicy keep) {
+        @Nullable FullCopy fullCopy,
+        long bytesPerSecond,
+        Map<String, String> preferredTags,
+        KeepPolicy keep,
+        List<String> excluded) {
     /** Supported by the agents that follow these. */
     public static final String FEATURE = "backup rules";
 
-    public static final BackupRules NONE = new BackupRules(null, 0, Map.of(), KeepPolicy.NONE);
+    public static final BackupRules NONE = new BackupRules(null, 0, Map.of(), KeepPolicy.NONE, List.of());
 
     /** {@code schedule} is a cron expression in UTC, whose ticks count after {@code since}. */
     public record FullCopy(String schedule, Instant since) {}
 
-    public BackupRules keeping(KeepPolicy policy) {
-        return new BackupRules(fullCopy, bytesPerSecond, preferredTags, policy);
+    public BackupRules storing(KeepPolicy policy, List<String> names) {
+        return new BackupRules(fullCopy, bytesPerSecond, preferredTags, policy, names);
     }
 
     public String describeTags() {

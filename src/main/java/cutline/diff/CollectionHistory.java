@@ -157,6 +157,10 @@ public final class CollectionHistory {
                         .toList();
         Set<ClusterTime> steps = ddlSteps(spellings(Stream.concat(
                 names.stream(), changes.stream().flatMap(CatalogChange::sides).map(CatalogEntry::namespace))));
+        // Looking at such a time refuses the span.
+        changes.stream()
+                .filter(change -> change.sides().anyMatch(CatalogEntry::isExcluded))
+                .forEach(change -> steps.add(change.time()));
         steps.add(span.to());
         ListMultimap<ClusterTime, CatalogChange> changesAt = Multimaps.index(changes, CatalogChange::time);
         SortedSet<ClusterTime> times = new TreeSet<>(Sets.union(steps, changesAt.keySet()));

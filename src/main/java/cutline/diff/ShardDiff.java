@@ -11,6 +11,7 @@ import cutline.archive.RunSet;
 import cutline.base.Budget;
 import cutline.base.ClusterTime;
 import cutline.base.InFlight;
+import cutline.fold.CatalogEdit;
 import cutline.past.ClusterAt;
 import cutline.run.Cursor;
 import cutline.run.Key;
@@ -172,10 +173,10 @@ public final class ShardDiff implements AutoCloseable {
                 }));
     }
 
-    /** A collection can leave a shard and come back under the same UUID, and no delete is logged for its documents. */
+    /** A collection can leave a shard and come back under the same UUID, and no delete is logged for its documents. Nor is anything while it is excluded. */
     private Set<UUID> droppedHere(RunSet runs, Set<UUID> collections, ClusterTime after) {
         Set<Key> drops = Set.copyOf(present.changes(runs, KeyRange.of(Key.CATALOG), after)
-                .filter(version -> version.kind() == Version.Kind.DELETE)
+                .filter(version -> version.kind() == Version.Kind.DELETE || CatalogEdit.isExclusion(version))
                 .map(Version::key)
                 .toList());
         return Set.copyOf(Sets.filter(collections, uuid -> drops.contains(Key.ofCatalogEntry(uuid))));
@@ -186,6 +187,9 @@ public final class ShardDiff implements AutoCloseable {
         for (Group group : present.cluster().groups()) {
             if (!group.shard().equals(shard)) {
                 RunSet runs = present.logRuns(group.shard(), past.time());
+                if (wasExcluded(runs, collection)) {
+                    unfit.add(collection);
+                }
                 KeyRange range = KeyRange.of(collection);
                 inTurnIf(LargeDocuments.areIn(runs.in(range)), () -> {
                     try (Cursor<Version> versions = present.changes(runs, range, past.time())) {
@@ -194,6 +198,14 @@ public final class ShardDiff implements AutoCloseable {
                 });
             }
         }
+    }
+
+    private boolean wasExcluded(RunSet runs, UUID collection) {
+        return present.changes(runs, KeyRange.of(Key.CATALOG), past.time())
+                .filter(CatalogEdit::isExclusion)
+                .map(Version::key)
+                .toList()
+                .contains(Key.ofCatalogEntry(collection));
     }
 
     private void judge(Cursor<KeyChange> changes, Cursor<SpilledRepair> earlier) {

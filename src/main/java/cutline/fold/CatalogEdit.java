@@ -1,9 +1,15 @@
 package cutline.fold;
 
+import cutline.base.ClusterTime;
 import cutline.base.Failure;
+import cutline.bson.Fields;
 import cutline.bson.RawDocument;
+import cutline.run.Key;
+import cutline.run.Version;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;
@@ -13,7 +19,20 @@ public final class CatalogEdit {
     /** Says where a collection's documents came from, and changes nothing in its entry. No server logs it. */
     public static final String FILL = "filledFromFiles";
 
+    private static final byte[] EXCLUSION = RawDocument.of(
+                    Fields.of(CatalogEntry.EXCLUDED, "upgrade Cutline to read this time"))
+            .copy();
+
     private CatalogEdit() {}
+
+    /** Says that a change to the collection, which took effect at {@code time}, is not in the log. */
+    public static Version exclusion(UUID collection, ClusterTime time, long ordinal) {
+        return new Version(Key.ofCatalogEntry(collection), time, ordinal, Version.Kind.DDL, EXCLUSION);
+    }
+
+    public static boolean isExclusion(Version version) {
+        return version.kind() == Version.Kind.DDL && Arrays.equals(version.body(), EXCLUSION);
+    }
 
     public static byte[] apply(byte[] entry, byte[] command) {
         return apply(CatalogEntry.fromBytes(entry), RawDocument.of(command).decode())
@@ -40,6 +59,7 @@ public final class CatalogEdit {
                         without(entry.indexes(), command.getString("index").getValue()));
             case "collMod" -> CatalogCollMod.apply(entry, command);
             case FILL -> entry;
+            case CatalogEntry.EXCLUDED -> entry.markedExcluded();
             default -> throw new Failure("cannot apply " + command.toJson() + " to " + entry.namespace());
         };
     }

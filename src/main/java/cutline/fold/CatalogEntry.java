@@ -25,6 +25,12 @@ import org.bson.BsonValue;
 public record CatalogEntry(String db, String name, UUID uuid, BsonDocument options, List<BsonDocument> indexes) {
     public static final String ID_INDEX = "_id_";
 
+    /**
+     * The option that marks a collection as excluded, and the logged command that sets it. An older release carries the option
+     * along and can create no collection with it, and refuses the command.
+     */
+    public static final String EXCLUDED = "excludedFromCutline";
+
     private static final Comparator<String> ID_FIRST =
             Comparator.comparing((String name) -> !name.equals(ID_INDEX)).thenComparing(Comparator.naturalOrder());
 
@@ -112,5 +118,14 @@ public record CatalogEntry(String db, String name, UUID uuid, BsonDocument optio
     /** The server is filling it, and will rename or drop it. */
     public boolean isTemporary() {
         return options.getBoolean("temp", BsonBoolean.FALSE).getValue();
+    }
+
+    /** Whether documents or changes have been left out since the last copy from the database. It then counts as empty. */
+    public boolean isExcluded() {
+        return options.containsKey(EXCLUDED);
+    }
+
+    public CatalogEntry markedExcluded() {
+        return new CatalogEntry(db, name, uuid, options.clone().append(EXCLUDED, BsonBoolean.TRUE), indexes);
     }
 }

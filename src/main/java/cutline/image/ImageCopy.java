@@ -13,6 +13,7 @@ import cutline.fold.CatalogEntry;
 import cutline.job.AgentContext;
 import cutline.job.HeldLease;
 import cutline.mongo.Member;
+import cutline.mongo.NoOp;
 import cutline.mongo.Release;
 import cutline.oplog.Unsupported;
 import cutline.owner.Lineage;
@@ -73,6 +74,7 @@ public final class ImageCopy {
         Base finished = writer.state().base();
         boolean resumes = writer.state().epoch() == request.epoch()
                 && !writer.state().from().isBefore(request.notBefore())
+                && writer.state().follows(request.excluded())
                 && isOnThisTimeline(context, writer.state().witness());
         if (finished != null && resumes) {
             readCommitted(chain, writer, heldLease);
@@ -96,7 +98,7 @@ public final class ImageCopy {
     }
 
     private ImageState witnessed(ImageState state) {
-        return state.seenAt(retries.get(() -> Lineage.newest(member.server())));
+        return state.seenAt(retries.get(() -> Lineage.newest(member.server())), request.excluded());
     }
 
     /** Also counts as read what a holder committed and then crashed before it had saved the count in its lease. */
@@ -111,7 +113,11 @@ public final class ImageCopy {
         heldLease.note("reading the catalog");
         Chunk catalog;
         try (StuckTransactions stuck = new StuckTransactions(context, heldLease)) {
-            Snapshots snapshots = new Snapshots(member.server(), request.notBefore(), stuck, clock);
+            // Writes from before the list was read may have been left out of the log by an earlier list.
+            ClusterTime notBefore = request.excluded().version() == 0
+                    ? request.notBefore()
+                    : NoOp.write(context.place().primary()).max(request.notBefore());
+            Snapshots snapshots = new Snapshots(member.server(), notBefore, stuck, clock);
             catalog = retries.get(() -> uploadCatalog(snapshots));
         }
         writer.commit(
@@ -125,7 +131,12 @@ public final class ImageCopy {
         try (Sorter sorter = new Sorter(CATALOG_RUN_BYTES)) {
             ClusterTime from = snapshots.listCatalog((entry, time) -> {
                 Unsupported.refuse(entry);
-                sorter.add(new Version(entry.key(), time, 0, Version.Kind.IMAGE, entry.toBytes()));
+                sorter.add(new Version(
+                        entry.key(),
+                        time,
+                        0,
+                        Version.Kind.IMAGE,
+                        (request.excluded().contains(entry.namespace()) ? entry.markedExcluded() : entry).toBytes()));
                 heldLease.progressed();
             });
             try (Cursor<Version> sorted = sorter.sorted()) {
@@ -160,7 +171,9 @@ public final class ImageCopy {
     private List<CollectionToCopy> sources(Committed committed) {
         try (Cursor<Version> entries = reader.scan(committed.runsOf(Key.CATALOG), KeyRange.of(Key.CATALOG))) {
             return Streams.stream(entries)
-                    .map(entry -> CollectionToCopy.of(CatalogEntry.fromBytes(entry.body())))
+                    .map(entry -> CatalogEntry.fromBytes(entry.body()))
+                    .filter(entry -> !entry.isExcluded())
+                    .map(CollectionToCopy::of)
                     .toList();
         }
     }

@@ -91,6 +91,10 @@ public final class LiveComparison {
                 onCollection.accept(namespace);
                 MongoNamespace name = new MongoNamespace(namespace);
                 ClusterAt cluster = recent();
+                if (cluster.isExcluded(name.getDatabaseName(), name.getCollectionName())) {
+                    skipped.add(namespace + ": it is excluded");
+                    continue;
+                }
                 Optional<CollectionAt> stored = find(cluster, name);
                 boolean alone = stored.filter(found -> cluster.hasLargeDocuments(found.parts()))
                         .isPresent();
@@ -194,6 +198,9 @@ public final class LiveComparison {
     private Optional<String> compareOnce(MongoNamespace name, IdRange range) {
         try {
             ClusterAt cluster = recent();
+            if (cluster.isExcluded(name.getDatabaseName(), name.getCollectionName())) {
+                return Optional.of("it is excluded");
+            }
             Optional<String> difference = compare(cluster, name, range).flatMap(_ -> {
                 awaitTransactions(name, range, cluster.time());
                 return compare(cluster, name, range);

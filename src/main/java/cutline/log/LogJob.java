@@ -67,6 +67,8 @@ public final class LogJob implements Job {
                 }
             } catch (Gap | NotUnderstood e) {
                 endEpoch(chain, heldLease, String.valueOf(e.getMessage()));
+            } catch (ExclusionMarks.ListChanged goOnFromLastSlice) {
+                continue;
             }
             heldLease.pause(BETWEEN_EPOCHS);
         }
@@ -107,7 +109,8 @@ public final class LogJob implements Job {
                         epoch,
                         resumeAt,
                         shards,
-                        new AmbiguousUpdates(tail::source, context.place()::primary));
+                        new AmbiguousUpdates(tail::source, context.place()::primary),
+                        new ExclusionMarks(archive.exclusions(), context.controlSnapshot()));
                 Coordinators coordinators = new Coordinators(context.cluster(), context.clock())) {
             try {
                 read(tail, slicer, coordinators, new SliceTimer(context, epoch.start()), heldLease);

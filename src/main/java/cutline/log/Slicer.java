@@ -47,6 +47,7 @@ final class Slicer implements AutoCloseable {
     private final AmbiguousUpdates ambiguous;
     private final ClusterTime storedThrough;
     private final OplogDecoder decoder;
+    private final ExclusionMarks marks;
     private final LogNotes notes = new LogNotes(this::add);
     private final Sorter sorter = new Sorter(2 * SLICE_BYTES);
     private final InFlight<Upload> storing = new InFlight<>(SLICES_AT_ONCE, this::append);
@@ -66,7 +67,9 @@ final class Slicer implements AutoCloseable {
             Epoch epoch,
             @Nullable LogPosition resumeAt,
             @Nullable ShardHistory shards,
-            AmbiguousUpdates ambiguous) {
+            AmbiguousUpdates ambiguous,
+            ExclusionMarks marks) {
+        this.marks = marks;
         this.ambiguous = ambiguous;
         this.chain = chain;
         this.heldLease = heldLease;
@@ -77,7 +80,8 @@ final class Slicer implements AutoCloseable {
         this.wrongTimes = wrongTimes;
         this.clocks = new ClockWatch(chain.state().clock(), storedThrough);
         List<Decision> early = resumeAt == null ? null : resumeAt.decidedEarly();
-        this.decoder = new OplogDecoder(storedThrough, early == null ? List.of() : early, ambiguous, notes);
+        this.decoder =
+                new OplogDecoder(storedThrough, early == null ? List.of() : early, ambiguous, notes, marks.names());
     }
 
     void accept(byte[] entry) {
@@ -147,6 +151,10 @@ final class Slicer implements AutoCloseable {
         if (lastEntry == null) {
             return;
         }
+        if (marks.isOutdated()) {
+            storing.drain();
+            throw new ExclusionMarks.ListChanged();
+        }
         Epoch longer = new Epoch(
                 epoch.number(), epoch.start(), settled(), shards == null ? List.of() : shards.members(), null);
         Upload upload = new Upload(
@@ -186,6 +194,9 @@ final class Slicer implements AutoCloseable {
     }
 
     private void add(Version version) {
+        if (!marks.isNeeded(version)) {
+            return;
+        }
         sorter.add(version);
         heldBytes += VERSION_OVERHEAD_BYTES + version.body().length;
         if (shards != null) {

@@ -42,12 +42,14 @@ final class EntryChanges {
 
     private final ClusterTime time;
     private final DiffListener diffs;
+    private final ExcludedNames excluded;
     private List<Version> versions = new ArrayList<>();
     private List<Version> clientWrites = new ArrayList<>();
     private @Nullable String undo;
     private long ordinal;
 
-    EntryChanges(ClusterTime time, DiffListener diffs) {
+    EntryChanges(ClusterTime time, DiffListener diffs, ExcludedNames excluded) {
+        this.excluded = excluded;
         this.diffs = diffs;
         this.time = time;
     }
@@ -67,7 +69,9 @@ final class EntryChanges {
             case "n" -> {}
             case "c" -> addCommand(entry, migrating);
             case "i", "u", "d" -> {
-                if (Namespaces.isBackedUp(entry.namespace())) {
+                if (Namespaces.isBackedUp(entry.namespace()) && excluded.contains(entry.namespace())) {
+                    addExclusion(entry);
+                } else if (Namespaces.isBackedUp(entry.namespace())) {
                     addWrite(entry);
                     if (!migrating && isOfUser(entry.namespace())) {
                         clientWrites.add(versions.getLast());
@@ -202,7 +206,15 @@ final class EntryChanges {
             Preconditions.checkArgument(replaced.isBinary(), "the collection that %s replaced has no UUID", from);
             addDrop(replaced.asBinary().asUuid());
         }
+        if (excluded.contains(from)) {
+            // An agent of an older release may have copied it since the last mark.
+            addExclusion(entry);
+        }
         addEdit(entry);
+    }
+
+    private void addExclusion(Entry entry) {
+        versions.add(CatalogEdit.exclusion(entry.collection(), time, ordinal++));
     }
 
     private void addDrop(UUID collection) {

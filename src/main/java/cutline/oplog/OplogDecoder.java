@@ -28,6 +28,7 @@ public final class OplogDecoder implements AutoCloseable {
 
     private final ClusterTime emitAfter;
     private final DiffListener diffs;
+    private final ExcludedNames excluded;
     private final @Nullable LogNotes notes;
     private final Map<String, OpenTransaction> open = new HashMap<>();
     private final Map<ClusterTime, Decision> decidedEarly = new TreeMap<>();
@@ -41,12 +42,17 @@ public final class OplogDecoder implements AutoCloseable {
 
     /** {@code decidedEarly} is what {@link #decidedEarly} gave at {@code emitAfter}. */
     public OplogDecoder(ClusterTime emitAfter, List<Decision> decidedEarly) {
-        this(emitAfter, decidedEarly, DiffListener.NONE, null);
+        this(emitAfter, decidedEarly, DiffListener.NONE, null, ExcludedNames.NONE);
     }
 
-    /** {@code notes} is told of every write that is emitted. */
+    /** {@code notes} is told of every write that is emitted. Each write to what is {@code excluded} becomes a mark. */
     public OplogDecoder(
-            ClusterTime emitAfter, List<Decision> decidedEarly, DiffListener diffs, @Nullable LogNotes notes) {
+            ClusterTime emitAfter,
+            List<Decision> decidedEarly,
+            DiffListener diffs,
+            @Nullable LogNotes notes,
+            ExcludedNames excluded) {
+        this.excluded = excluded;
         this.notes = notes;
         this.diffs = diffs;
         this.emitAfter = emitAfter;
@@ -193,7 +199,7 @@ public final class OplogDecoder implements AutoCloseable {
     }
 
     private void emit(String name, OpenTransaction transaction, ClusterTime effective, Consumer<Version> out) {
-        EntryChanges changes = new EntryChanges(effective, diffs);
+        EntryChanges changes = new EntryChanges(effective, diffs, excluded);
         AtomicInteger entries = new AtomicInteger();
         transaction.forEachEntry(part -> {
             Entry entry = new Entry(RawDocument.of(part));
@@ -227,9 +233,9 @@ public final class OplogDecoder implements AutoCloseable {
         return started;
     }
 
-    private static EntryEffects decode(Entry entry, DiffListener diffs) {
+    private EntryEffects decode(Entry entry, DiffListener diffs) {
         try {
-            return new EntryChanges(entry.time(), diffs).decode(entry);
+            return new EntryChanges(entry.time(), diffs, excluded).decode(entry);
         } catch (IllegalArgumentException | BSONException e) {
             throw new NotUnderstood(entry.time(), String.valueOf(e.getMessage()));
         }

@@ -33,7 +33,12 @@ record Assembly(Routing routing, Function<String, GroupCatalog> catalogs, Consum
             entries.add(entryOn(shard, named, sharding == null));
             parts.add(new Part(shard, entries.getLast().uuid()));
         }
-        BsonDocument options = entries.getFirst().options().clone();
+        BsonDocument options = entries.stream()
+                .filter(CatalogEntry::isExcluded)
+                .findFirst()
+                .orElse(entries.getFirst())
+                .options()
+                .clone();
         options.remove("temp");
         SharedIndexes indexes = SharedIndexes.of(entries);
         return new CollectionAt(named.db(), named.name(), options, indexes.specs(), indexes.uneven(), sharding, parts);

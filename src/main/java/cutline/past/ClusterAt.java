@@ -8,8 +8,10 @@ import cutline.archive.GroupView;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Parallel;
+import cutline.base.Refused;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
+import cutline.fold.CatalogEntry;
 import cutline.fold.Folded;
 import cutline.past.CollectionAt.Part;
 import cutline.past.CollectionAt.Sharding;
@@ -141,22 +143,53 @@ public final class ClusterAt {
         return describe((_, _) -> false);
     }
 
+    /** Those that existed, and whose documents the store lacks. No other method gives them. It reads every catalog. */
+    public List<CollectionAt> excluded() {
+        groups.readCatalogs(_ -> true);
+        boolean any = groups.shards().stream()
+                .anyMatch(
+                        shard -> groups.catalog(shard.name()).entries().stream().anyMatch(CatalogEntry::isExcluded));
+        return !any
+                ? List.of()
+                : listing.collections((_, _) -> false).stream()
+                        .filter(CollectionAt::isExcluded)
+                        .toList();
+    }
+
+    public boolean isExcluded(String db, String name) {
+        return listing.collectionHolding(db, name, List.of())
+                .filter(CollectionAt::isExcluded)
+                .isPresent();
+    }
+
+    /** The refusal to read such a collection. */
+    public Refused exclusionOf(String namespace) {
+        return new Refused(namespace + " was excluded from the backups at " + time().describe()
+                + ", or had not been copied since");
+    }
+
     private List<CollectionAt> describe(BiPredicate<String, String> required) {
         return outline == null
-                ? listing.collections(required)
+                ? listing.collections(required).stream()
+                        .filter(collection -> !collection.isExcluded())
+                        .toList()
                 : outline.collections().stream()
                         .map(entry -> entry.expand(groups.routing()))
                         .toList();
     }
 
-    /** A time series answers to both of its names. */
+    /** A time series answers to both of its names. It refuses one that is {@link #excluded}. */
     public Optional<CollectionAt> collection(String db, String name) {
         return collectionHolding(db, name, List.of());
     }
 
     /** Good only for looking up {@code ids}: it may lack the parts that cannot hold them, so as not to read those shards. */
     public Optional<CollectionAt> collectionHolding(String db, String name, List<BsonValue> ids) {
-        return listing.collectionHolding(db, name, ids);
+        Optional<CollectionAt> found = listing.collectionHolding(db, name, ids);
+        if (found.filter(CollectionAt::isExcluded).isPresent()) {
+            throw exclusionOf(db + "." + name);
+        }
+        return found;
     }
 
     /** The DDL command that the name was inside, if any. The servers themselves may show such a name half changed. */

@@ -95,4 +95,9 @@ public record CollectionAt(
     public boolean isCapped() {
         return CatalogEntry.isCapped(options);
     }
+
+    /** Only {@link ClusterAt#excluded} gives such a one. */
+    boolean isExcluded() {
+        return options.containsKey(CatalogEntry.EXCLUDED);
+    }
 }

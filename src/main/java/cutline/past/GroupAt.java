@@ -219,7 +219,8 @@ public final class GroupAt {
         return new Corrections() {
             @Override
             public Optional<ClusterTime> startOf(UUID collection) {
-                if (!known.entries().containsKey(collection) && !collection.equals(Key.CATALOG)) {
+                CatalogEntry entry = known.entries().get(collection);
+                if (entry == null ? !collection.equals(Key.CATALOG) : entry.isExcluded()) {
                     return Optional.empty();
                 }
                 ClusterTime dropped = known.lastDrops().get(Key.ofCatalogEntry(collection));

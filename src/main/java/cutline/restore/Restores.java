@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import cutline.archive.Archive;
 import cutline.archive.Group;
 import cutline.base.Clock;
+import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Records;
 import cutline.base.Refused;
@@ -19,6 +20,7 @@ import cutline.mongo.ErrorCodes;
 import cutline.mongo.Rejected;
 import cutline.mongo.Seeds;
 import cutline.mongo.Shard;
+import cutline.oplog.ExcludedNames;
 import cutline.owner.Standing;
 import cutline.owner.StoreOwnership;
 import cutline.past.ClusterAt;
@@ -26,6 +28,8 @@ import cutline.past.Name;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Request;
+import cutline.restore.plan.Scope;
+import cutline.restore.preflight.SparedNames;
 import cutline.restore.preflight.TargetFit;
 import cutline.restore.preview.Preview;
 import cutline.restore.protocol.Acceptance;
@@ -36,6 +40,7 @@ import cutline.restore.protocol.TargetArchive;
 import cutline.restore.protocol.Verdicts;
 import cutline.restore.rewind.Rewindable;
 import cutline.restore.route.MongoTarget;
+import cutline.restore.schema.LiveCatalog;
 import cutline.restore.ttl.TtlResumption;
 import cutline.store.FreshView;
 import cutline.store.RememberingStore;
@@ -77,6 +82,24 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
             new StoreOwnership(cluster, control().requireSettings().store(), source(null)).require();
         }
         return check(request, hosts(request.routers()), dirty().orElse(null));
+    }
+
+    /** {@code asked}, less what is excluded from the backups. It costs two small reads if nothing ever was. */
+    public Scope sparingExcluded(Scope asked, @Nullable StoreAddress from, ClusterTime time) {
+        Archive source = source(from);
+        ExcludedNames ofSource = source.exclusions().read();
+        List<String> ofTarget =
+                from == null ? ofSource.names() : control().rules().excluded();
+        if (ofSource.version() == 0 && ofTarget.isEmpty()) {
+            return asked;
+        }
+        return new SparedNames(
+                        ClusterAt.of(source.view().about(asked.only()), time),
+                        ofSource.names(),
+                        ofTarget,
+                        () -> LiveCatalog.read(hosts(cluster.connector().hosts()), asked::touches)
+                                .collections())
+                .applyTo(asked);
     }
 
     /** The part of {@link #check} that depends on the method. */

@@ -60,7 +60,8 @@ public final class CatalogComparison {
         if (!live.namespace().equals(folded.namespace())) {
             return Optional.of("is stored as " + folded.namespace());
         }
-        return Definitions.differentOption(live.options(), folded.options())
+        return Definitions.differentOption(
+                        (folded.isExcluded() ? live.markedExcluded() : live).options(), folded.options())
                 .map(option -> "differs from the store in its option " + option)
                 .or(() -> Definitions.differentIndex(live.indexes(), folded.indexes())
                         .map(index -> "differs from the store in its index " + index));

@@ -75,7 +75,7 @@ final class ClusterCheck {
                 .collect(Collectors.toSet());
         this.collections = moment.state().catalog().stream()
                 .filter(ClusterCheck::counts)
-                .filter(collection -> !inAnotherStore.contains(collection.uuid()))
+                .filter(collection -> !collection.isExcluded() && !inAnotherStore.contains(collection.uuid()))
                 .filter(collection -> readsCapped || !collection.isCapped())
                 .filter(collection -> withdrawn.stream().noneMatch(known -> isWithdrawn(collection, known)))
                 .collect(Collectors.toMap(CatalogEntry::uuid, Function.identity()));

@@ -10,6 +10,7 @@ import cutline.base.ClusterTime;
 import cutline.bson.RawDocument;
 import cutline.compaction.ModelGroup;
 import cutline.control.Control;
+import cutline.control.ControlSnapshot;
 import cutline.control.Lease;
 import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
@@ -65,7 +66,8 @@ class SlicerTest {
                 epoch,
                 end,
                 null,
-                new AmbiguousUpdates(() -> null, () -> null));
+                new AmbiguousUpdates(() -> null, () -> null),
+                new ExclusionMarks(archive.exclusions(), () -> ControlSnapshot.EMPTY));
     }
 
     private static byte[] entry(int increment, int term, String note) {

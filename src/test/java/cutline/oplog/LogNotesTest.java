@@ -25,7 +25,8 @@ class LogNotesTest {
 
     private final List<Version> noted = new ArrayList<>();
     private final LogNotes notes = new LogNotes(noted::add);
-    private final OplogDecoder decoder = new OplogDecoder(at(0), List.of(), DiffListener.NONE, notes);
+    private final OplogDecoder decoder =
+            new OplogDecoder(at(0), List.of(), DiffListener.NONE, notes, ExcludedNames.NONE);
 
     @Test
     void aTransactionListsItsKeysAtItsCommitTime() {

@@ -46,6 +46,7 @@ public record Request(
     public String describe() {
         String what = scope.as() == null ? scope.toString() : scope.only().getFirst() + " as " + scope.as();
         return "of " + (ids.isEmpty() ? "" : Units.count(ids.size(), "document") + " of ") + what
+                + (scope.except().isEmpty() ? "" : " except " + String.join(", ", scope.except()))
                 + (users ? ", with users and roles," : "") + " to " + time.describe()
                 + (from == null ? "" : " from " + from) + ", by " + Ascii.toLowerCase(method.name());
     }

@@ -3,6 +3,7 @@ package cutline.restore.plan;
 import cutline.oplog.Namespaces;
 import cutline.past.Name;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -11,9 +12,37 @@ import org.jspecify.annotations.Nullable;
  *
  * @param only each {@code DB} or {@code DB.COLLECTION}; none means everything
  * @param as a new name, of the same form, for the one entry of {@code only}
+ * @param except names on the target that are left alone, as they are or were excluded from the backups
  */
-public record Scope(List<String> only, @Nullable String as) {
+public record Scope(List<String> only, @Nullable String as, List<String> except) {
     public static final Scope EVERYTHING = new Scope(List.of(), null);
+
+    /** A row from an earlier release has no {@code except}. */
+    public Scope {
+        except = Objects.requireNonNullElse(except, List.of());
+    }
+
+    public Scope(List<String> only, @Nullable String as) {
+        this(only, as, List.of());
+    }
+
+    /** Whether {@code inner} names the same as {@code outer}, or a collection of that database. */
+    public static boolean isWithin(String inner, String outer) {
+        return inner.equals(outer) || db(inner).equals(outer);
+    }
+
+    /** Whether it leaves alone something that {@code other} replaces. */
+    public boolean sparesPartOf(Scope other) {
+        return except.stream()
+                .anyMatch(spared -> other.except.stream().noneMatch(entry -> isWithin(spared, entry))
+                        && (other.whole()
+                                || other.replaced().stream()
+                                        .anyMatch(entry -> isWithin(spared, entry) || isWithin(entry, spared))));
+    }
+
+    public boolean sparesPartOf(String db) {
+        return except.stream().anyMatch(entry -> db(entry).equals(db));
+    }
 
     public boolean whole() {
         return only.isEmpty();
@@ -26,7 +55,7 @@ public record Scope(List<String> only, @Nullable String as) {
 
     /** Whether a name on the target is replaced, or removed if it did not exist at the time restored. */
     public boolean covers(Name live) {
-        return selects(replaced(), live);
+        return selects(replaced(), live) && !spares(live);
     }
 
     /** Whether anything in a database of the target is replaced. */
@@ -49,7 +78,7 @@ public record Scope(List<String> only, @Nullable String as) {
             return Optional.empty();
         }
         if (as == null) {
-            return Optional.of(source);
+            return Optional.of(source).filter(name -> !spares(name));
         }
         if (namesDatabase(as)) {
             return Optional.of(new Name(as, source.collection()));
@@ -67,6 +96,10 @@ public record Scope(List<String> only, @Nullable String as) {
 
     public static String db(String entry) {
         return namesDatabase(entry) ? entry : Name.parse(entry).db();
+    }
+
+    private boolean spares(Name live) {
+        return except.stream().anyMatch(entry -> matches(entry, live));
     }
 
     private static boolean selects(List<String> entries, Name name) {

@@ -70,7 +70,7 @@ public final class Preflight {
 
     /** A whole restore has writes blocked by now, and leaves no view alone, so it has less to look at. */
     public void atLastMoment(TaskDispatcher dispatcher) {
-        if (desired.scope().whole()) {
+        if (desired.scope().whole() && desired.scope().except().isEmpty()) {
             awaitRunning(dispatcher, A_MOMENT);
         } else {
             check(dispatcher, A_MOMENT);

@@ -31,6 +31,7 @@ public record TargetFit(Hosts hosts, Request request, ClusterAt past) {
     /** {@code dirty} is what an earlier restore has left unfinished. */
     public DesiredState check(@Nullable Dirty dirty) {
         Release features = requireVersion();
+        requireExcludedSpared();
         if (dirty != null) {
             dirty.requireRepairedBy(request);
         }
@@ -49,6 +50,17 @@ public record TargetFit(Hosts hosts, Request request, ClusterAt past) {
             requireFree(request.scope());
         }
         return desired;
+    }
+
+    /** Whatever started the restore, a collection that the store lacks is never taken for one that did not exist. */
+    private void requireExcludedSpared() {
+        past.excluded().stream()
+                .map(collection -> new Name(collection.db(), collection.name()))
+                .filter(name -> request.scope().as() == null && request.scope().covers(name))
+                .findFirst()
+                .ifPresent(name -> {
+                    throw past.exclusionOf(name.visible().toString());
+                });
     }
 
     private Release requireVersion() {

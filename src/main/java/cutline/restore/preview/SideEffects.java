@@ -58,6 +58,7 @@ public final class SideEffects {
             Hosts hosts, Request request, DesiredState desired, Optional<ClusterAt> newest, LedgerState source) {
         SideEffects found = new SideEffects(hosts, desired, newest);
         found.add("not restored", notRestored(request, desired, source));
+        found.add("excluded and left alone", request.scope().except());
         if (request.method() != Request.Method.DOCUMENTS) {
             found.placement();
             found.scripts();

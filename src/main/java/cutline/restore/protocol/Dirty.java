@@ -18,7 +18,8 @@ public record Dirty(String operation, Scope scope, boolean blocked, List<Cluster
     public void requireRepairedBy(Request request) {
         boolean replacesAll = request.scope().as() == null
                 && request.method() != Request.Method.DOCUMENTS
-                && request.scope().includes(scope);
+                && request.scope().includes(scope)
+                && !request.scope().sparesPartOf(scope);
         if (!replacesAll) {
             throw new Refused(describe() + "; restore at least that first, or run 'cutline accept-dirty'");
         }

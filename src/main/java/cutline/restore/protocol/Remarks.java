@@ -13,6 +13,10 @@ final class Remarks {
     static String onSuccess(State state, ClusterTime cleanAt, List<String> ofRoute) {
         ClusterTime blockedAt = Objects.requireNonNull(state.block().at());
         List<String> remarks = new ArrayList<>(ofRoute);
+        List<String> spared = state.request().scope().except();
+        if (!spared.isEmpty()) {
+            remarks.add("Excluded, and left alone: " + String.join(", ", spared) + ".");
+        }
         if (state.block().byOperator()) {
             remarks.add("User writes were blocked before the restore, and still are.");
         } else if (state.block().asked()) {

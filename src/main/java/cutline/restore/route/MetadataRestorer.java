@@ -93,7 +93,7 @@ public final class MetadataRestorer {
         Set<String> withViews = views().wantedNames().stream().map(Name::db).collect(Collectors.toSet());
         live.forEach((name, uuid) -> {
             boolean unused = name.collection().equals(Views.TABLE)
-                    ? !withViews.contains(name.db())
+                    ? !withViews.contains(name.db()) && !desired.scope().sparesPartOf(name.db())
                     : name.collection().equals(DesiredState.SCRIPTS)
                             && !desired.scripts().containsKey(name);
             if (unused && desired.scope().covers(name)) {

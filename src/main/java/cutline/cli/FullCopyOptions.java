@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options of {@code init} that say when, how fast and from where the agents copy the database. */
-final class CopyOptions {
+final class FullCopyOptions {
     @Option(
             names = "--full-schedule",
             paramLabel = "'DAY HH:MM'|CRON|auto",
@@ -43,7 +43,8 @@ final class CopyOptions {
                 schedule == null ? rules.fullCopy() : fullCopy(schedule, rules.fullCopy(), now),
                 rate == null ? rules.bytesPerSecond() : Amounts.isOff(rate) ? 0 : Amounts.bytes(rate),
                 tags == null ? rules.preferredTags() : parse(tags),
-                rules.keep());
+                rules.keep(),
+                rules.excluded());
     }
 
     /** A new schedule counts from now, so that it owes no copy for the past. */

@@ -1,0 +1,76 @@
+package cutline.log;
+
+import cutline.archive.Exclusions;
+import cutline.base.ClusterTime;
+import cutline.control.ControlSnapshot;
+import cutline.fold.CatalogEdit;
+import cutline.oplog.ExcludedNames;
+import cutline.run.Key;
+import cutline.run.Version;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/**
+ * Lets one mark stand for all of a collection's excluded writes, until its name or the list changes. That is sound because a
+ * copy that follows the same list marks the collection too. So no write may be left out by a list that has been replaced.
+ */
+final class ExclusionMarks {
+    private final Exclusions stored;
+    private final Supplier<ControlSnapshot> control;
+    private final ExcludedNames inUse;
+    private final Map<Key, ClusterTime> marked = new HashMap<>();
+    private List<String> announced;
+    private boolean hasLeftOut;
+
+    /** What has been read since the last slice must be read again. */
+    static final class ListChanged extends RuntimeException {
+        ListChanged() {
+            super("the excluded names have changed");
+        }
+    }
+
+    ExclusionMarks(Exclusions stored, Supplier<ControlSnapshot> control) {
+        this.stored = stored;
+        this.control = control;
+        this.announced = control.get().rules().excluded();
+        this.inUse = stored.read();
+    }
+
+    ExcludedNames names() {
+        return inUse;
+    }
+
+    /** False for a mark that an earlier one makes needless. A prepared transaction's may be for an earlier time. */
+    boolean isNeeded(Version version) {
+        if (version.kind() != Version.Kind.DDL
+                && (marked.isEmpty() || !version.key().collection().equals(Key.CATALOG))) {
+            return true;
+        }
+        if (!CatalogEdit.isExclusion(version)) {
+            marked.remove(version.key());
+            return true;
+        }
+        hasLeftOut = true;
+        ClusterTime earlier = marked.get(version.key());
+        if (earlier != null && !earlier.isAfter(version.time())) {
+            return false;
+        }
+        marked.put(version.key(), version.time());
+        return true;
+    }
+
+    /** Ask before each slice is stored. It reads the store only if the answer matters, or the control tables suggest a change. */
+    boolean isOutdated() {
+        ControlSnapshot now = control.get();
+        boolean inDoubt = hasLeftOut || !now.rules().excluded().equals(announced);
+        announced = now.rules().excluded();
+        hasLeftOut = false;
+        if (now.operation() != null) {
+            // An agent of an older release may be copying, and it marks nothing.
+            marked.clear();
+        }
+        return inDoubt && !stored.read().equals(inUse);
+    }
+}

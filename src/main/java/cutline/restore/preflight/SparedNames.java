@@ -1,0 +1,85 @@
+package cutline.restore.preflight;
+
+import com.google.common.collect.Maps;
+import cutline.base.Refused;
+import cutline.past.ClusterAt;
+import cutline.past.CollectionAt;
+import cutline.past.Name;
+import cutline.restore.plan.Scope;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Works out what a restore must leave alone because it is excluded from the backups: it could not put that back, and nothing
+ * could undo its removal.
+ *
+ * @param ofSource what the store that is read excludes now
+ * @param ofTarget what the target's own backups exclude now
+ * @param live the target's collections
+ */
+public record SparedNames(
+        ClusterAt past, List<String> ofSource, List<String> ofTarget, Supplier<Map<Name, UUID>> live) {
+    /** Refuses a scope that names such a collection itself. */
+    public Scope applyTo(Scope asked) {
+        List<CollectionAt> missing = past.excluded();
+        Set<String> spared = new TreeSet<>();
+        for (CollectionAt collection : missing) {
+            Name name = new Name(collection.db(), collection.name()).visible();
+            if (asked.only().contains(name.toString())) {
+                throw past.exclusionOf(name.toString());
+            }
+            asked.place(name).ifPresent(placed -> spared.add(placed.toString()));
+        }
+        if (asked.as() == null) {
+            ofTarget.forEach(entry -> requireNotNamed(asked, entry));
+            Stream.concat(ofSource.stream(), ofTarget.stream())
+                    .filter(entry -> isPartOf(asked, entry))
+                    .forEach(spared::add);
+            spared.addAll(laterNames(missing, asked));
+        }
+        return new Scope(
+                asked.only(),
+                asked.as(),
+                spared.stream()
+                        .filter(name -> Scope.namesDatabase(name) || !spared.contains(Scope.db(name)))
+                        .toList());
+    }
+
+    private static void requireNotNamed(Scope asked, String excluded) {
+        asked.only().stream()
+                .filter(entry -> Scope.isWithin(entry, excluded))
+                .findFirst()
+                .ifPresent(entry -> {
+                    throw new Refused(entry
+                            + " is excluded from the backups, so nothing could undo its restore; restore it under another name"
+                            + " with --as, or run 'cutline init --include " + excluded + "' first");
+                });
+    }
+
+    private static boolean isPartOf(Scope asked, String excluded) {
+        return asked.whole() || (!Scope.namesDatabase(excluded) && asked.only().contains(Scope.db(excluded)));
+    }
+
+    /** One that has been renamed since stays too, unless the backup has another collection of that name. */
+    private List<String> laterNames(List<CollectionAt> missing, Scope asked) {
+        if (missing.isEmpty()) {
+            return List.of();
+        }
+        Set<UUID> uuids = missing.stream().map(CollectionAt::uuid).collect(Collectors.toSet());
+        Set<String> wanted = Stream.concat(
+                        past.soundCollections().stream().map(each -> each.db() + "." + each.visibleName()),
+                        past.views().stream().map(each -> each.db() + "." + each.name()))
+                .collect(Collectors.toSet());
+        return Maps.filterValues(live.get(), uuids::contains).keySet().stream()
+                .filter(asked::covers)
+                .map(name -> name.visible().toString())
+                .filter(name -> !wanted.contains(name))
+                .toList();
+    }
+}

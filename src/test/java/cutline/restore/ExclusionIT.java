@@ -1,0 +1,190 @@
+package cutline.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.mongodb.client.MongoCollection;
+import com.mongodb.client.model.Updates;
+import cutline.archive.Archive;
+import cutline.archive.GroupView;
+import cutline.base.ClusterTime;
+import cutline.kit.Lab;
+import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.Cli;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Sandbox;
+import cutline.past.Name;
+import cutline.run.KeyRange;
+import cutline.run.RunReader;
+import cutline.run.Version;
+import cutline.store.server.LocalStore;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.bson.Document;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What is excluded is in no object of the store, and no restore touches it or pretends to have it. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class ExclusionIT {
+    @RegisterExtension
+    static final Lab LAB = new Lab();
+
+    private static final String SECRET = "not for the store";
+
+    private static Sandbox sandbox;
+    private static Restoring cluster;
+    private static Cli cli;
+
+    @BeforeAll
+    static void backUp() {
+        sandbox = LAB.sandbox(ClusterSpec.sharded(2).members(1));
+        cluster = new Restoring(sandbox);
+        cli = sandbox.cli();
+        sandbox.cluster().admin(Document.parse("{shardCollection: 'shop.cache', key: {_id: 'hashed'}}"));
+        sandbox.cluster().admin(Document.parse("{shardCollection: 'shop.orders', key: {_id: 'hashed'}}"));
+        cluster.client()
+                .getDatabase("shop")
+                .runCommand(Document.parse("{create: 'clicks', timeseries: {timeField: 'at'}}"));
+        write("shop.orders", "plain");
+        writeExcluded();
+        sandbox.init("--exclude", "shop.cache", "--exclude", " scratch.* ", "--exclude", "shop.clicks");
+        assertThat(cli.json("backup").getString("reason")).contains("the excluded scratch, shop.cache, shop.clicks");
+    }
+
+    @Test
+    @Order(1)
+    void nothingOfItIsStoredAndReadersSaySo() {
+        writeExcluded();
+        collection("shop.cache").updateMany(new Document(), Updates.set("more", SECRET));
+        String time = now();
+
+        Archive archive =
+                new Archive(LocalStore.connect(sandbox.store().endpoint(), cutline.lab.sandbox.LocalStore.PREFIX));
+        for (GroupView group : archive.view().groups()) {
+            List<Version> versions = new RunReader(archive.store())
+                    .scan(group.sourcesAt(group.log().settled()).runs().all(), KeyRange.ALL)
+                    .toList();
+            assertThat(versions)
+                    .isNotEmpty()
+                    .noneMatch(version -> new String(version.body(), StandardCharsets.ISO_8859_1).contains(SECRET));
+        }
+        assertRefused(cli.run("get", "shop.cache", "--id", "1", "--time", time));
+        assertRefused(cli.run("history", "shop.cache", "--id", "1"));
+        assertRefused(cli.run("restore", "--yes", "--time", time, "--only", "shop.cache", "--as", "shop.old"));
+        assertRefused(cli.run("restore", "--yes", "--time", time, "--only", "scratch"));
+        assertThat(cli.json("export", "--out", LAB.newFolder().toString()))
+                .containsEntry("collections", 1)
+                .containsEntry("excluded", List.of("scratch.notes", "shop.cache", "shop.clicks"));
+        assertThat(cli.run("verify").succeeded().out()).contains("Not compared: shop.cache: it is excluded");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rewind", "load", "files"})
+    @Order(2)
+    void aWholeRestoreLeavesItAlone(String method) {
+        List<Document> orders = read("shop.orders");
+        String time = now();
+        write("shop.orders", "later");
+        write("shop.later", "later");
+        write("scratch." + method, SECRET);
+        writeExcluded();
+        List<String> names = List.of("shop.cache", "shop.clicks", "scratch.notes", "scratch." + method);
+        List<List<Document>> excluded = names.stream().map(ExclusionIT::read).toList();
+
+        Document result = cli.json("restore", "--yes", "--time", time, "--method", method);
+
+        assertThat(result.getString("reason")).contains("left alone: scratch, shop.cache, shop.clicks.");
+        assertThat(read("shop.orders")).isEqualTo(orders);
+        assertThat(read("shop.later")).isEmpty();
+        assertThat(names.stream().map(ExclusionIT::read)).isEqualTo(excluded);
+    }
+
+    @Test
+    @Order(3)
+    void aRenamedCollectionIsNeverHalfRestored() {
+        List<Document> orders = read("shop.orders");
+        String before = now();
+        rename("shop.cache", "shop.promoted");
+        rename("shop.orders", "shop.cache");
+        write("shop.cache", SECRET);
+        List<Document> promoted = read("shop.promoted");
+        List<Document> cache = read("shop.cache");
+        assertRefused(cli.run("get", "shop.promoted", "--id", "1", "--time", now()));
+        assertThat(cli.run("restore", "--dry-run", "--time", before).succeeded().out())
+                .contains("left alone: scratch, shop.cache, shop.clicks, shop.promoted.");
+
+        cli.json("restore", "--yes", "--time", before, "--method", "rewind");
+
+        assertThat(List.of(read("shop.orders"), read("shop.promoted"), read("shop.cache")))
+                .containsExactly(orders, promoted, cache);
+        String copied = cli.json("backup").getString("time");
+        collection("shop.promoted").deleteMany(new Document());
+        cli.json("restore", "--yes", "--time", copied, "--only", "shop.promoted");
+        assertThat(read("shop.promoted")).isEqualTo(promoted);
+    }
+
+    @Test
+    @Order(4)
+    void aRewindDoesNotTrustTheLogOfATimeWhenItWasExcluded() {
+        List<Document> orders = read("shop.orders");
+        String before = now();
+        cli.json("init", "--exclude", "shop.orders");
+        Await.until("the log to leave it out", () -> {
+            write("shop.orders", "unlogged");
+            return cli.run("get", "shop.orders", "--id", "1", "--time", now()).status() == 3;
+        });
+        String during = now();
+
+        String said = cli.run("init", "--include", "shop.orders").succeeded().out();
+        cli.json("wait", said.strip().replaceFirst("(?s).*cutline wait ", ""));
+
+        assertRefused(cli.run("restore", "--yes", "--time", during, "--only", "shop.orders"));
+        assertRefused(cli.run("history", "shop.orders", "--id", "1", "--since", before));
+        assertThat(cli.run("verify").succeeded().out()).doesNotContain("shop.orders");
+        cli.json("restore", "--yes", "--time", before, "--only", "shop.orders", "--method", "rewind");
+        assertThat(read("shop.orders")).isEqualTo(orders);
+        assertThat(cli.json("status").getList("withdrawn", Document.class)).isEmpty();
+    }
+
+    private static void assertRefused(Cli.Result result) {
+        assertThat(result.status()).as("%s", result).isEqualTo(3);
+        assertThat(result.err()).contains("excluded from the backups");
+    }
+
+    private static String now() {
+        return ClusterTime.of(cluster.remember().time()).toString();
+    }
+
+    private static void writeExcluded() {
+        List.of("shop.cache", "shop.clicks", "scratch.notes").forEach(name -> write(name, SECRET));
+    }
+
+    private static void write(String namespace, String text) {
+        collection(namespace)
+                .insertMany(IntStream.range(0, 20)
+                        .mapToObj(_ -> new Document("text", text).append("at", Instant.EPOCH))
+                        .toList());
+    }
+
+    private static List<Document> read(String namespace) {
+        return collection(namespace).find().sort(new Document("_id", 1)).into(new ArrayList<>());
+    }
+
+    private static void rename(String from, String to) {
+        sandbox.cluster().admin(new Document("renameCollection", from).append("to", to));
+    }
+
+    private static MongoCollection<Document> collection(String namespace) {
+        Name name = Name.parse(namespace);
+        return cluster.client().getDatabase(name.db()).getCollection(name.collection());
+    }
+}
