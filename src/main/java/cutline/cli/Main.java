@@ -59,6 +59,7 @@ public final class Main {
             PruneCommand.class,
             CopyCommand.class,
             KeyCommand.class,
+            UninstallCommand.class,
 
             // Watching
             StatusCommand.class,

@@ -1,7 +1,5 @@
 package cutline.cli;
 
-import com.google.common.base.CharMatcher;
-import com.mongodb.MongoCredential;
 import com.mongodb.MongoException;
 import cutline.archive.Group;
 import cutline.base.Failure;
@@ -12,8 +10,6 @@ import cutline.mongo.Cluster;
 import cutline.mongo.Connector;
 import cutline.mongo.Server;
 import cutline.mongo.Shard;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,12 +67,8 @@ final class RolesCommand implements Runnable {
                     "operator (commands only), backup, restore, or accounts (restores users too). Default: restore.")
     Access level;
 
-    @Option(
-            names = "--key-file",
-            paramLabel = "FILE",
-            description = "The cluster's key file, to log in to shards that have no administrator of their own.")
-    @Nullable
-    Path keyFile;
+    @Mixin
+    AdministratorOption administrator;
 
     @Option(names = "--print", description = "Show the roles, and change nothing.")
     boolean print;
@@ -99,7 +91,7 @@ final class RolesCommand implements Runnable {
         String name = name();
         String password = subject == null ? password() : null;
         try (Connector asAdministrator = new Connector(cluster.uri());
-                Connector forShards = new Connector(cluster.uri(), keyHolder())) {
+                Connector forShards = administrator.connectToGroups(cluster.uri())) {
             Server given = asAdministrator.asGiven();
             boolean sharded = Cluster.isRouter(given.run(Server.ADMIN, Server.command("hello")));
             level.grant(sharded ? given : primary(given, forShards), name, password);
@@ -177,7 +169,7 @@ final class RolesCommand implements Runnable {
     private String password() {
         String password = passwordFile == null
                 ? System.getenv().getOrDefault(PASSWORD_VARIABLE, "")
-                : read("--password-file", passwordFile).strip();
+                : AdministratorOption.read("--password-file", passwordFile).strip();
         if (password.lines().count() > 1) {
             throw new WrongUsage("the password has more than one line; give it alone");
         }
@@ -185,23 +177,5 @@ final class RolesCommand implements Runnable {
             throw new WrongUsage("the user needs a password: give --password-file, or set " + PASSWORD_VARIABLE);
         }
         return password;
-    }
-
-    /** Members log in to each other in this way. */
-    private @Nullable MongoCredential keyHolder() {
-        if (keyFile == null) {
-            return cluster.uri().getCredential();
-        }
-        String key = CharMatcher.whitespace().removeFrom(read("--key-file", keyFile));
-        return MongoCredential.createScramSha256Credential("__system", "local", key.toCharArray());
-    }
-
-    private static String read(String option, Path file) {
-        try {
-            return Files.readString(file);
-        } catch (IOException e) {
-            throw new WrongUsage(option + " names " + file + ", which cannot be read as text ("
-                    + e.getClass().getSimpleName() + ")");
-        }
     }
 }

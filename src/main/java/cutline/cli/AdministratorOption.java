@@ -1,0 +1,40 @@
+package cutline.cli;
+
+import com.google.common.base.CharMatcher;
+import com.mongodb.ConnectionString;
+import com.mongodb.MongoCredential;
+import cutline.cli.input.WrongUsage;
+import cutline.mongo.Connector;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Mixed into a command that administers each shard, which has users of its own. */
+final class AdministratorOption {
+    @Option(
+            names = "--key-file",
+            paramLabel = "FILE",
+            description = "The cluster's key file, to log in to shards that have no administrator of their own.")
+    @Nullable
+    Path keyFile;
+
+    /** With the key file it logs in as members do to each other, and otherwise as {@code uri} says. */
+    Connector connectToGroups(ConnectionString uri) {
+        if (keyFile == null) {
+            return new Connector(uri);
+        }
+        String key = CharMatcher.whitespace().removeFrom(read("--key-file", keyFile));
+        return new Connector(uri, MongoCredential.createScramSha256Credential("__system", "local", key.toCharArray()));
+    }
+
+    static String read(String option, Path file) {
+        try {
+            return Files.readString(file);
+        } catch (IOException e) {
+            throw new WrongUsage(option + " names " + file + ", which cannot be read as text ("
+                    + e.getClass().getSimpleName() + ")");
+        }
+    }
+}
