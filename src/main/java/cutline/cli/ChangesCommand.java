@@ -16,7 +16,6 @@ import cutline.search.Scans;
 import cutline.search.Where;
 import cutline.store.ObjectStore;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -82,11 +81,10 @@ final class ChangesCommand implements Runnable {
         String only = scope;
         Predicate<String> wanted = name -> only == null || Scope.matches(only, Name.parse(name));
         try (ProgressLine progress = output.progress()) {
-            return new ChangeSearch(
-                            only == null ? view : view.about(List.of(only)),
-                            new ChangeSearch.Question(span, wanted, field, damage),
-                            Optional.of(new Scans(progress::update)))
-                    .run();
+            return ChangeSearch.run(
+                    only == null ? view : view.about(List.of(only)),
+                    new ChangeSearch.Question(span, wanted, field, damage),
+                    new Scans(progress::update));
         }
     }
 

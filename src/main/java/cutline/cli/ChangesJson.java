@@ -42,8 +42,6 @@ final class ChangesJson {
                                 .limit(mostCollections)
                                 .map(ChangesJson::counts)
                                 .toList(),
-                "events",
-                        report.schemaChanges().stream().map(ChangesJson::event).toList(),
                 "unknown", StatusJson.spans(report.unknown()));
     }
 

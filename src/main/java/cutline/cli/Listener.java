@@ -5,12 +5,17 @@ import com.google.common.base.Suppliers;
 import com.google.common.net.HostAndPort;
 import cutline.agent.Agent;
 import cutline.agent.AgentState;
+import cutline.archive.ArchiveView;
+import cutline.archive.Span;
+import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.cli.input.WrongUsage;
+import cutline.cli.output.Json;
 import cutline.job.AgentContext;
 import cutline.monitor.Metrics;
 import cutline.monitor.MonitorServer;
 import cutline.monitor.StatusReader;
+import cutline.search.ChangeSearch;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetSocketAddress;
@@ -27,6 +32,9 @@ final class Listener implements AutoCloseable {
     /** However many are asking, the cluster and the store are read no more often than this. */
     private static final Duration FRESH_FOR = Duration.ofSeconds(2);
 
+    private static final Duration CHART_FRESH_FOR = Duration.ofSeconds(25);
+    private static final Duration CHARTED = Duration.ofHours(1);
+    private static final int CHARTS_SHOWN = 6;
     private static final int EVENTS_SHOWN = 100;
 
     private final Optional<MonitorServer> server;
@@ -80,13 +88,28 @@ final class Listener implements AutoCloseable {
     private static MonitorServer.Content content(Agent agent) {
         return new MonitorServer.Content(
                 Suppliers.memoizeWithExpiration(() -> statusJson(agent), FRESH_FOR),
+                Suppliers.memoizeWithExpiration(() -> changesJson(agent), CHART_FRESH_FOR),
                 Suppliers.memoizeWithExpiration(() -> Metrics.of(agent, Main.release()), FRESH_FOR),
                 () -> Metrics.ailment(agent));
     }
 
+    private static AgentContext context(Agent agent) {
+        return agent.state().map(AgentState::context).orElseThrow(() -> new Failure(agent.whyNoGroup()));
+    }
+
+    private static String changesJson(Agent agent) {
+        AgentContext context = context(agent);
+        ArchiveView view = context.archive(context.control().requireSettings().store())
+                .view()
+                .asLogged();
+        ClusterTime newest = Past.newest(view);
+        ClusterTime since = ClusterTime.endOfSecond(newest.instant().minus(CHARTED))
+                .max(view.window().spans().getFirst().from());
+        return Json.plain(ChangesJson.forPage(ChangeSearch.summariesOf(view, new Span(since, newest)), CHARTS_SHOWN));
+    }
+
     private static String statusJson(Agent agent) {
-        AgentContext context =
-                agent.state().map(AgentState::context).orElseThrow(() -> new Failure(agent.whyNoGroup()));
+        AgentContext context = context(agent);
         return PageJson.of(
                 new StatusReader(context.cluster(), context.archives(), context.clock()).read(),
                 context.control().cappedTables().audited(EVENTS_SHOWN));

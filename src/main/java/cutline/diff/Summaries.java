@@ -2,6 +2,7 @@ package cutline.diff;
 
 import cutline.archive.RunSet;
 import cutline.archive.Span;
+import cutline.base.Budget;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Parallel;
@@ -18,8 +19,8 @@ import java.util.function.Predicate;
 
 /** Reads the {@link WriteSummary summaries} of a span, from where every group's log has them. */
 public final class Summaries {
-    /** Each reads little, and mostly waits for the store. */
-    private static final int GROUPS_AT_ONCE = 64;
+    /** Each mostly waits for the store, so memory bounds these and not processors. */
+    private static final int GROUPS_AT_ONCE = Math.clamp(Budget.ofProcess().memoryBytes() >> 25, 4, 24);
 
     private final ClusterLog log;
     private final Span span;

@@ -25,7 +25,11 @@ public final class MonitorServer implements AutoCloseable {
     private final Content content;
 
     /** {@code ailment} is empty while the agent is healthy. */
-    public record Content(Supplier<String> statusJson, Supplier<String> metrics, Supplier<Optional<String>> ailment) {}
+    public record Content(
+            Supplier<String> statusJson,
+            Supplier<String> changesJson,
+            Supplier<String> metrics,
+            Supplier<Optional<String>> ailment) {}
 
     private record Reply(int status, String type, String body) {
         static Reply ok(String type, String body) {
@@ -105,6 +109,8 @@ public final class MonitorServer implements AutoCloseable {
             case "/page.js" -> Reply.ok("text/javascript", resource("page.js"));
             case "/status.json" ->
                 Reply.ok("application/json", content.statusJson().get());
+            case "/changes.json" ->
+                Reply.ok("application/json", content.changesJson().get());
             case "/metrics" -> Reply.ok(PROMETHEUS_TEXT, content.metrics().get());
             case "/health" -> content.ailment().get().map(Reply::unavailable).orElse(Reply.ok(TEXT, "ok\n"));
             default -> new Reply(HttpURLConnection.HTTP_NOT_FOUND, TEXT, "try /, /metrics or /health\n");

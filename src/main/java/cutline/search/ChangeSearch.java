@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the writes of a span. The log's summaries answer where they can. Documents are read where there are none, to judge
- * {@code bad}, and where a summary cannot tell whether {@code field} changed. For one use.
+ * {@code bad}, and where a summary cannot tell whether {@code field} changed.
  */
 public final class ChangeSearch {
     private final ArchiveView view;
@@ -62,8 +62,19 @@ public final class ChangeSearch {
             @Nullable FieldPath field,
             @Nullable Where bad) {}
 
-    /** With no {@code scans} it reads no document, and reports the times that have no summaries as unknown. */
-    public ChangeSearch(ArchiveView view, Question question, Optional<Scans> scans) {
+    public static ChangeReport run(ArchiveView view, Question question, Scans scans) {
+        return new ChangeSearch(view, question, Optional.of(scans)).run();
+    }
+
+    /**
+     * Cheap enough for an agent: it reads no document and no routing table. So it lists no change of schema, and reports the times
+     * that have no summaries as unknown.
+     */
+    public static ChangeReport summariesOf(ArchiveView view, Span span) {
+        return new ChangeSearch(view, new Question(span, _ -> true, null, null), Optional.empty()).run();
+    }
+
+    private ChangeSearch(ArchiveView view, Question question, Optional<Scans> scans) {
         this.view = view;
         this.reader = new RunReader(view.store());
         this.question = question;
@@ -76,13 +87,15 @@ public final class ChangeSearch {
                 TimeAxis.of(new Span(parts.getFirst().from(), parts.getLast().to()));
     }
 
-    public ChangeReport run() {
+    private ChangeReport run() {
         unknown.addAll(Span.without(List.of(question.span()), parts));
         List<SchemaChanges.Change> schemaChanges = new ArrayList<>();
         for (Span part : parts) {
             ClusterLog log = ClusterLog.of(view, reader, part);
             count(log);
-            schemaChanges.addAll(SchemaChanges.in(log, question.wanted()));
+            if (scans.isPresent()) {
+                schemaChanges.addAll(SchemaChanges.in(log, question.wanted()));
+            }
         }
         unknown.sort(Comparator.comparing(Span::from));
         return new ChangeReport(

@@ -1,6 +1,7 @@
-// Draws status.json. Everything from the cluster is set as text, never as markup.
+// Draws status.json and changes.json. Everything from the cluster is set as text, never as markup.
 const REFRESH_MS = 5000;
 const GIVE_UP_MS = 30000;
+const WRITES_REFRESH_MS = 30000;
 const HOUR_SECONDS = 3600;
 const TICK_SECONDS = { 1: 600, 24: 3 * HOUR_SECONDS, 168: 24 * HOUR_SECONDS };
 
@@ -117,6 +118,42 @@ function groupCard(group) {
   return card;
 }
 
+function writesRow(kind, counts, { start, secondsEach }) {
+  const most = Math.max(...counts);
+  const time = (column) => utc(Date.parse(start) / 1000 + column * secondsEach);
+  const bars = counts.map((count, column) => {
+    const bar = element("i", { title: `${count.toLocaleString("en")} ${kind} from ${time(column)}` });
+    bar.style.height = count ? `max(2px, ${(100 * count) / most}%)` : "0";
+    return bar;
+  });
+  return element("div", { className: `writes ${kind}` },
+    element("span", {}, kind), element("div", {}, ...bars),
+    element("span", {}, `most: ${most.toLocaleString("en")} at ${time(counts.indexOf(most)).slice(11, 19)}`));
+}
+
+function drawWrites({ chart, collections, unknown }) {
+  byId("writes-note").textContent = `${collections.length ? `from ${chart.start}; a bar is ${chart.secondsEach}s` : "none"}`
+    + `${unknown.length ? "; some of the hour is not counted" : ""}. 'cutline changes' has fields, drops and renames`;
+  byId("writes").replaceChildren(...collections.map((collection) => element("li", {},
+    element("strong", {}, collection.name),
+    ...["inserts", "updates", "deletes"].filter((kind) => collection[kind]).map((kind) => writesRow(kind, collection.chart[kind], chart)))));
+}
+
+async function fetchJson(name) {
+  const reply = await fetch(name, { signal: AbortSignal.timeout(GIVE_UP_MS) });
+  if (!reply.ok) throw new Error(await reply.text());
+  return reply.json();
+}
+
+async function refreshWrites() {
+  try {
+    drawWrites(await fetchJson("changes.json"));
+  } catch (error) {
+    byId("writes-note").textContent = error.message;
+    byId("writes").replaceChildren();
+  }
+}
+
 function draw() {
   drawHeadings();
   drawAttention();
@@ -127,9 +164,7 @@ function draw() {
 
 async function refresh() {
   try {
-    const reply = await fetch("status.json", { signal: AbortSignal.timeout(GIVE_UP_MS) });
-    if (!reply.ok) throw new Error(await reply.text());
-    status = await reply.json();
+    status = await fetchJson("status.json");
     draw();
     byId("stale").hidden = true;
   } catch (error) {
@@ -146,7 +181,12 @@ for (const button of byId("ranges").children) {
 }
 
 // A tab that nobody is looking at asks nothing of the cluster.
-do {
-  if (!document.hidden || !status) await refresh();
-  await new Promise((resolve) => setTimeout(resolve, REFRESH_MS));
-} while (true);
+async function keepFresh(refreshPart, everyMs) {
+  for (let first = true; ; first = false) {
+    if (first || !document.hidden) await refreshPart();
+    await new Promise((resolve) => setTimeout(resolve, everyMs));
+  }
+}
+
+keepFresh(refresh, REFRESH_MS);
+keepFresh(refreshWrites, WRITES_REFRESH_MS);

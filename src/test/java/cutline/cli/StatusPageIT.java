@@ -30,6 +30,11 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class StatusPageIT {
     private static final Path CHROMIUM = Path.of("/usr/bin/chromium");
 
+    private static final String CHANGES = """
+            {"chart": {"start": "2027-01-05T14:00:00Z", "secondsEach": 60, "columns": 4}, "unknown": [], "collections": [
+              {"name": "shop.<u>orders", "inserts": 7, "updates": 9050, "deletes": 0,
+               "chart": {"inserts": [2, 2, 1, 2], "updates": [20, 0, 9000, 30], "deletes": [0, 0, 0, 0]}}]}""";
+
     @RegisterExtension
     static final Lab LAB = new Lab();
 
@@ -51,6 +56,7 @@ class StatusPageIT {
         assertThat(page)
                 .contains("held back by shard17 (4m10s)", ">&lt;img src=x&gt;</strong>")
                 .contains("21 TB in the store", "<td>&lt;b&gt;alice@admin</td><td>deleted backup b7</td>")
+                .contains("shop.&lt;u&gt;orders", "most: 9,000 at 14:02:00")
                 .containsPattern("is running, about \\d+[smhd] left")
                 .contains("data-hours=\"168\" aria-pressed=\"true\"")
                 .doesNotContain("<img src=\"x\"");
@@ -83,7 +89,7 @@ class StatusPageIT {
     private static MonitorServer serve(Supplier<String> status) throws IOException {
         return LAB.closing(new MonitorServer(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                new MonitorServer.Content(status, () -> "", () -> Optional.of("lagging"))));
+                new MonitorServer.Content(status, () -> CHANGES, () -> "", () -> Optional.of("lagging"))));
     }
 
     private static String browse(MonitorServer server, String action) {

@@ -38,7 +38,7 @@ class GetBenchmark {
     @CsvSource({"100000, _id", "1000000, _id", "100000, depot", "1000000, depot"})
     void getAndHistory(int documents, String shardKey) throws IOException {
         MemoryStore week = new MemoryStore();
-        new SyntheticWeek(new Archive(week), documents, shardKey).store();
+        new SyntheticWeek(new Archive(week), documents, shardKey, 3).store();
         week.resetCounts();
         ClusterAt cluster = ClusterAt.of(new Archive(week).view(), LAST);
         List<BsonValue> id = List.of(new BsonInt32(documents / 100 * 31));

@@ -38,23 +38,32 @@ import org.bson.BsonString;
 import org.bson.BsonTimestamp;
 
 /**
- * Stores a week of {@code a.parcels} on three shards with no database: an image, then slices that the real compactor
+ * Stores a week of {@code a.parcels} with no database: an image, then slices that the real compactor
  * merges. Each 1 KB document is updated about twice. The last half minute is left as two-second slices.
  */
-record SyntheticWeek(Archive archive, int documents, String shardKey) {
-    static final long START = 1_800_000_000;
+public record SyntheticWeek(Archive archive, int documents, String shardKey, int shards) {
+    public static final long START = 1_800_000_000;
     static final int SECONDS = 7 * 24 * 3_600 - 60;
 
-    private static final int SHARDS = 3;
     private static final int DOCUMENTS_IN_A_CHUNK = 1_000;
     private static final long RUN_BYTES = 16 << 20;
     private static final long PIECE_BYTES = 256 << 20;
-    private static final ClusterTime FIRST = ClusterTime.of(START, 0);
-    private static final CatalogEntry PARCELS = entry("a", "parcels");
+    public static final ClusterTime FIRST = ClusterTime.of(START, 0);
+    public static final CatalogEntry PARCELS = entry("a", "parcels");
     private static final Group CONFIG = new Group("config", "config", "config", Group.Role.CONFIG);
 
-    void store() {
-        List<Group> shards = IntStream.range(0, SHARDS)
+    /** Stores one group's log. {@code shard} is -1 for the config group. */
+    public interface LogWriter {
+        void write(Group group, int shard, List<Membership> members);
+    }
+
+    public void store() {
+        store(this::log);
+    }
+
+    /** The same image, with another log. */
+    public void store(LogWriter logs) {
+        List<Group> shards = IntStream.range(0, this.shards)
                 .mapToObj(n -> new Group("s" + n, "s" + n, "s" + n, Group.Role.SHARD))
                 .toList();
         List<Group> groups = Stream.concat(Stream.of(CONFIG), shards.stream()).toList();
@@ -68,7 +77,7 @@ record SyntheticWeek(Archive archive, int documents, String shardKey) {
         List<Membership> members = shards.stream()
                 .map(shard -> new Membership(shard.shard(), FIRST, ClusterTime.MAX))
                 .toList();
-        Parallel.forEach(groups.size(), groups, group -> log(group, shards.indexOf(group), members));
+        Parallel.forEach(groups.size(), groups, group -> logs.write(group, shards.indexOf(group), members));
     }
 
     private void log(Group group, int shard, List<Membership> members) {
@@ -78,7 +87,7 @@ record SyntheticWeek(Archive archive, int documents, String shardKey) {
         for (int second = 0; second < SECONDS; ) {
             int left = SECONDS - second;
             int length = left > 7_200 ? 3_600 : left > 600 ? 300 : left > 30 ? 30 : 2;
-            long writes = group.leads() ? 0 : Math.ceilDiv(2L * documents * length, (long) SHARDS * SECONDS);
+            long writes = group.leads() ? 0 : Math.ceilDiv(2L * documents * length, (long) shards * SECONDS);
             List<Version> versions = new ArrayList<>();
             for (int n = 0; n < writes; n++) {
                 versions.add(update(random, shard, ClusterTime.of(START + second + n * (long) length / writes, n + 1)));
@@ -168,8 +177,8 @@ record SyntheticWeek(Archive archive, int documents, String shardKey) {
         return versions.stream().sorted().iterator();
     }
 
-    private static int shardOf(int id) {
-        return id / DOCUMENTS_IN_A_CHUNK % SHARDS;
+    private int shardOf(int id) {
+        return id / DOCUMENTS_IN_A_CHUNK % shards;
     }
 
     private static CatalogEntry entry(String db, String name) {

@@ -7,6 +7,7 @@ import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Table;
+import com.google.common.io.Resources;
 import com.mongodb.client.MongoClient;
 import cutline.archive.Archive;
 import cutline.archive.Group;
@@ -25,6 +26,9 @@ import cutline.run.RunRef;
 import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
 import cutline.store.Stores;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -34,6 +38,8 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
@@ -276,6 +282,21 @@ class SearchIT {
         assertThat(ids(json("find", "a.scans", "--where", "{}", "--time", Fields.text(drop, "lastGoodTime"))))
                 .hasSize(4);
         assertFails(4, "no collection", "find", "a.scans", "--where", "{}", "--time", Fields.text(drop, "time"));
+    }
+
+    @Test
+    @Order(1)
+    void theStatusPageHasTheChartAndNoFields() throws IOException {
+        Matcher address = Pattern.compile("health at (\\S+)")
+                .matcher(sandbox.agents().getFirst().log());
+        assertThat(address.find()).isTrue();
+        String page =
+                Resources.toString(URI.create(address.group(1) + "changes.json").toURL(), StandardCharsets.UTF_8);
+        BsonDocument busiest =
+                BsonDocument.parse(page).getArray("collections").getFirst().asDocument();
+        assertThat(Fields.text(busiest, "name")).isEqualTo("a.parcels");
+        assertThat(count(busiest, "updates")).isEqualTo(count(changes(history.seen()), "updates"));
+        assertThat(page).doesNotContain("price");
     }
 
     @Test
