@@ -13,6 +13,8 @@ import cutline.control.StoreApproval;
 import cutline.job.AgentContext;
 import cutline.restore.Restores;
 import cutline.store.StoreAddress;
+import cutline.undo.FrozenHolderWatch;
+import cutline.undo.Undos;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Executors;
@@ -54,6 +56,7 @@ final class PeriodicTasks implements AutoCloseable {
         every(OFTEN, "check itself", readiness::proveIfDue);
         every(OFTEN, "look up its shard", shardMembership::checkIfDue);
         every(OFTEN, "use its state folder", this::rememberStore);
+        every(OFTEN, "end the transactions of a frozen undo", new FrozenHolderWatch(context)::look);
         every(SOMETIMES, "watch the running backup", new MajorityProbe(context, reader, state)::look);
         every(SOMETIMES, "delete ended leases", this::deleteEndedLeases);
         every(SOMETIMES, "start a new image", () -> reimage(reimage));
@@ -68,6 +71,7 @@ final class PeriodicTasks implements AutoCloseable {
             every(SOMETIMES.multipliedBy(4), "forget pauses of TTL expiry", restores::tidyExpiryPauses);
             every(RARELY, "free what restores kept", restores::unpinEnded);
             every(RARELY, "forget old router proofs", context.cluster()::forgetOldProofs);
+            every(RARELY, "forget old undos", () -> Undos.forgetOld(context.control()));
             every(RARELY, "forget old results", context.control().operations()::forgetOldResults);
         }
     }

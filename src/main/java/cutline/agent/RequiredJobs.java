@@ -19,6 +19,9 @@ import cutline.log.LogJob;
 import cutline.restore.RestoreJob;
 import cutline.restore.plan.Request;
 import cutline.store.StoreAddress;
+import cutline.undo.UndoJob;
+import cutline.undo.UndoRequest;
+import cutline.undo.Undos;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -33,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 public record RequiredJobs(AgentContext context, BooleanSupplier inCluster) {
     /** What the heartbeat advertises. A command checks it before it starts an operation. */
     static final List<String> SUPPORTED = Stream.concat(
-                    Stream.of("backup", BackupRules.FEATURE),
+                    Stream.of("backup", BackupRules.FEATURE, Undos.FEATURE),
                     Arrays.stream(Request.Method.values()).map(RequiredJobs::feature))
             .toList();
 
@@ -75,13 +78,19 @@ public record RequiredJobs(AgentContext context, BooleanSupplier inCluster) {
             Needs needs = context.group().role() == Group.Role.CONFIG ? Needs.NOTHING : Needs.NEARBY_PRIMARY;
             requiredJobs.put(new Duty(operation.id(), null, needs), () -> new RestoreJob(context, operation));
         }
+        if (operation.kind() == Operation.Kind.UNDO && settings != null) {
+            requiredJobs.put(new Duty(operation.id(), null, Needs.NOTHING), () -> new UndoJob(context, operation));
+        }
         return requiredJobs;
     }
 
     /** Throws {@link NewerRelease} for an operation that this release cannot do. */
     public static void requireUnderstood(Operation operation) {
-        Class<? extends Record> request =
-                operation.kind() == Operation.Kind.BACKUP ? BackupRequest.class : Request.class;
+        Class<? extends Record> request = switch (operation.kind()) {
+            case BACKUP -> BackupRequest.class;
+            case UNDO -> UndoRequest.class;
+            case RESTORE, UNKNOWN -> Request.class;
+        };
         operation.requestAs(request);
     }
 

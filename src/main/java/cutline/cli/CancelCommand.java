@@ -17,6 +17,7 @@ import cutline.owner.Standing;
 import cutline.owner.StoreOwnership;
 import cutline.restore.Restores;
 import cutline.store.StoreAddress;
+import cutline.undo.Undos;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -26,7 +27,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "cancel",
         description = {
-            "End the running backup or restore as failed.",
+            "End the running backup, restore or undo as failed.",
             "A restore that has begun to change live data cannot be cancelled."
         },
         footer = {"%nExample:", "  cutline cancel"})
@@ -82,6 +83,7 @@ final class CancelCommand implements Runnable {
                                 address -> new StoreOwnership(connected, address, stores.apply(address)).guarded(),
                                 new SystemClock())
                         .cancel(operation, User.on(connected));
+            case UNDO -> Undos.cancel(control, operation, User.on(connected), new SystemClock());
             case UNKNOWN -> throw new IllegalStateException("no release understands " + operation.describe());
         };
     }

@@ -41,6 +41,8 @@ public final class Main {
 
             // Restoring
             RestoreCommand.class,
+            UndoCommand.class,
+            ConflictsCommand.class,
             ResumeTtlCommand.class,
             AcceptDirtyCommand.class,
 

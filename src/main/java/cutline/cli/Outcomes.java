@@ -44,7 +44,9 @@ public final class Outcomes {
                     .await()
                     .orElseThrow(() -> Waiter.lostTrack(id, "it has removed your login"));
         }
-        return ended(output, result);
+        return result.kind() == Operation.Kind.UNDO
+                ? ended(output, result, UndoReport.of(cluster.control(), id))
+                : ended(output, result);
     }
 
     /** Such a restore may remove the login that waits for it. */
@@ -61,12 +63,18 @@ public final class Outcomes {
     }
 
     public static int ended(Output output, Result result) {
+        return ended(output, result, UndoReport.NONE);
+    }
+
+    private static int ended(Output output, Result result, UndoReport undo) {
         String text = describe(result);
         if (!result.done()) {
             output.note("cutline: " + text);
             text = "See what happened with: cutline events " + result.id();
         }
-        output.result(json(result), text);
+        BsonDocument json = json(result);
+        json.putAll(undo.json());
+        output.result(json, text + undo.text());
         if (result.done()) {
             return ExitStatus.DONE;
         }

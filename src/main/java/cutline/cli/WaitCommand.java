@@ -18,7 +18,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "wait",
-        description = "Follow a backup or restore to its end.",
+        description = "Follow a backup, restore or undo to its end.",
         footer = {
             "%nExamples:",
             "  cutline wait 20270105-140307-3fa9c1",

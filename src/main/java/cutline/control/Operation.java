@@ -13,7 +13,7 @@ import org.bson.BsonString;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A backup or a restore. The one that is running is the value of the lock row.
+ * A backup, a restore or an undo. The one that is running is the value of the lock row.
  *
  * @param request what was asked for, in a form that the kind defines
  * @param cut a time that the leader waits to see stored; log holders hurry until their log has passed it
@@ -32,6 +32,7 @@ public record Operation(
     public enum Kind {
         BACKUP,
         RESTORE,
+        UNDO,
         /** Any that a later release adds. */
         UNKNOWN;
 

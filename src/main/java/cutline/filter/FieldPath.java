@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.bson.BsonType;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +20,8 @@ public record FieldPath(List<String> steps) {
     public static FieldPath parse(String dotted) {
         List<String> steps = Splitter.on('.').splitToList(dotted.strip());
         checkArgument(
-                steps.stream().noneMatch(step -> step.isEmpty() || step.startsWith("$")),
-                "'%s' is not the path of a field; write it like price or fee.cents",
+                steps.stream().noneMatch(step -> step.isEmpty() || step.startsWith("$") || step.contains(",")),
+                "'%s' is not the path of a field; write it like price or fee.cents, one to an option",
                 dotted);
         return new FieldPath(steps);
     }
@@ -57,16 +58,24 @@ public record FieldPath(List<String> steps) {
         return String.join(".", steps);
     }
 
-    private List<Object> valuesIn(byte[] document) {
-        List<Object> found = new ArrayList<>();
+    /** What it leads to. */
+    public List<Field> fieldsIn(byte[] document) {
+        List<Field> found = new ArrayList<>();
         collect(RawDocument.of(document).find(steps.getFirst()), 1, found);
         return found;
     }
 
-    private void collect(@Nullable Field value, int step, List<Object> found) {
+    private List<Object> valuesIn(byte[] document) {
+        return fieldsIn(document).stream()
+                .flatMap(value -> Stream.<Object>of(
+                        value.type(),
+                        ByteBuffer.wrap(value.bytes(), value.valueStart(), value.end() - value.valueStart())))
+                .toList();
+    }
+
+    private void collect(@Nullable Field value, int step, List<Field> found) {
         if (value != null && step == steps.size()) {
-            found.add(value.type());
-            found.add(ByteBuffer.wrap(value.bytes(), value.valueStart(), value.end() - value.valueStart()));
+            found.add(value);
         } else if (value != null && value.type() == BsonType.ARRAY && !isPosition(steps.get(step))) {
             value.document().forEach(element -> collect(element, step, found));
         } else if (value != null && value.type().isContainer()) {

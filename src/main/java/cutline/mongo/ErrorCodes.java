@@ -14,6 +14,7 @@ public final class ErrorCodes {
     public static final int NO_REPLICATION_ENABLED = 76;
     public static final int LOCK_FAILED = 107;
     public static final int CONFLICTING_OPERATION_IN_PROGRESS = 117;
+    public static final int DOCUMENT_INVALID = 121;
     public static final int CAPPED_POSITION_LOST = 136;
     public static final int NOW_A_VIEW = 166;
     public static final int QUERY_PLAN_KILLED = 175;

@@ -45,6 +45,7 @@ class LayersTest {
             "inspect",
             "search",
             "restore",
+            "undo",
             "agent",
             "monitor",
             "cli",

@@ -1,0 +1,211 @@
+package cutline.cli;
+
+import cutline.archive.Archive;
+import cutline.archive.Span;
+import cutline.base.Refused;
+import cutline.base.SystemClock;
+import cutline.cli.input.Filters;
+import cutline.cli.input.WrongUsage;
+import cutline.cli.output.Output;
+import cutline.cli.output.ProgressLine;
+import cutline.control.Operation;
+import cutline.filter.FieldPath;
+import cutline.mongo.Cluster;
+import cutline.restore.Restores;
+import cutline.store.FreshView;
+import cutline.undo.UndoPlan;
+import cutline.undo.UndoRequest;
+import cutline.undo.Undos;
+import cutline.undo.write.Pace;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.function.Supplier;
+import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "undo",
+        description = {
+            "Take back a span's changes to one collection, and keep every later write.",
+            "Clients go on writing. It shows its plan first, and an undo can itself be undone."
+        },
+        footer = {
+            "%nExamples:",
+            "  cutline undo shop.orders --since '1 hour ago' --bad '{\"price\": 0}'",
+            "  cutline undo shop.orders --since 2027-01-05T14:03:07Z --until 2027-01-05T14:09:00Z --field price",
+            "  cutline undo shop.orders --reverse 20270105-143000-3fa9c1"
+        })
+final class UndoCommand implements Callable<Integer> {
+    @Mixin
+    CollectionOption collection;
+
+    @ArgGroup(exclusive = false)
+    @Nullable
+    SpanOptions span;
+
+    @Option(
+            names = "--bad",
+            paramLabel = "JSON",
+            description = "A filter for the damage. Only the write after which a document first matches is taken back.")
+    @Nullable
+    String bad;
+
+    @Option(
+            names = "--where",
+            paramLabel = "JSON",
+            description = "Only documents that match at either end of the span.")
+    @Nullable
+    String where;
+
+    @Option(names = "--field", paramLabel = "PATH", description = "Only this field; no inserts or deletes. Repeatable.")
+    List<FieldPath> fields = new ArrayList<>();
+
+    @Option(
+            names = "--counter",
+            paramLabel = "PATH",
+            description = "Subtract the damage from this number, even if it has changed since. Repeatable.")
+    List<FieldPath> counters = new ArrayList<>();
+
+    @Option(names = "--reverse", paramLabel = "ID", description = "Take back the writes of this earlier undo instead.")
+    @Nullable
+    String reverse;
+
+    @Option(
+            names = "--pace",
+            paramLabel = "gentle|full",
+            description = "Default: gentle. At full pace it is faster, and clients wait longer.")
+    Pace pace = Pace.GENTLE;
+
+    @Option(
+            names = {"--yes", "-y"},
+            description = "Go ahead without a plan or a question.")
+    boolean yes;
+
+    @Option(names = "--dry-run", description = "Show the plan, and change nothing.")
+    boolean dryRun;
+
+    @Option(names = "--no-wait", description = "Print the undo's id and return.")
+    boolean noWait;
+
+    @Mixin
+    ClusterOption clusterOption;
+
+    @Mixin
+    LockWait lockWait;
+
+    @Mixin
+    Output output;
+
+    @Override
+    public Integer call() {
+        validate();
+        try (Cluster cluster = clusterOption.connect();
+                OpenStores stores = new OpenStores()) {
+            return lockWait.outlast(output, () -> attempt(new Restores(cluster, stores, new SystemClock())));
+        }
+    }
+
+    private int attempt(Restores restores) {
+        Cluster cluster = restores.cluster();
+        Archive archive = Failovers.outlast(() -> {
+            if (!dryRun) {
+                restores.requireIdle();
+            }
+            return restores.source(null);
+        });
+        UndoRequest request = Failovers.outlast(() -> request(cluster, archive));
+        if (yes && !dryRun) {
+            reading(() -> Undos.check(cluster, archive, request));
+        } else {
+            UndoPlanScreen plan = new UndoPlanScreen(request, reading(() -> plan(cluster, archive, request)));
+            if (dryRun) {
+                output.result(plan.json(), plan.text());
+                return ExitStatus.DONE;
+            }
+            Consent.require(output, plan.text());
+        }
+        return run(restores, request);
+    }
+
+    private void validate() {
+        collection.validate();
+        if (reverse == null && span == null) {
+            throw new WrongUsage("say when the damage began, with --since; 'cutline changes' helps to find that");
+        }
+        if (reverse != null && (span != null || bad != null || !counters.isEmpty())) {
+            throw new WrongUsage("--reverse takes back exactly that undo's writes, so --since, --until, --bad and"
+                    + " --counter do not go with it");
+        }
+        filter("--where", where);
+        filter("--bad", bad);
+    }
+
+    private UndoRequest request(Cluster cluster, Archive archive) {
+        UndoRequest reversal = reverse == null ? null : Undos.reversal(cluster.control(), reverse.strip(), archive);
+        Span times = reversal == null
+                ? Objects.requireNonNull(span).settle(archive, output)
+                : new Span(reversal.since(), reversal.until());
+        String name = collection
+                .name(() -> TypedName.namesAt(archive.view(), List.of(times.from())))
+                .getFullName();
+        if (reversal != null && !reversal.namespace().equals(name)) {
+            throw new Refused("undo " + reversal.reverses() + " was of " + reversal.namespace() + ", not of " + name);
+        }
+        Past.awaitIfRecent(archive, times.to());
+        return new UndoRequest(
+                name,
+                times.from(),
+                times.to(),
+                filter("--where", where),
+                filter("--bad", bad),
+                dotted(fields),
+                reversal == null ? dotted(counters) : reversal.counters(),
+                reversal == null ? null : reversal.reverses(),
+                pace,
+                cluster.connector().hosts());
+    }
+
+    private UndoPlan plan(Cluster cluster, Archive archive, UndoRequest request) {
+        try (ProgressLine progress = output.progress()) {
+            return Undos.plan(
+                    cluster,
+                    Undos.check(cluster, archive, request),
+                    (done, total) -> progress.update("Reading what was written", done, total));
+        }
+    }
+
+    private static <T> T reading(Supplier<T> work) {
+        return FreshView.retrying(() -> Failovers.outlast(work));
+    }
+
+    private int run(Restores restores, UndoRequest request) {
+        Cluster cluster = restores.cluster();
+        Operation undo = Undos.operation(request, User.on(cluster), Instant.now());
+        Failovers.outlast(() -> {
+            restores.requireAgents();
+            cluster.control().operations().start(undo, UndoPlanScreen.describe(request));
+            return undo;
+        });
+        if (noWait) {
+            return Outcomes.running(output, undo.id(), null);
+        }
+        output.note("Started undo " + undo.id() + " of " + UndoPlanScreen.describe(request)
+                + ". It goes on if you stop waiting.");
+        return Outcomes.await(output, cluster, undo.id(), null);
+    }
+
+    private static @Nullable BsonDocument filter(String option, @Nullable String typed) {
+        return typed == null ? null : Filters.parse(option, typed);
+    }
+
+    private static List<String> dotted(List<FieldPath> paths) {
+        return paths.stream().map(FieldPath::toString).toList();
+    }
+}

@@ -1,0 +1,142 @@
+package cutline.undo;
+
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
+import cutline.base.ClusterTime;
+import cutline.diff.Write;
+import cutline.mongo.FilterJudge;
+import cutline.run.Cursor;
+import cutline.run.Key;
+import cutline.run.Version;
+import cutline.undo.DamageSurvey.Found;
+import cutline.undo.write.DamagedDocument;
+import cutline.undo.write.DamagedDocument.Obstacle;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Turns writes that come by key and time into damaged documents. It judges them in batches, as a server may be the judge. */
+final class DamageCursor extends AbstractIterator<Found> implements Cursor<Found> {
+    private static final int BATCH_WRITES = 1000;
+    private static final int BATCH_BYTES = 2 << 20;
+
+    private final DamageRules rules;
+    private final Cursor<Write> writes;
+    private final Cursor<Version> undoWrites;
+    private final PeekingIterator<Version> nextUndoWrite;
+    private final Runnable pulse;
+    private final Deque<JudgedWrite> judged = new ArrayDeque<>();
+    private final Map<ClusterTime, UndoState> authors = new HashMap<>();
+    private @Nullable Key authorsAreOf;
+
+    /** @param undoWrites from {@link EarlierUndos#writes} */
+    DamageCursor(DamageRules rules, Cursor<Write> writes, Cursor<Version> undoWrites, Runnable pulse) {
+        this.rules = rules;
+        this.writes = writes;
+        this.undoWrites = undoWrites;
+        this.nextUndoWrite = Iterators.peekingIterator(undoWrites);
+        this.pulse = pulse;
+    }
+
+    @Override
+    protected @Nullable Found computeNext() {
+        while (hasJudged()) {
+            Key key = judged.getFirst().write().key();
+            DamageTracker tracker = new DamageTracker(rules.request(), rules.fields(), rules.earlier());
+            while (hasJudged() && judged.getFirst().write().key().equals(key)) {
+                tracker.add(judged.removeFirst());
+            }
+            Optional<DamagedDocument> damaged = tracker.result();
+            if (damaged.isPresent()) {
+                DamagedDocument document = damaged.get();
+                return new Found(
+                        rules.isErased().test(key) ? document.stoppedBy(Obstacle.ERASED) : document,
+                        tracker.changedAFieldTwice());
+            }
+        }
+        return endOfData();
+    }
+
+    private boolean hasJudged() {
+        if (judged.isEmpty()) {
+            pulse.run();
+            judge(nextBatch());
+        }
+        return !judged.isEmpty();
+    }
+
+    private List<Write> nextBatch() {
+        List<Write> batch = new ArrayList<>();
+        for (long bytes = 0; bytes < BATCH_BYTES && batch.size() < BATCH_WRITES && writes.hasNext(); ) {
+            Write write = writes.next();
+            batch.add(write);
+            bytes += write.after() == null ? length(write.before()) : write.after().length;
+        }
+        return batch;
+    }
+
+    private void judge(List<Write> batch) {
+        BitSet chosenBefore = matching(rules.where(), batch, Write::before);
+        BitSet chosenAfter = matching(rules.where(), batch, Write::after);
+        BitSet damages = matching(rules.bad(), batch, Write::after);
+        damages.andNot(matching(rules.bad(), batch, Write::before));
+        boolean all = rules.where() == null;
+        for (int i = 0; i < batch.size(); i++) {
+            Write write = batch.get(i);
+            judged.add(new JudgedWrite(
+                    write, all || chosenBefore.get(i), all || chosenAfter.get(i), damages.get(i), authorOf(write)));
+        }
+    }
+
+    /** An absent document matches nothing. */
+    private BitSet matching(@Nullable FilterJudge judge, List<Write> batch, Function<Write, byte @Nullable []> side) {
+        BitSet matches = new BitSet();
+        if (judge != null) {
+            int[] asked = IntStream.range(0, batch.size())
+                    .filter(i -> side.apply(batch.get(i)) != null
+                            && rules.request().covers(batch.get(i).time()))
+                    .toArray();
+            List<byte[]> documents = IntStream.of(asked)
+                    .mapToObj(i -> Objects.requireNonNull(side.apply(batch.get(i))))
+                    .toList();
+            judge.matching(documents).stream().forEach(found -> matches.set(asked[found]));
+        }
+        return matches;
+    }
+
+    /** The log's records of transactions hold only the start of a long key. */
+    private @Nullable UndoState authorOf(Write write) {
+        Key key = write.key().floor();
+        if (!key.equals(authorsAreOf)) {
+            authorsAreOf = key;
+            authors.clear();
+            while (nextUndoWrite.hasNext() && nextUndoWrite.peek().key().compareTo(key) <= 0) {
+                Version undoWrite = nextUndoWrite.next();
+                if (undoWrite.key().equals(key)) {
+                    authors.put(undoWrite.time(), rules.earlier().authorOf(undoWrite));
+                }
+            }
+        }
+        return authors.get(write.time());
+    }
+
+    private static int length(byte @Nullable [] document) {
+        return document == null ? 0 : document.length;
+    }
+
+    @Override
+    public void close() {
+        writes.close();
+        undoWrites.close();
+    }
+}

@@ -1,0 +1,209 @@
+package cutline.undo;
+
+import com.google.common.collect.Lists;
+import cutline.archive.ArchiveView;
+import cutline.archive.Span;
+import cutline.base.ClusterTime;
+import cutline.base.Refused;
+import cutline.control.Row;
+import cutline.diff.ClusterLog;
+import cutline.diff.CollectionHistory;
+import cutline.diff.DocumentWrites;
+import cutline.diff.LoggedTransactions;
+import cutline.diff.Write;
+import cutline.mongo.Cluster;
+import cutline.mongo.FilterJudge;
+import cutline.oplog.LoggedTransaction;
+import cutline.past.CollectionAt;
+import cutline.past.ErasedDocuments;
+import cutline.past.Name;
+import cutline.run.Cursor;
+import cutline.run.Key;
+import cutline.run.KeyRange;
+import cutline.run.RunReader;
+import cutline.undo.write.DamagedDocument;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a request's damaged documents in the store, each with what happened to it up to a horizon. The plan and the
+ * workers use the same one. Making one refuses what no undo can do. Threads may share it.
+ */
+public final class DamageSurvey {
+    private final UndoRequest request;
+    private final ArchiveView view;
+    private final RunReader reader;
+    private final DocumentWrites writes;
+    private final DamageRules rules;
+
+    /** @param changedAFieldTwice see {@link DamageTracker#changedAFieldTwice} */
+    record Found(DamagedDocument document, boolean changedAFieldTwice) {}
+
+    /** {@code cluster} gives the earlier undos, and judges the filters that only a server can. */
+    DamageSurvey(UndoRequest request, ArchiveView view, ClusterTime horizon, Cluster cluster) {
+        Name name = request.name();
+        Span history = new Span(request.since(), horizon);
+        this.request = request;
+        this.view = view.about(List.of(request.namespace()));
+        this.reader = new RunReader(view.store());
+        this.writes = CollectionHistory.read(this.view, reader, name.db(), name.collection(), history)
+                .requireOneCollection();
+        requireUndoable(writes.collection());
+        List<UndoState> undos =
+                Lists.transform(UndoState.rows(cluster.control()).list(), Row::value);
+        ErasedDocuments erased = ErasedDocuments.of(view.store(), writes.collection(), request.since(), horizon);
+        this.rules = new DamageRules(
+                request,
+                request.selection(),
+                judge(request.where(), cluster),
+                judge(request.bad(), cluster),
+                new EarlierUndos(undos, collection().uuid(), history),
+                erased::contains);
+        requireEarlierUndosKnown();
+    }
+
+    /** As it was at the span's start. */
+    CollectionAt collection() {
+        return writes.collection();
+    }
+
+    boolean hasLargeDocuments() {
+        return writes.hasLargeDocuments(writes.range());
+    }
+
+    /** How much log has to be read for {@code range}, roughly. */
+    long bytes(KeyRange range) {
+        return writes.shards().stream()
+                .mapToLong(shard -> writes.loggedBytes(shard, range))
+                .sum();
+    }
+
+    /**
+     * Shares the ids out among the shards with the most damage. There are only as many parts as keep the busiest shard at
+     * one worker's pace: where one shard has all the damage, 48 workers would all write to it.
+     */
+    List<UndoState.Part> parts() {
+        Map<String, Long> bytes = writes.shards().stream()
+                .collect(Collectors.toMap(Function.identity(), shard -> writes.loggedBytes(shard, writes.range())));
+        List<String> busiestFirst = bytes.keySet().stream()
+                .sorted(Comparator.<String, Long>comparing(shard -> bytes.getOrDefault(shard, 0L))
+                        .reversed())
+                .toList();
+        double total = bytes.values().stream().mapToLong(Long::longValue).sum();
+        long workers = Math.round(total / Math.max(1, bytes.getOrDefault(busiestFirst.getFirst(), 0L)));
+        List<KeyRange> ranges = divide(Math.clamp(workers, 1, busiestFirst.size()));
+        return IntStream.range(0, ranges.size())
+                .mapToObj(i -> new UndoState.Part(busiestFirst.get(i), ranges.get(i)))
+                .toList();
+    }
+
+    /** All ids, in at most {@code count} ranges of about equal work. */
+    List<KeyRange> divide(int count) {
+        List<KeyRange> pieces = writes.pieces(writes.range());
+        int ranges = Math.min(count, pieces.size());
+        return writes.range()
+                .cutAt(IntStream.range(1, ranges)
+                        .mapToObj(i -> pieces.get(i * pieces.size() / ranges).from())
+                        .toList());
+    }
+
+    /**
+     * In key order.
+     *
+     * @param advanced is given, now and then, how many more of {@link #bytes} have been dealt with
+     * @param waiting runs what may take long without other sign of life
+     */
+    Cursor<Found> read(KeyRange range, LongConsumer advanced, Waiting waiting) {
+        List<KeyRange> pieces = writes.pieces(range);
+        long share = bytes(range) / pieces.size();
+        Cursor<Write> ahead = new PieceReadAhead<>(
+                pieces, piece -> writes.read(piece, request.until()), waiting, () -> advanced.accept(share));
+        return read(ahead, range, waiting);
+    }
+
+    Cursor<Found> read(List<Key> sortedKeys, Waiting waiting) {
+        KeyRange range =
+                new KeyRange(sortedKeys.getFirst(), sortedKeys.getLast().next());
+        return read(waiting.until(() -> writes.read(sortedKeys)), range, waiting);
+    }
+
+    private Cursor<Found> read(Cursor<Write> written, KeyRange range, Waiting waiting) {
+        try {
+            return new DamageCursor(
+                    rules,
+                    written,
+                    waiting.until(() -> rules.earlier().writes(range, this::transactions)),
+                    () -> waiting.until(() -> range));
+        } catch (RuntimeException e) {
+            written.close();
+            throw e;
+        }
+    }
+
+    SplitFinder splitFinder() {
+        Map<UUID, String> names = writes.start().collections().stream()
+                .collect(Collectors.toMap(CollectionAt::uuid, CollectionAt::namespace, (one, _) -> one));
+        return new SplitFinder(
+                transactions(span()), collection().uuid(), uuid -> names.getOrDefault(uuid, "a newer collection"));
+    }
+
+    /** False if an older release logged some of the span, which kept no record of transactions. */
+    boolean knowsTransactions() {
+        return isRecorded(span());
+    }
+
+    private Span span() {
+        return new Span(request.since(), request.until());
+    }
+
+    private Cursor<LoggedTransaction> transactions(Span span) {
+        return logged(span).read();
+    }
+
+    private boolean isRecorded(Span span) {
+        return logged(span).unrecorded().isEmpty();
+    }
+
+    private LoggedTransactions logged(Span span) {
+        return new LoggedTransactions(ClusterLog.of(view, reader, span));
+    }
+
+    private @Nullable FilterJudge judge(@Nullable BsonDocument filter, Cluster cluster) {
+        return filter == null
+                ? null
+                : FilterJudge.of(filter, collection().options(), cluster.router(request.routers()));
+    }
+
+    private static void requireUndoable(CollectionAt collection) {
+        String restore = "; use 'cutline restore --only " + collection.db() + "." + collection.visibleName()
+                + "', perhaps with --as";
+        if (collection.isTimeSeries()) {
+            throw new Refused(collection.db() + "." + collection.visibleName()
+                    + " is a time series, whose log holds buckets and not measurements" + restore);
+        }
+        if (collection.isCapped()) {
+            throw new Refused(collection.namespace() + " is capped, so no transaction can write to it" + restore);
+        }
+    }
+
+    private void requireEarlierUndosKnown() {
+        if (request.counters().isEmpty() && request.reverses() == null) {
+            return;
+        }
+        for (EarlierUndos.Run run : rules.earlier().runs()) {
+            if (!isRecorded(run.span())) {
+                throw new Refused("an agent of an older release kept the log while undo "
+                        + run.undo().id()
+                        + " ran, so its writes cannot be told from others, as --counter and --reverse need");
+            }
+        }
+    }
+}

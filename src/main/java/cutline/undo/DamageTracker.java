@@ -1,0 +1,173 @@
+package cutline.undo;
+
+import cutline.archive.Span;
+import cutline.diff.Write;
+import cutline.undo.merge.FieldSelection;
+import cutline.undo.merge.Reversal;
+import cutline.undo.write.DamagedDocument;
+import cutline.undo.write.DamagedDocument.Obstacle;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Is given one document's writes, oldest first, and works out which are the damage and which came since. */
+final class DamageTracker {
+    private final UndoRequest request;
+    private final FieldSelection fields;
+    private final EarlierUndos earlier;
+
+    /** The first and last of the writes to take back. */
+    private @Nullable Write first;
+
+    private @Nullable Write last;
+    private @Nullable Reversal reversal;
+    private @Nullable JudgedWrite held;
+    private int writesInSpan;
+    private boolean chosenAtStart;
+    private boolean chosenAtEnd;
+    private boolean hasTwin;
+
+    /** While an id is on two shards its writes form no chain, so each is looked at alone. */
+    private @Nullable Write damagedTwin;
+
+    private final Set<List<String>> changed = new HashSet<>();
+    private final Set<List<String>> changedInside = new HashSet<>();
+    private boolean changedTwice;
+
+    DamageTracker(UndoRequest request, FieldSelection fields, EarlierUndos earlier) {
+        this.request = request;
+        this.fields = fields;
+        this.earlier = earlier;
+    }
+
+    void add(JudgedWrite judged) {
+        Write write = judged.write();
+        boolean inSpan = request.covers(write.time());
+        if (inSpan) {
+            chosenAtStart |= writesInSpan++ == 0 && judged.chosenBefore();
+            chosenAtEnd = judged.chosenAfter();
+        }
+        boolean isDamage = inSpan && isDamage(judged);
+        hasTwin |= write.twin();
+        if (write.twin()
+                && isDamage
+                && (judged.chosenBefore() || judged.chosenAfter())
+                && !alone(write).isEmpty()) {
+            damagedTwin = write;
+        }
+        if (isDamage && (first == null || request.takesWholeSpan())) {
+            extend(write);
+        } else if (first != null) {
+            noteLater(judged);
+        }
+    }
+
+    /** An undo's write and its reversal cancel out, even if the first removed the document. So it is held back for one write. */
+    private void noteLater(JudgedWrite judged) {
+        UndoState author = judged.author();
+        UndoState heldAuthor = held == null ? null : held.author();
+        if (held != null
+                && heldAuthor != null
+                && author != null
+                && heldAuthor.id().equals(author.request().reverses())
+                && Arrays.equals(held.write().before(), judged.write().after())) {
+            held = null;
+            return;
+        }
+        release();
+        held = judged;
+    }
+
+    private void release() {
+        if (held != null) {
+            UndoState author = held.author();
+            reversal().noteWrite(held.write().after(), author != null && earlier.concerns(author, writes()));
+            held = null;
+        }
+    }
+
+    /** Empty if the request does not choose it. */
+    Optional<DamagedDocument> result() {
+        if (damagedTwin != null) {
+            Span time = new Span(damagedTwin.time(), damagedTwin.time());
+            return Optional.of(document(damagedTwin, time, alone(damagedTwin)).stoppedBy(Obstacle.SHARED_ID));
+        }
+        if (first == null || !(chosenAtStart || chosenAtEnd)) {
+            return Optional.empty();
+        }
+        release();
+        // Writes that cancel out need no undoing, but must be known as undone, or their transactions would seem split.
+        if (reversal().isEmpty()
+                && !Arrays.equals(reversal().original(), reversal().damaged())) {
+            return Optional.empty();
+        }
+        DamagedDocument document = document(first, writes(), reversal());
+        return Optional.of(hasTwin && !reversal().isEmpty() ? document.stoppedBy(Obstacle.SHARED_ID) : document);
+    }
+
+    /** Whether two of the writes to take back changed one field. Then one of them may well have been good. */
+    boolean changedAFieldTwice() {
+        return changedTwice;
+    }
+
+    private boolean isDamage(JudgedWrite judged) {
+        if (request.reverses() != null) {
+            return judged.author() != null && judged.author().id().equals(request.reverses());
+        }
+        return request.bad() == null || judged.damages();
+    }
+
+    private void extend(Write write) {
+        if (first == null) {
+            first = write;
+        } else if (!changedTwice) {
+            if (first.equals(last)) {
+                notePaths(first);
+            }
+            notePaths(write);
+        }
+        last = write;
+    }
+
+    private void notePaths(Write write) {
+        for (List<String> path : alone(write).damagedPaths()) {
+            List<List<String>> parents = IntStream.range(0, path.size())
+                    .mapToObj(length -> path.subList(0, length))
+                    .toList();
+            changedTwice |= !changed.add(path)
+                    || changedInside.contains(path)
+                    || parents.stream().anyMatch(changed::contains);
+            changedInside.addAll(parents);
+        }
+    }
+
+    private Reversal alone(Write write) {
+        return new Reversal(write.before(), write.after(), fields);
+    }
+
+    private Reversal reversal() {
+        if (reversal == null) {
+            reversal = new Reversal(
+                    Objects.requireNonNull(first).before(),
+                    Objects.requireNonNull(last).after(),
+                    fields);
+        }
+        return reversal;
+    }
+
+    private Span writes() {
+        return new Span(
+                Objects.requireNonNull(first).time(),
+                Objects.requireNonNull(last).time());
+    }
+
+    private static DamagedDocument document(Write write, Span writes, Reversal reversal) {
+        byte[] state = write.before() != null ? write.before() : Objects.requireNonNull(write.after());
+        return new DamagedDocument(write.key(), writes, reversal, state);
+    }
+}

@@ -1,0 +1,85 @@
+package cutline.undo;
+
+import com.google.common.collect.Maps;
+import cutline.archive.Span;
+import cutline.base.Budget;
+import cutline.base.ClusterTime;
+import cutline.oplog.LoggedTransaction;
+import cutline.run.Cursor;
+import cutline.run.KeyRange;
+import cutline.run.Sorter;
+import cutline.run.Version;
+import cutline.run.Version.Kind;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * The undos that wrote to a collection in the history that this one reads. Their writes must not pass for a client's, or
+ * a second run would call every document a conflict, and subtract from counters twice.
+ */
+final class EarlierUndos {
+    private static final long SORT_BYTES = Budget.shareOfProcess(64);
+    private static final byte[] NO_BODY = {};
+
+    private final Map<String, UndoState> byId;
+    private final List<Run> runs;
+
+    /** When one undo wrote. */
+    record Run(UndoState undo, Span span) {}
+
+    /** {@code history} excludes its start. */
+    EarlierUndos(List<UndoState> all, UUID collection, Span history) {
+        this.byId = Maps.uniqueIndex(all, UndoState::id);
+        this.runs =
+                all.stream().flatMap(undo -> runOf(undo, collection, history)).toList();
+    }
+
+    private static Stream<Run> runOf(UndoState undo, UUID collection, Span history) {
+        UndoState.Scope scope = undo.scope();
+        if (scope == null || !scope.collection().equals(collection)) {
+            return Stream.empty();
+        }
+        ClusterTime from = scope.horizon().max(history.from());
+        ClusterTime to =
+                undo.summary() == null ? history.to() : undo.summary().endedAt().min(history.to());
+        return from.isBefore(to) ? Stream.of(new Run(undo, new Span(from, to))) : Stream.empty();
+    }
+
+    List<Run> runs() {
+        return runs;
+    }
+
+    /** Whether {@code undo} was aimed at any of {@code writes}, or reversed one that was. */
+    boolean concerns(UndoState undo, Span writes) {
+        UndoState reversed = undo.request().reverses() == null
+                ? null
+                : byId.get(undo.request().reverses());
+        return undo.request().overlaps(writes) || (reversed != null && concerns(reversed, writes));
+    }
+
+    /** Their writes in {@code range}, by key and time, to be told apart by {@link #authorOf}. */
+    Cursor<Version> writes(KeyRange range, Function<Span, Cursor<LoggedTransaction>> log) {
+        KeyRange withCutKeys = new KeyRange(range.from().floor(), range.to());
+        try (Sorter sorter = new Sorter(SORT_BYTES)) {
+            for (int number = 0; number < runs.size(); number++) {
+                Run run = runs.get(number);
+                long ordinal = number;
+                try (Cursor<LoggedTransaction> logged = log.apply(run.span())) {
+                    logged.filter(transaction -> run.undo().id().equals(transaction.operation()))
+                            .forEachRemaining(transaction -> transaction.keys().stream()
+                                    .filter(withCutKeys::contains)
+                                    .forEach(key -> sorter.add(
+                                            new Version(key, transaction.time(), ordinal, Kind.INSERT, NO_BODY))));
+                }
+            }
+            return sorter.sorted();
+        }
+    }
+
+    UndoState authorOf(Version write) {
+        return runs.get((int) write.ordinal()).undo();
+    }
+}

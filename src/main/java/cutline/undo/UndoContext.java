@@ -1,0 +1,113 @@
+package cutline.undo;
+
+import com.google.common.collect.Lists;
+import cutline.archive.Archive;
+import cutline.archive.Group;
+import cutline.base.Clock;
+import cutline.base.Failure;
+import cutline.base.Parallel;
+import cutline.control.Control;
+import cutline.control.Operation;
+import cutline.job.AgentContext;
+import cutline.job.HeldLease;
+import cutline.mongo.Endpoint;
+import cutline.mongo.Shard;
+import cutline.restore.fence.Hosts;
+import cutline.run.Key;
+import cutline.undo.UndoState.Scope;
+import cutline.undo.write.BatchWriter;
+import cutline.undo.write.LiveCollection;
+import cutline.undo.write.Receipt;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+
+/** What one holder of an undo works with. */
+record UndoContext(AgentContext agent, Operation operation, UndoRequest request, HeldLease lease, Hosts hosts)
+        implements Waiting {
+
+    UndoContext(AgentContext agent, Operation operation, UndoRequest request, HeldLease lease) {
+        this(agent, operation, request, lease, new Hosts(agent.cluster(), request.routers(), lease::progressed));
+    }
+
+    @Override
+    public <T> T until(Supplier<T> call) {
+        return lease.waiting(call);
+    }
+
+    Control control() {
+        return agent.control();
+    }
+
+    Clock clock() {
+        return agent.clock();
+    }
+
+    Archive archive() {
+        return agent.archive(control().requireSettings().store());
+    }
+
+    UndoState state() {
+        return UndoState.rows(control()).value(operation.id()).orElse(UndoState.begin(operation.id(), request));
+    }
+
+    UndoState advance(UnaryOperator<UndoState> step) {
+        return Undos.advance(control(), operation, step);
+    }
+
+    DamageSurvey survey(Scope scope) {
+        // The times were checked at the start. Refusing them now would leave the work half done.
+        return until(() ->
+                new DamageSurvey(request, archive().view().ignoringWithdrawals(), scope.horizon(), agent.cluster()));
+    }
+
+    LiveCollection collection(Scope scope) {
+        return new LiveCollection(hosts, request.name(), scope.collection());
+    }
+
+    /** Shuts out the earlier holders of {@code worker}, everywhere. */
+    BatchWriter seal(UndoState state, LiveCollection collection, int worker) {
+        inEveryGroup(state, group -> state.fence().seal(group, worker, lease.token()));
+        return new BatchWriter(collection, state.fence(), worker, lease, clock());
+    }
+
+    /** The documents from {@code from} on that are in a receipt of {@code worker}, and perhaps some before. Seal first. */
+    Set<Key> doneBy(UndoState state, int worker, Key from) {
+        Set<Key> done = ConcurrentHashMap.newKeySet();
+        Consumer<Receipt> note = receipt -> receipt.results().forEach(result -> done.add(result.key()));
+        inEveryGroup(state, group -> state.fence().visitReceipts(group, worker, from, note));
+        return done;
+    }
+
+    void inEveryGroup(UndoState state, Consumer<Endpoint> work) {
+        Parallel.forEach(Hosts.SIDE_BY_SIDE, groups(state), work);
+    }
+
+    /** Every group that may hold a receipt, once each and always in the same order. The router's are in the config group. */
+    List<Endpoint> groups(UndoState state) {
+        List<String> shards = shards();
+        for (String shard : Objects.requireNonNull(state.scope()).shards()) {
+            if (!shards.contains(shard)) {
+                throw new Failure(
+                        "shard " + shard + " has been removed, and with it the record of what was done there");
+            }
+        }
+        List<Endpoint> groups = new ArrayList<>(Lists.transform(shards, hosts::shard));
+        if (!shards.contains(Group.CONFIG_SHARD)) {
+            groups.add(hosts.leading());
+        }
+        return groups;
+    }
+
+    /** None for a plain replica set. */
+    List<String> shards() {
+        return hosts.isSharded()
+                ? hosts.shards().stream().map(Shard::name).sorted().toList()
+                : List.of();
+    }
+}

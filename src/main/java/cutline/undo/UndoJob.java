@@ -1,0 +1,43 @@
+package cutline.undo;
+
+import cutline.base.Failure;
+import cutline.base.Refused;
+import cutline.control.Operation;
+import cutline.job.AgentContext;
+import cutline.job.HeldLease;
+import cutline.job.Job;
+import cutline.job.PollBackoff;
+
+/** One group's part of an undo. The leading group's holder leads it. {@link UndoState} lists the steps. */
+public record UndoJob(AgentContext agent, Operation operation) implements Job {
+    @Override
+    public void run(HeldLease lease) {
+        UndoContext context = context(lease);
+        if (agent.group().leads()) {
+            new UndoLeader(context).run();
+            return;
+        }
+        PollBackoff backoff = new PollBackoff(lease, agent.clock());
+        UndoState state = context.state();
+        while (state.scope() == null && state.isWriting()) {
+            backoff.pause("");
+            state = context.state();
+        }
+        UndoWorker.runPartIfAny(context, state);
+    }
+
+    /** A shard's holder leaves the ending to the leader. */
+    @Override
+    public void fail(HeldLease lease, Failure failure) {
+        UndoContext context = context(lease);
+        String where = agent.group().leads() ? "" : "on " + agent.group().name() + ", ";
+        context.advance(state -> state.stopped(where + failure.getMessage(), failure instanceof Refused));
+        if (agent.group().leads()) {
+            new UndoFinisher(context).finishAnyway();
+        }
+    }
+
+    private UndoContext context(HeldLease lease) {
+        return new UndoContext(agent, operation, operation.requestAs(UndoRequest.class), lease);
+    }
+}

@@ -1,0 +1,98 @@
+package cutline.undo;
+
+import cutline.base.ClusterTime;
+import cutline.control.Control;
+import cutline.control.Rows;
+import cutline.run.KeyRange;
+import cutline.undo.write.UndoFence;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One undo's row. It only ever gains, by compare-and-set, in this order:
+ *
+ * <ol>
+ *   <li>{@code scope}, from the first leader. Workers may then write.
+ *   <li>{@code written}, once every document is in a receipt. The leader then closes the fence.
+ *   <li>{@code summary}, from the receipts. The outcome is then fixed, and it is success unless there is a {@code stop}.
+ * </ol>
+ *
+ * A cancel, a refusal or a failure sets {@code stop}, after which the leader goes straight to closing. The row outlasts
+ * the operation, as later undos must know what it was for.
+ */
+public record UndoState(
+        String id,
+        UndoRequest request,
+        @Nullable Scope scope,
+        boolean written,
+        @Nullable Stop stop,
+        @Nullable Summary summary) {
+
+    /**
+     * What every holder must agree on.
+     *
+     * @param horizon the store gives each document's states up to here, which is before the undo's first write
+     * @param shards all that the cluster had, as any may hold receipts
+     * @param parts a worker's number is its place here, and the leader's comes after them
+     */
+    public record Scope(UUID collection, ClusterTime horizon, List<String> shards, List<Part> parts) {
+        int leader() {
+            return parts.size();
+        }
+
+        List<Integer> writers() {
+            return IntStream.rangeClosed(0, leader()).boxed().toList();
+        }
+    }
+
+    /** The ids that one shard's holder sees to, wherever they live. */
+    public record Part(String shard, KeyRange range) {}
+
+    public record Stop(String reason, boolean refused) {}
+
+    /**
+     * What it did.
+     *
+     * @param splitsKnown false if some transactions of the span could not be looked at
+     * @param endedAt after every write of this undo
+     */
+    public record Summary(UndoCounts counts, long splits, boolean splitsKnown, ClusterTime endedAt) {}
+
+    /** Named by id. */
+    public static Rows<UndoState> rows(Control control) {
+        return new Rows<>(control.table(), "undo/", UndoState.class);
+    }
+
+    static UndoState begin(String id, UndoRequest request) {
+        return new UndoState(id, request, null, false, null, null);
+    }
+
+    UndoFence fence() {
+        return new UndoFence(id, request.pace());
+    }
+
+    boolean isWriting() {
+        return !written && stop == null;
+    }
+
+    UndoState with(Scope proposed) {
+        return scope == null && stop == null ? new UndoState(id, request, proposed, false, null, null) : this;
+    }
+
+    UndoState allWritten() {
+        return stop == null ? new UndoState(id, request, scope, true, null, summary) : this;
+    }
+
+    UndoState stopped(String reason, boolean refused) {
+        // Past the scope it may have written, so it can no longer claim to have changed nothing.
+        return stop == null && summary == null
+                ? new UndoState(id, request, scope, written, new Stop(reason, refused && scope == null), null)
+                : this;
+    }
+
+    UndoState with(Summary proposed) {
+        return summary == null ? new UndoState(id, request, scope, written, stop, proposed) : this;
+    }
+}

@@ -1,0 +1,167 @@
+package cutline.undo;
+
+import cutline.base.InFlight;
+import cutline.job.HeldLease;
+import cutline.run.Cursor;
+import cutline.run.Key;
+import cutline.run.KeyRange;
+import cutline.run.LargeDocuments;
+import cutline.undo.DamageSurvey.Found;
+import cutline.undo.UndoState.Scope;
+import cutline.undo.write.BatchWriter;
+import cutline.undo.write.DamagedDocument;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Undoes one range of ids, in key order, in batches for each shard. Its lease has a key before which all is done, and
+ * the receipts say exactly which later documents are, so a successor writes none twice.
+ */
+final class UndoWorker {
+    private static final int BATCH_BYTES = 1 << 20;
+    private static final int GATHERED_BYTES = 8 << 20;
+    private static final int GATHERED_DOCUMENTS = 25_000;
+    private static final Duration SAVE_EVERY = Duration.ofSeconds(1);
+
+    private final UndoContext context;
+    private final HeldLease lease;
+    private final UndoState state;
+    private final Scope scope;
+    private final int number;
+
+    /** By shard. The oldest comes first. */
+    private final Map<String, Batch> gathering = new LinkedHashMap<>();
+
+    private long gatheredBytes;
+    private long documentsSeen;
+    private long bytesDone;
+    private Duration lastSaved;
+    private boolean stopped;
+
+    /** Every document before {@code next} is in a receipt. */
+    public record Position(Key next) {}
+
+    private static final class Batch {
+        final List<DamagedDocument> documents = new ArrayList<>();
+        final long openedAt;
+        long bytes;
+
+        Batch(long openedAt) {
+            this.openedAt = openedAt;
+        }
+    }
+
+    private UndoWorker(UndoContext context, UndoState state, int number) {
+        this.context = context;
+        this.lease = context.lease();
+        this.state = state;
+        this.scope = Objects.requireNonNull(state.scope());
+        this.number = number;
+        this.lastSaved = context.clock().uptime();
+    }
+
+    /** Returns when this group's part is done, or the undo has been stopped. */
+    static void runPartIfAny(UndoContext context, UndoState state) {
+        List<UndoState.Part> parts =
+                state.scope() == null ? List.of() : state.scope().parts();
+        for (int number = 0; number < parts.size() && state.isWriting(); number++) {
+            if (parts.get(number).shard().equals(context.agent().group().shard())) {
+                new UndoWorker(context, state, number).run();
+            }
+        }
+    }
+
+    private void run() {
+        BatchWriter writer = context.seal(state, context.collection(scope), number);
+        lease.activate();
+        lease.note("undoing");
+        KeyRange whole = scope.parts().get(number).range();
+        KeyRange left = lease.saved(Position.class)
+                .map(saved -> new KeyRange(saved.next(), whole.to()))
+                .orElse(whole);
+        Set<Key> done = context.doneBy(state, number, left.from());
+        DamageSurvey survey = context.survey(scope);
+        long total = survey.bytes(whole);
+        bytesDone = total - survey.bytes(left);
+        lease.report(bytesDone, total);
+        boolean large = survey.hasLargeDocuments();
+        int lanes = large ? 1 : state.request().pace().lanes();
+        LargeDocuments.runInTurnIf(
+                large,
+                lease::progressed,
+                () -> write(survey.read(left, bytes -> report(bytes, total), context), done, writer, lanes));
+    }
+
+    private void write(Cursor<Found> found, Set<Key> done, BatchWriter writer, int lanes) {
+        try (found;
+                InFlight<Key> inFlight = new InFlight<>(lanes, this::reached)) {
+            Key next = Key.first(scope.collection());
+            while (!stopped && found.hasNext()) {
+                DamagedDocument document = found.next().document();
+                next = document.key().next();
+                if (!done.remove(document.key())) {
+                    gather(document, writer, inFlight, next);
+                }
+            }
+            while (!stopped && !gathering.isEmpty()) {
+                send(gathering.keySet().iterator().next(), writer, inFlight, next);
+            }
+            inFlight.drain();
+        }
+    }
+
+    private void report(long moreBytes, long total) {
+        bytesDone = Math.min(total, bytesDone + moreBytes);
+        lease.addBytesRead(moreBytes);
+        lease.report(bytesDone, total);
+    }
+
+    private void gather(DamagedDocument document, BatchWriter writer, InFlight<Key> inFlight, Key next) {
+        String shard = writer.likelyShard(document);
+        Batch earlier = gathering.get(shard);
+        if (earlier != null && earlier.bytes + document.bytes() > BATCH_BYTES) {
+            send(shard, writer, inFlight, document.key());
+        }
+        Batch batch = gathering.computeIfAbsent(shard, _ -> new Batch(documentsSeen));
+        documentsSeen++;
+        batch.documents.add(document);
+        batch.bytes += document.bytes();
+        gatheredBytes += document.bytes();
+        if (batch.documents.size() == state.request().pace().documents()) {
+            send(shard, writer, inFlight, next);
+        }
+        // A shard with little damage must not hold the position back for long.
+        while (!gathering.isEmpty()
+                && (gatheredBytes > GATHERED_BYTES || documentsSeen - oldest().openedAt > GATHERED_DOCUMENTS)) {
+            send(gathering.keySet().iterator().next(), writer, inFlight, next);
+        }
+    }
+
+    /** @param next the first key that has not been gathered yet */
+    private void send(String shard, BatchWriter writer, InFlight<Key> inFlight, Key next) {
+        Batch batch = Objects.requireNonNull(gathering.remove(shard));
+        gatheredBytes -= batch.bytes;
+        inFlight.add(
+                () -> writer.write(batch.documents),
+                gathering.isEmpty() ? next : oldest().documents.getFirst().key());
+    }
+
+    private Batch oldest() {
+        return gathering.values().iterator().next();
+    }
+
+    private void reached(Key next) {
+        lease.progressed();
+        if (context.clock().since(lastSaved).compareTo(SAVE_EVERY) >= 0) {
+            lease.save(new Position(next.floor()));
+            lease.advanced();
+            stopped = !context.state().isWriting();
+            lastSaved = context.clock().uptime();
+        }
+    }
+}

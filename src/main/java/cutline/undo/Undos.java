@@ -1,0 +1,165 @@
+package cutline.undo;
+
+import cutline.archive.Archive;
+import cutline.archive.ArchiveView;
+import cutline.base.Clock;
+import cutline.base.ClusterTime;
+import cutline.base.Failure;
+import cutline.base.Records;
+import cutline.base.Refused;
+import cutline.base.Units;
+import cutline.control.Control;
+import cutline.control.LiveAgents;
+import cutline.control.Operation;
+import cutline.control.Result;
+import cutline.control.Row;
+import cutline.control.Rows;
+import cutline.mongo.Cluster;
+import cutline.mongo.Endpoint;
+import cutline.owner.StoreOwnership;
+import cutline.past.CollectionAt;
+import cutline.restore.ttl.DueDocuments;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
+
+/** What commands and agents do about undos without holding a lease. */
+public final class Undos {
+    /** What agents advertise. */
+    public static final String FEATURE = "undo";
+
+    private static final Duration AGENT_PATIENCE = Duration.ofSeconds(60);
+    private static final Duration POLL = Duration.ofMillis(100);
+    private static final Duration KEPT_BEYOND_RETENTION = Duration.ofDays(14);
+
+    private Undos() {}
+
+    /** Refuses what the leader would refuse, as far as the store shows it now, and changes nothing. */
+    public static DamageSurvey check(Cluster cluster, Archive archive, UndoRequest request) {
+        Control control = cluster.control();
+        new StoreOwnership(cluster, control.requireSettings().store(), archive).require();
+        LiveAgents.of(control).requireSupport(FEATURE);
+        if (!request.name().ordinary()) {
+            throw new Refused(request.namespace() + " belongs to the server or to Cutline, so it cannot be undone");
+        }
+        control.dirtyMark().value(Rows.ONLY).ifPresent(mark -> {
+            throw new Refused(
+                    "restore " + mark.operation() + " has left the cluster in a mixed state; see 'cutline status'");
+        });
+        ArchiveView view = archive.view().about(List.of(request.namespace()));
+        view.groupsAt(request.since());
+        return new DamageSurvey(request, view, newest(view).max(request.until()), cluster);
+    }
+
+    /** @param progress is given the bytes done and their total, from any thread */
+    public static UndoPlan plan(Cluster cluster, DamageSurvey survey, BiConsumer<Long, Long> progress) {
+        CollectionAt collection = survey.collection();
+        Endpoint server = new Endpoint(cluster.config(), () -> {});
+        return UndoPlan.of(survey, new DueDocuments(server, collection.options(), collection.indexes()), progress);
+    }
+
+    /** A request that takes back exactly the writes of undo {@code id}. */
+    public static UndoRequest reversal(Control control, String id, Archive archive) {
+        UndoState undo = find(control, id);
+        if (undo.scope() == null) {
+            throw new Refused("undo " + id + " wrote nothing, so there is nothing to take back");
+        }
+        return new UndoRequest(
+                undo.request().namespace(),
+                undo.scope().horizon(),
+                undo.summary() == null ? newest(archive.view()) : undo.summary().endedAt(),
+                null,
+                null,
+                List.of(),
+                undo.request().counters(),
+                id,
+                undo.request().pace(),
+                undo.request().routers());
+    }
+
+    /** Refuses one that is unknown or still running. */
+    public static UndoState find(Control control, String id) {
+        if (control.operations().isRunning(id)) {
+            throw new Refused(id + " is still running; wait for it, or cancel it");
+        }
+        return UndoState.rows(control)
+                .value(id)
+                .orElseThrow(() -> new Refused("there is no undo '" + id + "'; 'cutline events' shows the ids"));
+    }
+
+    /** Once this holds the lock, the agents do the rest. */
+    public static Operation operation(UndoRequest request, String startedBy, Instant now) {
+        return new Operation(
+                Operation.newId(now), Operation.Kind.UNDO, startedBy, now, Records.toDocument(request), null);
+    }
+
+    /** What has been undone stays so. Only the agents can close the fence, so once it may be writing this waits for them. */
+    public static Result cancel(Control control, Operation undo, String cancelledBy, Clock clock) {
+        UndoState state = advance(
+                control,
+                undo,
+                latest -> latest.written() ? latest : latest.stopped("cancelled by " + cancelledBy, false));
+        if (state.scope() == null) {
+            return report(control, state);
+        }
+        Duration start = clock.uptime();
+        while (!control.operations().hasEnded(undo.id()) && clock.since(start).compareTo(AGENT_PATIENCE) < 0) {
+            clock.sleep(POLL);
+        }
+        return control.operations()
+                .result(undo.id())
+                .orElseThrow(() -> new Failure("undo " + undo.id() + " is told to stop, but no agent has ended it in "
+                        + Units.span(AGENT_PATIENCE) + "; see 'cutline status'"));
+    }
+
+    /** An undo is remembered for as long as another could read its writes. */
+    public static void forgetOld(Control control) {
+        control.settings().value(Rows.ONLY).ifPresent(settings -> {
+            for (Row<UndoState> row : UndoState.rows(control).list()) {
+                if (row.age().compareTo(settings.retain().plus(KEPT_BEYOND_RETENTION)) > 0) {
+                    UndoList.conflicts(control, row.value().id()).delete();
+                    UndoList.splits(control, row.value().id()).delete();
+                    UndoState.rows(control).delete(row);
+                }
+            }
+        });
+    }
+
+    private static ClusterTime newest(ArchiveView view) {
+        return view.ignoringWithdrawals().window().spans().getLast().to();
+    }
+
+    static UndoState advance(Control control, Operation undo, UnaryOperator<UndoState> step) {
+        Rows<UndoState> rows = UndoState.rows(control);
+        return rows.update(undo.id(), step)
+                .or(() -> rows.insert(
+                                undo.id(), step.apply(UndoState.begin(undo.id(), undo.requestAs(UndoRequest.class))))
+                        .map(Row::value))
+                .or(() -> rows.update(undo.id(), step))
+                .orElseThrow();
+    }
+
+    /** Records the result, unless there is one, and frees the lock. */
+    static Result report(Control control, UndoState state) {
+        UndoState.Stop stop = state.stop();
+        long bytesRead = control.leases().of(state.id()).stream()
+                .mapToLong(row -> row.value().progress().bytesRead())
+                .sum();
+        String reason = stop == null
+                ? null
+                : stop.reason()
+                        + (state.scope() == null ? "" : ". What it has undone stays so; run it again for the rest");
+        return control.operations()
+                .finish(new Result(
+                        state.id(),
+                        Operation.Kind.UNDO,
+                        stop == null && state.summary() != null,
+                        state.summary() == null ? null : state.summary().endedAt(),
+                        reason,
+                        bytesRead,
+                        0,
+                        stop != null && stop.refused()));
+    }
+}

@@ -1,0 +1,63 @@
+package cutline.undo.merge;
+
+import com.google.common.collect.Lists;
+import cutline.filter.FieldPath;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Which fields an undo takes back, and which of them are counters. A path is a list, since a name may hold a dot. */
+public final class FieldSelection {
+    private final boolean wholeDocuments;
+    private final List<FieldPath> chosen;
+    private final List<FieldPath> counters;
+
+    private FieldSelection(boolean wholeDocuments, List<FieldPath> chosen, List<FieldPath> counters) {
+        this.wholeDocuments = wholeDocuments;
+        this.chosen = chosen;
+        this.counters = counters;
+    }
+
+    /** Both are dotted paths. No {@code fields} means whole documents. A counter is always chosen. */
+    public static FieldSelection of(List<String> fields, List<String> counters) {
+        return new FieldSelection(
+                fields.isEmpty(),
+                Stream.concat(fields.stream(), counters.stream())
+                        .map(FieldPath::parse)
+                        .toList(),
+                List.copyOf(Lists.transform(counters, FieldPath::parse)));
+    }
+
+    /** Without the fields that are the same in both. No field of an inserted or deleted document counts. */
+    FieldSelection differingIn(byte @Nullable [] one, byte @Nullable [] other) {
+        if (wholeDocuments) {
+            return this;
+        }
+        List<FieldPath> differing = chosen.stream()
+                .filter(field -> one != null && other != null && field.differs(one, other))
+                .toList();
+        return new FieldSelection(false, differing, counters);
+    }
+
+    /** Whether all of the value at {@code path} is to be taken back. */
+    boolean covers(List<String> path) {
+        return wholeDocuments || chosen.stream().anyMatch(field -> startsWith(path, field.steps()));
+    }
+
+    /** Whether any of it is. */
+    boolean touches(List<String> path) {
+        return covers(path) || chosen.stream().anyMatch(field -> startsWith(field.steps(), path));
+    }
+
+    boolean isCounter(List<String> path) {
+        return counters.contains(new FieldPath(path));
+    }
+
+    boolean hasCounterAtOrInside(List<String> path) {
+        return counters.stream().anyMatch(counter -> startsWith(counter.steps(), path));
+    }
+
+    private static boolean startsWith(List<String> path, List<String> start) {
+        return path.size() >= start.size() && path.subList(0, start.size()).equals(start);
+    }
+}

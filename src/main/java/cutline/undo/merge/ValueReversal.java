@@ -1,0 +1,202 @@
+package cutline.undo.merge;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Sets;
+import java.math.BigDecimal;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.bson.BsonType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One damaged value, and what has happened to it since. The rules, in order:
+ *
+ * <ol>
+ *   <li>A counter has the damage subtracted, once.
+ *   <li>A value that is already as it was, or that an earlier undo put back, is left alone.
+ *   <li>One that nothing has written since gets its old bytes back.
+ *   <li>One that has been a subdocument throughout goes field by field. An array is one value.
+ *   <li>Any other is kept, and listed.
+ * </ol>
+ */
+final class ValueReversal {
+    private final List<String> path;
+    private final RawValue original;
+    private final RawValue damaged;
+    private final FieldSelection selection;
+    private final boolean chosen;
+
+    /** Its damaged fields, by name. They are found when first needed, which for most documents is never. */
+    private @Nullable Map<String, ValueReversal> parts;
+
+    /** Null unless it is a named counter, and has been a number throughout. */
+    private @Nullable CounterDamage counter;
+
+    private BigDecimal addedByUndos = BigDecimal.ZERO;
+    private RawValue latest;
+    private boolean writtenByClient;
+    private boolean undoneEarlier;
+    private boolean divisible = true;
+
+    private ValueReversal(List<String> path, RawValue original, RawValue damaged, FieldSelection selection) {
+        this.path = path;
+        this.original = original;
+        this.damaged = damaged;
+        this.selection = selection;
+        this.chosen = selection.covers(path);
+        this.latest = damaged;
+        this.counter = selection.isCounter(path)
+                ? CounterDamage.between(original, damaged).orElse(null)
+                : null;
+    }
+
+    /** Null if nothing that is chosen differs. */
+    static @Nullable ValueReversal of(
+            List<String> path, RawValue original, RawValue damaged, FieldSelection selection) {
+        return !original.equals(damaged) && selection.touches(path)
+                ? new ValueReversal(path, original, damaged, selection)
+                : null;
+    }
+
+    void noteWrite(RawValue after, boolean byEarlierUndo) {
+        if (after.equals(latest)) {
+            return;
+        }
+        if (byEarlierUndo) {
+            noteUndo(after);
+        } else {
+            writtenByClient = true;
+            counter = CounterDamage.isCountable(after) ? counter : null;
+        }
+        latest = after;
+        Map<String, ValueReversal> damagedParts = parts();
+        Map<String, RawValue> fields = divisible ? laterFields(after) : null;
+        if (fields == null) {
+            divisible = false;
+        } else {
+            damagedParts.forEach(
+                    (name, part) -> part.noteWrite(fields.getOrDefault(name, RawValue.MISSING), byEarlierUndo));
+        }
+    }
+
+    private void noteUndo(RawValue after) {
+        Optional<CounterDamage> change = counter == null ? Optional.empty() : CounterDamage.between(latest, after);
+        if (counter == null || change.isEmpty()) {
+            counter = null;
+            undoneEarlier = after.equals(original);
+            return;
+        }
+        // A double is rounded, so its change need not be exactly the damage.
+        boolean subtracted = addedByUndos.signum() == 0 && counter.isSubtractedBy(latest, after);
+        addedByUndos = addedByUndos.add(change.get().amount());
+        undoneEarlier = subtracted || addedByUndos.add(counter.amount()).signum() == 0;
+    }
+
+    RawValue merge(RawValue live, List<String> kept) {
+        // A counter can be at its old value by chance, so a document that holds one is judged by its fields.
+        boolean holdsCounter = selection.hasCounterAtOrInside(path);
+        if (undoneEarlier && !(holdsCounter && divisible)) {
+            return live;
+        }
+        boolean untouched = !writtenByClient && latest.equals(damaged) && live.equals(damaged);
+        if (untouched && chosen) {
+            return original;
+        }
+        if (counter != null && addedByUndos.signum() == 0 && CounterDamage.isCountable(live)) {
+            return counter.subtractFrom(live).orElseGet(() -> keep(live, kept));
+        }
+        boolean asItWas = live.equals(original);
+        if (asItWas && !holdsCounter) {
+            return live;
+        }
+        Map<String, ValueReversal> damagedParts = parts();
+        Map<String, RawValue> fields = divisible ? laterFields(live) : null;
+        if (fields != null) {
+            return mergeFields(damagedParts, live, fields, kept);
+        }
+        return untouched || asItWas ? original : keep(live, kept);
+    }
+
+    Stream<List<String>> paths() {
+        return parts().isEmpty() ? Stream.of(path) : parts().values().stream().flatMap(ValueReversal::paths);
+    }
+
+    private RawValue keep(RawValue live, List<String> kept) {
+        kept.add(String.join(".", path));
+        return live;
+    }
+
+    private RawValue mergeFields(
+            Map<String, ValueReversal> damagedParts, RawValue live, Map<String, RawValue> fields, List<String> kept) {
+        Map<String, RawValue> values = new LinkedHashMap<>(fields);
+        damagedParts.forEach((name, part) ->
+                values.put(name, part.merge(fields.getOrDefault(name, RawValue.MISSING), kept)));
+        if (values.values().stream().allMatch(RawValue::isMissing) && (original.isMissing() || live.isMissing())) {
+            return RawValue.MISSING;
+        }
+        return RawValue.ofFields(values.size() == fields.size() ? values : withReturningInPlace(values, fields));
+    }
+
+    /** Field order is data. One that returns stands after the one that it used to follow. */
+    private Map<String, RawValue> withReturningInPlace(Map<String, RawValue> values, Map<String, RawValue> live) {
+        ListMultimap<Optional<String>, String> following = ArrayListMultimap.create();
+        Optional<String> anchor = Optional.empty();
+        for (String name :
+                Optional.ofNullable(original.fields()).orElse(Map.of()).keySet()) {
+            if (live.containsKey(name)) {
+                anchor = Optional.of(name);
+            } else {
+                following.put(anchor, name);
+            }
+        }
+        Stream<String> order = Stream.concat(
+                following.get(Optional.empty()).stream(),
+                live.keySet().stream()
+                        .flatMap(name -> Stream.concat(Stream.of(name), following.get(Optional.of(name)).stream())));
+        Map<String, RawValue> ordered = new LinkedHashMap<>();
+        order.forEach(name -> ordered.put(name, values.getOrDefault(name, RawValue.MISSING)));
+        return ordered;
+    }
+
+    private Map<String, ValueReversal> parts() {
+        if (parts != null) {
+            return parts;
+        }
+        Map<String, ValueReversal> found = new LinkedHashMap<>();
+        Map<String, RawValue> before = fieldsOf(original);
+        Map<String, RawValue> after = fieldsOf(damaged);
+        if (before == null || after == null) {
+            divisible = false;
+        } else {
+            for (String name : Sets.union(before.keySet(), after.keySet())) {
+                RawValue was = before.getOrDefault(name, RawValue.MISSING);
+                RawValue became = after.getOrDefault(name, RawValue.MISSING);
+                ValueReversal part = was.equals(became) ? null : of(pathTo(name), was, became, selection);
+                if (part != null) {
+                    found.put(name, part);
+                }
+            }
+        }
+        parts = found;
+        return found;
+    }
+
+    private List<String> pathTo(String name) {
+        return ImmutableList.<String>builder().addAll(path).add(name).build();
+    }
+
+    /** On the way to a chosen field, a missing subdocument is an empty one, so that only that field is taken back. */
+    private @Nullable Map<String, RawValue> fieldsOf(RawValue value) {
+        return value.isMissing() && !chosen ? Map.of() : value.fields();
+    }
+
+    /** But a client that has removed the subdocument since has written all of it. */
+    private @Nullable Map<String, RawValue> laterFields(RawValue value) {
+        return value.type() == BsonType.DOCUMENT || (damaged.isMissing() && !writtenByClient) ? fieldsOf(value) : null;
+    }
+}

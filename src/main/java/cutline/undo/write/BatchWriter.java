@@ -1,0 +1,168 @@
+package cutline.undo.write;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
+import com.mongodb.MongoException;
+import cutline.base.Clock;
+import cutline.job.HeldLease;
+import cutline.mongo.ErrorCodes;
+import cutline.undo.write.DamagedDocument.Obstacle;
+import cutline.undo.write.UndoTransaction.CommitUnknown;
+import cutline.undo.write.UndoTransaction.DocumentRefused;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * Sees batches through, whatever clients and the balancer do meanwhile: when a call returns, each document is in a
+ * committed {@link Receipt}. The server names no document when a client's write aborts a batch, so batches are halved
+ * until they pass. As many threads may use it as the pace has lanes. Seal every group first.
+ */
+public final class BatchWriter {
+    /** Long enough for an election, or for the end of a migration. */
+    private static final Duration PATIENCE = Duration.ofSeconds(20);
+
+    private static final Duration LONGEST_PAUSE = Duration.ofMillis(200);
+    private static final int PAUSES_IN_TIME_WAITED = 4;
+
+    /** A write conflict; a transaction that was ended, or took too long. A smaller one has a better chance. */
+    private static final Set<Integer> ABORTED = Set.of(112, 251, 290, 11601);
+
+    private final LiveCollection collection;
+    private final UndoFence fence;
+    private final HeldLease lease;
+    private final Clock clock;
+    private final Queue<UndoFence.Lane> freeLanes;
+
+    public BatchWriter(LiveCollection collection, UndoFence fence, int worker, HeldLease lease, Clock clock) {
+        this.collection = collection;
+        this.fence = fence;
+        this.lease = lease;
+        this.clock = clock;
+        this.freeLanes =
+                new ConcurrentLinkedQueue<>(IntStream.range(0, fence.pace().lanes())
+                        .mapToObj(number -> new UndoFence.Lane(worker, lease.token(), number))
+                        .toList());
+    }
+
+    /** A batch is fastest if this is the same for all of it. */
+    public String likelyShard(DamagedDocument document) {
+        return collection.routes().shardOf(document.placedBy());
+    }
+
+    public void write(List<DamagedDocument> batch) {
+        inLane(lane -> {
+            write(lane, batch, false);
+            return true;
+        });
+    }
+
+    /** Writes all of {@code documents} or none, deleting them first. False if the server refuses one. */
+    boolean tryTogether(List<DamagedDocument> documents) {
+        return inLane(lane -> {
+            Duration began = clock.uptime();
+            while (true) {
+                Routes routes = collection.routes();
+                try {
+                    UndoTransaction routed = new UndoTransaction(collection, routes, null, fence, lane);
+                    return lease.waiting(() -> routed.run(documents, true)).isEmpty();
+                } catch (DocumentRefused refused) {
+                    return false;
+                } catch (MongoException e) {
+                    if (!pauseAfter(e, routes, began)) {
+                        return false;
+                    }
+                }
+            }
+        });
+    }
+
+    private boolean inLane(Function<UndoFence.Lane, Boolean> work) {
+        UndoFence.Lane lane = freeLanes.remove();
+        try {
+            return work.apply(lane);
+        } finally {
+            freeLanes.add(lane);
+        }
+    }
+
+    private void write(UndoFence.Lane lane, List<DamagedDocument> batch, boolean throughRouter) {
+        for (Part next : attempt(lane, batch, throughRouter)) {
+            write(lane, next.documents(), next.throughRouter());
+        }
+    }
+
+    private record Part(List<DamagedDocument> documents, boolean throughRouter) {}
+
+    /** Returns what is left to write. */
+    private List<Part> attempt(UndoFence.Lane lane, List<DamagedDocument> batch, boolean throughRouter) {
+        Duration began = clock.uptime();
+        while (true) {
+            Routes routes = collection.routes();
+            Map<String, List<DamagedDocument>> byShard =
+                    Multimaps.asMap(Multimaps.index(batch, document -> routes.shardOf(document.placedBy())));
+            if (!throughRouter && byShard.size() > 1) {
+                return parts(byShard.values(), false);
+            }
+            String shard = throughRouter ? null : byShard.keySet().iterator().next();
+            UndoTransaction transaction = new UndoTransaction(collection, routes, shard, fence, lane);
+            try {
+                List<DamagedDocument> elsewhere = lease.waiting(() -> transaction.run(batch, false));
+                return elsewhere.isEmpty() ? List.of() : List.of(new Part(elsewhere, true));
+            } catch (DocumentRefused refused) {
+                return batch.size() > 1 ? halves(batch, throughRouter) : stopped(batch, obstacle(refused));
+            } catch (MongoException e) {
+                if (ABORTED.contains(e.getCode()) && batch.size() > 1) {
+                    return halves(batch, throughRouter);
+                }
+                if (!pauseAfter(e, routes, began)) {
+                    if (batch.getFirst().obstacle() != null) {
+                        throw e;
+                    }
+                    return stopped(batch, Obstacle.BUSY);
+                }
+            }
+        }
+    }
+
+    /** False once clients have kept the documents busy for too long. Any other error that lasts is thrown. */
+    private boolean pauseAfter(MongoException error, Routes routes, Duration began) {
+        Duration waited = clock.since(began);
+        boolean tooLong = waited.compareTo(PATIENCE) > 0;
+        if (error instanceof CommitUnknown || (tooLong && !ABORTED.contains(error.getCode()))) {
+            throw error;
+        }
+        if (!ABORTED.contains(error.getCode())) {
+            collection.refresh(routes);
+        }
+        Duration share = waited.dividedBy(PAUSES_IN_TIME_WAITED);
+        lease.pause(share.compareTo(LONGEST_PAUSE) < 0 ? share : LONGEST_PAUSE);
+        return !tooLong;
+    }
+
+    private static Obstacle obstacle(DocumentRefused refused) {
+        return switch (refused.code()) {
+            case ErrorCodes.DUPLICATE_KEY -> Obstacle.POSTPONED;
+            case ErrorCodes.DOCUMENT_INVALID -> new Obstacle(Fate.KEPT, "the validator refuses the result");
+            default -> new Obstacle(Fate.KEPT, String.valueOf(refused.getMessage()));
+        };
+    }
+
+    private static List<Part> stopped(List<DamagedDocument> one, Obstacle obstacle) {
+        return List.of(new Part(List.of(one.getFirst().stoppedBy(obstacle)), false));
+    }
+
+    private static List<Part> halves(List<DamagedDocument> batch, boolean throughRouter) {
+        return parts(Lists.partition(batch, Math.ceilDiv(batch.size(), 2)), throughRouter);
+    }
+
+    private static List<Part> parts(Collection<List<DamagedDocument>> batches, boolean throughRouter) {
+        return batches.stream().map(some -> new Part(some, throughRouter)).toList();
+    }
+}

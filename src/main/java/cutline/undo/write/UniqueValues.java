@@ -1,0 +1,133 @@
+package cutline.undo.write;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
+import cutline.bson.Fields;
+import cutline.filter.FieldPath;
+import cutline.run.Key;
+import cutline.undo.merge.RawValue;
+import cutline.undo.write.DamagedDocument.Obstacle;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.bson.BsonDocument;
+import org.bson.BsonNull;
+import org.bson.BsonValue;
+
+/**
+ * Writes the documents that were postponed because another held one of their unique values. It follows who waits for
+ * whom, depth first. A holder goes before the one that waits for it, and those that wait in a ring go in one transaction.
+ */
+public final class UniqueValues {
+    /** Only a loose filter, as for a compound index over arrays, finds more than one. */
+    private static final int MOST_HOLDERS = 100;
+
+    private final LiveCollection collection;
+    private final BatchWriter writer;
+    private final Map<Key, DamagedDocument> pending = new LinkedHashMap<>();
+    private final List<DamagedDocument> duplicates = new ArrayList<>();
+
+    /** Each group waits for the one above it. */
+    private final Deque<List<DamagedDocument>> waiting = new ArrayDeque<>();
+
+    private final Set<Key> keysWaiting = new HashSet<>();
+
+    private UniqueValues(LiveCollection collection, BatchWriter writer) {
+        this.collection = collection;
+        this.writer = writer;
+    }
+
+    /** When it returns, each document is written or is a conflict, unless {@code goOn} has said to stop. */
+    public static void resolve(
+            LiveCollection collection, BatchWriter writer, List<DamagedDocument> postponed, BooleanSupplier goOn) {
+        UniqueValues values = new UniqueValues(collection, writer);
+        postponed.forEach(document -> values.pending.put(document.key(), document));
+        while (!values.pending.isEmpty() && goOn.getAsBoolean()) {
+            values.step();
+        }
+        Lists.partition(values.duplicates, Pace.GENTLE.documents()).forEach(writer::write);
+    }
+
+    private void step() {
+        if (waiting.isEmpty()) {
+            push(pending.values().iterator().next());
+        }
+        List<DamagedDocument> group = waiting.getFirst();
+        if (writer.tryTogether(group)) {
+            finishTop();
+            return;
+        }
+        Set<Key> own = Set.copyOf(Lists.transform(group, DamagedDocument::key));
+        Optional<DamagedDocument> holder = group.stream()
+                .flatMap(this::holdersFor)
+                .filter(key -> !own.contains(key))
+                .flatMap(key -> Stream.ofNullable(pending.get(key)))
+                .findFirst();
+        if (holder.isEmpty()) {
+            finishTop().forEach(document -> duplicates.add(document.stoppedBy(Obstacle.DUPLICATE)));
+        } else if (keysWaiting.contains(holder.get().key())) {
+            joinRingThrough(holder.get());
+        } else {
+            push(holder.get());
+        }
+    }
+
+    private void push(DamagedDocument document) {
+        waiting.push(List.of(document));
+        keysWaiting.add(document.key());
+    }
+
+    private List<DamagedDocument> finishTop() {
+        List<DamagedDocument> group = waiting.pop();
+        for (DamagedDocument document : group) {
+            pending.remove(document.key());
+            keysWaiting.remove(document.key());
+        }
+        return group;
+    }
+
+    private void joinRingThrough(DamagedDocument member) {
+        List<DamagedDocument> ring = new ArrayList<>();
+        List<DamagedDocument> group;
+        do {
+            group = waiting.pop();
+            ring.addAll(group);
+        } while (group.stream().noneMatch(document -> document.key().equals(member.key())));
+        waiting.push(ring);
+    }
+
+    /** It only guides the order, so it may go by the store's last state, and find too many. */
+    private Stream<Key> holdersFor(DamagedDocument document) {
+        byte[] wanted = document.decide(document.reversal().latest()).wanted();
+        if (wanted == null) {
+            return Stream.empty();
+        }
+        return collection.indexes().stream()
+                .filter(index -> Fields.flag(index, "unique", false))
+                .flatMap(index -> holdersIn(index, wanted).stream());
+    }
+
+    private Set<Key> holdersIn(BsonDocument index, byte[] wanted) {
+        List<BsonDocument> terms = new ArrayList<>();
+        terms.add(index.getDocument("partialFilterExpression", new BsonDocument()));
+        for (String path : index.getDocument("key").keySet()) {
+            List<BsonValue> values = new FieldPath(Splitter.on('.').splitToList(path))
+                    .fieldsIn(wanted).stream()
+                            .map(field -> RawValue.of(field).decode())
+                            .flatMap(value -> value.isArray() ? value.asArray().stream() : Stream.of(value))
+                            .toList();
+            terms.add(Fields.of(path, Fields.of("$in", values.isEmpty() ? List.of(BsonNull.VALUE) : values)));
+        }
+        BsonDocument collation = index.getDocument("collation", Fields.of("locale", "simple"));
+        return collection.keysMatching(
+                Fields.of("$and", terms), Fields.of("collation", collation, "limit", MOST_HOLDERS));
+    }
+}

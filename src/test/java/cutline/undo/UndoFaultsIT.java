@@ -1,0 +1,266 @@
+package cutline.undo;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.mongodb.ConnectionString;
+import com.mongodb.MongoClientSettings;
+import com.mongodb.WriteConcern;
+import com.mongodb.client.ClientSession;
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoClients;
+import com.mongodb.client.model.Filters;
+import com.mongodb.client.model.Updates;
+import cutline.base.ClusterTime;
+import cutline.control.Control;
+import cutline.control.Lease;
+import cutline.control.Row;
+import cutline.kit.Lab;
+import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.Child;
+import cutline.lab.sandbox.Cli;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Node;
+import cutline.lab.sandbox.ReplicaSet;
+import cutline.lab.sandbox.Sandbox;
+import cutline.mongo.Cluster;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.stream.IntStream;
+import org.bson.Document;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/**
+ * An undo is hit while it writes. The damage is to a counter, so a document that is missed or written twice shows, as does
+ * any lost write of a client.
+ */
+final class UndoFaultsIT {
+    @RegisterExtension
+    static final Lab LAB = new Lab();
+
+    private static final int DOCUMENTS = 6000;
+    private static final String[] COUNTER = {"--counter", "n"};
+
+    private static Sandbox sandbox;
+    private static Control control;
+
+    @BeforeAll
+    static void start() {
+        sandbox = Undoing.backedUp(LAB.sandbox(
+                ClusterSpec.sharded(2).testCommands().mongodArguments("--setParameter", "orphanCleanupDelaySecs=0")));
+        control = LAB.closing(
+                        Cluster.connect(new ConnectionString(sandbox.cluster().uri())))
+                .control();
+    }
+
+    @AfterEach
+    void speedUp() {
+        delayReads("off", "");
+    }
+
+    @Test
+    void holdersAreReplacedAndRangesMoveWhileClientsWrite() {
+        Damaged damaged = Damaged.in("busy");
+        Undoing orders = damaged.orders();
+        AtomicIntegerArray increments = new AtomicIntegerArray(DOCUMENTS);
+        AtomicBoolean done = new AtomicBoolean();
+        CompletableFuture<Void> clients =
+                CompletableFuture.runAsync(() -> increment(orders, increments, done), Thread::startVirtualThread);
+        Cli.Running undo = damaged.startSlowly();
+        Child frozen = holder(worker());
+        Child leader = holder(lease(sandbox.cluster().config()).orElseThrow());
+        frozen.pause();
+        leader.kill();
+        Document result;
+        try {
+            Await.until("a successor", () -> worker().active().token() > 1);
+            speedUp();
+            Await.until("a range to move", () -> {
+                orders.move(1, 0);
+                return true;
+            });
+            result = undo.await().succeeded().json();
+        } finally {
+            frozen.resume();
+            leader.start();
+            done.set(true);
+        }
+        clients.join();
+        Await.until("the stale holder to stop", () -> events(result).contains("token 1 stopped"));
+
+        assertThat(result).containsEntry("undone", DOCUMENTS).containsEntry("conflicts", 0);
+        damaged.assertUndone(increments);
+    }
+
+    /** A client that changes a shard key, or reuses an id on another shard, does so after the store was last read. */
+    @Test
+    void documentsThatMoveWhileItRunsAreFollowed() {
+        Undoing orders = new Undoing(sandbox, "moving").sharded();
+        orders.insert(DOCUMENTS, "{_id: %d, k: 0, n: 0}"::formatted);
+        int moved = DOCUMENTS - 1;
+        int reused = DOCUMENTS - 2;
+        ClusterTime since = orders.now();
+        orders.update("{}", "{$inc: {n: 50}}");
+        orders.delete("{_id: %d}".formatted(reused));
+        Cli.Running undo = new Damaged(orders, since, orders.now()).startSlowly();
+        Child holder = holder(worker());
+        holder.pause();
+        try {
+            assertThat(orders.collection().countDocuments(Document.parse("{n: 50}")))
+                    .isGreaterThan(500);
+            orders.collection().updateOne(new Document("_id", moved).append("k", 0), Document.parse("{$set: {k: 1}}"));
+            orders.insert("{_id: %d, k: 1, n: 7}".formatted(reused));
+            speedUp();
+        } finally {
+            holder.resume();
+        }
+
+        assertThat(undo.await().succeeded().json())
+                .containsEntry("undone", DOCUMENTS - 1)
+                .containsEntry("conflicts", 1);
+        assertThat(orders.contents())
+                .hasSize(DOCUMENTS)
+                .endsWith(
+                        "{\"_id\": %d, \"k\": 1, \"n\": 7}".formatted(reused),
+                        "{\"_id\": %d, \"k\": 1, \"n\": 0}".formatted(moved));
+    }
+
+    @Test
+    void aCancelledUndoCountsWhatItDidAndASecondRunDoesTheRestThroughAnElection() {
+        Damaged damaged = Damaged.in("cancelled");
+        Cli.Running undo = damaged.startSlowly();
+        assertThat(sandbox.cli().run("backup").status()).isEqualTo(3);
+        sandbox.cli().json("cancel");
+        Cli.Result cancelled = undo.await();
+        long undone = damaged.orders().collection().countDocuments(new Document("n", 0));
+        assertThat(cancelled.status()).isEqualTo(1);
+        assertThat(cancelled.json().getInteger("undone")).isEqualTo(undone).isLessThan(DOCUMENTS);
+
+        Cli.Running again = damaged.startSlowly();
+        ReplicaSet shard = sandbox.cluster().shard(0);
+        shard.stepUp(shard.secondaries().getFirst());
+        speedUp();
+
+        assertThat(again.await().succeeded().json().getInteger("undone")).isEqualTo(DOCUMENTS - undone);
+        damaged.assertUndone(new AtomicIntegerArray(DOCUMENTS));
+    }
+
+    /** The transaction stands in for a frozen holder's. No seal comes after it, so only the agents' watch can end it. */
+    @Test
+    void anIdleTransactionOfAHolderIsEndedForTheClientThatWaits() {
+        Damaged damaged = Damaged.in("held");
+        Undoing other = new Undoing(sandbox, "other");
+        other.insert("{_id: 1, n: 0}");
+        Cli.Running undo = damaged.startSlowly();
+        MongoClientSettings asHolder = MongoClientSettings.builder()
+                .applyConnectionString(
+                        new ConnectionString(sandbox.cluster().shard(0).uri()))
+                .applicationName("cutline")
+                .build();
+        try (MongoClient holder = MongoClients.create(asHolder);
+                ClientSession session = holder.startSession()) {
+            session.startTransaction();
+            holder.getDatabase(Undoing.DB)
+                    .getCollection(other.name())
+                    .updateOne(session, Filters.eq(1), Updates.inc("n", 100));
+
+            other.run("{update: '%s', updates: [{q: {_id: 1}, u: {$inc: {n: 1}}}], maxTimeMS: 30000}");
+
+            assertThat(damaged.orders().collection().countDocuments(new Document("n", 50)))
+                    .isPositive();
+        }
+        other.assertHolds("{_id: 1, n: 1}");
+        speedUp();
+        undo.await().succeeded();
+    }
+
+    private record Damaged(Undoing orders, ClusterTime since, ClusterTime until) {
+        static Damaged in(String name) {
+            Undoing orders = new Undoing(sandbox, name).sharded();
+            orders.insert(DOCUMENTS, i -> "{_id: %d, k: %d, n: 0}".formatted(i, i % 2));
+            ClusterTime since = orders.now();
+            orders.update("{}", "{$inc: {n: 50}}");
+            return new Damaged(orders, since, orders.now());
+        }
+
+        /** Returns once the worker has saved some progress. */
+        Cli.Running startSlowly() {
+            delayReads("alwaysOn", orders.namespace());
+            Cli.Running undo = orders.start(since, until, COUNTER);
+            Await.until("saved progress", () -> {
+                assertThat(undo.process().isAlive())
+                        .as(() -> undo.await().toString())
+                        .isTrue();
+                return savingWorker().isPresent();
+            });
+            return undo;
+        }
+
+        void assertUndone(AtomicIntegerArray increments) {
+            assertThat(orders.contents())
+                    .map(json -> Document.parse(json).getInteger("n"))
+                    .isEqualTo(IntStream.range(0, DOCUMENTS)
+                            .mapToObj(increments::get)
+                            .toList());
+        }
+    }
+
+    /** A tenth of the writes go to one document. */
+    private static void increment(Undoing orders, AtomicIntegerArray increments, AtomicBoolean done) {
+        Random random = new Random(1);
+        while (!done.get()) {
+            int id = random.nextInt(10) == 0 ? DOCUMENTS - 1 : random.nextInt(DOCUMENTS);
+            orders.collection()
+                    .withWriteConcern(WriteConcern.MAJORITY)
+                    .updateOne(new Document("_id", id).append("k", id % 2), Updates.inc("n", 1));
+            increments.incrementAndGet(id);
+        }
+    }
+
+    private static List<Lease> leases() {
+        return control.operations().running().stream()
+                .flatMap(undo -> control.leases().of(undo.id()).stream())
+                .map(Row::value)
+                .toList();
+    }
+
+    private static Optional<Lease> lease(ReplicaSet group) {
+        return leases().stream()
+                .filter(lease -> lease.group().name().equals(group.name()))
+                .findAny();
+    }
+
+    private static Optional<Lease> savingWorker() {
+        return leases().stream().filter(lease -> lease.saved() != null).findAny();
+    }
+
+    private static Lease worker() {
+        return savingWorker().orElseThrow();
+    }
+
+    private static Child holder(Lease lease) {
+        return sandbox.agent(sandbox.cluster().member(lease.claimed().host()));
+    }
+
+    private static String events(Document undo) {
+        return sandbox.cli().run("events", undo.getString("id")).succeeded().out();
+    }
+
+    /** It delays the read that starts a batch, so no document is locked meanwhile. */
+    private static void delayReads(String mode, String namespace) {
+        for (ReplicaSet shard : sandbox.cluster().shards()) {
+            for (Node member : shard.members()) {
+                member.admin(Document.parse("""
+                        {configureFailPoint: 'failCommand', mode: '%s', data: {failCommands: ['find'], namespace: '%s',
+                         appName: 'cutline', blockConnection: true, blockTimeMS: 1000}}
+                        """.formatted(mode, namespace)));
+            }
+        }
+    }
+}

@@ -1,0 +1,299 @@
+package cutline.undo;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import com.google.common.collect.ObjectArrays;
+import com.mongodb.client.ClientSession;
+import com.mongodb.client.model.BulkWriteOptions;
+import com.mongodb.client.model.DeleteOneModel;
+import com.mongodb.client.model.InsertOneModel;
+import com.mongodb.client.model.ReplaceOneModel;
+import com.mongodb.client.model.WriteModel;
+import cutline.base.ClusterTime;
+import cutline.kit.Lab;
+import cutline.lab.sandbox.Cli;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Sandbox;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.bson.BsonDocument;
+import org.bson.Document;
+import org.bson.RawBsonDocument;
+import org.bson.codecs.BsonDocumentCodec;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** The undo command on two shards, with the server as the judge. {@code -Dundo.mongodb} names another version. */
+final class UndoIT {
+    @RegisterExtension
+    static final Lab LAB = new Lab();
+
+    private static final int HISTORIES = 400;
+    private static final String ZERO_PRICE = "{price: 0}";
+
+    private static Sandbox sandbox;
+
+    @BeforeAll
+    static void start() {
+        sandbox = Undoing.backedUp(LAB.sandbox(ClusterSpec.sharded(2)
+                .members(1)
+                .version(System.getProperty("undo.mongodb", ClusterSpec.DEFAULT_VERSION))
+                .mongodArguments("--setParameter", "orphanCleanupDelaySecs=0")));
+    }
+
+    /** The documents change shards by their key and by migrations, both during the span and after it. */
+    @Test
+    void randomHistoriesEndAsTheModelSays() {
+        Undoing orders = new Undoing(sandbox, "histories").sharded();
+        List<RandomHistory> histories =
+                IntStream.range(0, HISTORIES).mapToObj(RandomHistory::draw).toList();
+        play(orders, histories, 0);
+        ClusterTime since = orders.now();
+        play(orders, histories, 1);
+        orders.move(1, 0);
+        play(orders, histories, 2);
+        orders.move(0, 1);
+        play(orders, histories, 3);
+        ClusterTime until = orders.now();
+        play(orders, histories, 4);
+        orders.move(1, 1);
+        play(orders, histories, 5);
+        orders.move(0, 0);
+        play(orders, histories, 6);
+        List<String> found = orders.contents();
+
+        Document whole = orders.undo(since, until);
+        assertAsModel(orders, histories, new UndoModel(false, List.of(), false), whole);
+
+        orders.reverse(whole);
+        assertThat(orders.contents()).isEqualTo(found);
+
+        UndoModel model = new UndoModel(true, List.of(), true);
+        String[] options = {"--bad", ZERO_PRICE, "--counter", "count"};
+        assertAsModel(orders, histories, model, orders.undo(since, until, options));
+        List<String> undone = orders.contents();
+        assertThat(orders.undo(since, until, options).getInteger("undone")).isZero();
+        assertThat(orders.contents()).isEqualTo(undone);
+    }
+
+    @Test
+    void thePlanChangesNothingAndForeseesTheResult() {
+        Undoing orders = new Undoing(sandbox, "plain");
+        orders.insert(4, "{_id: %d, price: 10, note: 'a'}"::formatted);
+        ClusterTime since = orders.now();
+        orders.update("{_id: 0}", "{$set: {price: 12}}");
+        orders.update("{}", "{$set: {price: 0, note: 'b'}}");
+        orders.update("{_id: 3}", "{$set: {note: 'other'}}");
+        ClusterTime until = orders.now();
+        orders.update("{_id: 1}", "{$set: {price: 7}}");
+        sandbox.awaitRestorable(orders.now());
+        List<String> damaged = orders.contents();
+
+        Cli.Result asked = sandbox.cli().run(orders.command(since, until, "--field", "price"));
+        assertThat(asked.status()).isEqualTo(2);
+        assertThat(asked.err())
+                .contains("3 documents undone", "1 conflict", "price: 0 -> 10", "In 1 document the span changed");
+        String[] options = {"--bad", ZERO_PRICE, "--field", "price", "--where", "{note: /^b/}"};
+        Document plan = sandbox.cli().json(orders.command(since, until, ObjectArrays.concat(options, "--dry-run")));
+        assertThat(plan).containsEntry("undone", 2).containsEntry("conflicts", 1);
+        assertThat(orders.contents()).isEqualTo(damaged);
+
+        Document result = orders.undo(since, until, options);
+        assertThat(result)
+                .containsEntry("state", "done")
+                .containsEntry("undone", 2)
+                .containsEntry("conflicts", 1);
+        assertThat(sandbox.cli().json("wait", result.getString("id"))).isEqualTo(result);
+        orders.assertHolds(
+                "{_id: 0, price: 12, note: 'b'}",
+                "{_id: 1, price: 7, note: 'b'}",
+                "{_id: 2, price: 10, note: 'b'}",
+                "{_id: 3, price: 0, note: 'other'}");
+        assertThat(orders.listed(result, "conflicts"))
+                .containsExactly(Document.parse("{_id: 1, fields: ['price'], reason: 'written since'}"));
+    }
+
+    @Test
+    void whatTheServerWouldRefuseOrExpireIsListed() {
+        Undoing seats = new Undoing(sandbox, "seats")
+                .run("{create: '%s', validator: {$expr: {$lte: ['$paid', '$price']}}}")
+                .run("{createIndexes: '%s', indexes: [{key: {k: 1, seat: 1}, name: 'seat', unique: true},"
+                        + " {key: {ends: 1}, name: 'ttl', expireAfterSeconds: 2000000000}]}")
+                .sharded();
+        String recent = "{$date: '" + Instant.now() + "'}";
+        seats.insert(10, i -> "{_id: %d, k: 1, seat: %d, price: 10, paid: 0, ends: %s}".formatted(i, i, recent));
+        ClusterTime since = seats.now();
+        // A ring of three; a chain that runs against the order of the ids; and one seat given up.
+        for (int[] move : new int[][] {{0, 99}, {1, 0}, {2, 1}, {0, 2}, {3, 30}, {4, 3}, {5, 4}, {6, 60}}) {
+            seats.update("{_id: %d}".formatted(move[0]), "{$set: {seat: %d}}".formatted(move[1]));
+        }
+        seats.update("{_id: 7}", "{$set: {price: 100}}");
+        seats.update("{_id: 8}", "{$set: {ends: {$date: '2200-01-01T00:00:00Z'}}}");
+        ClusterTime until = seats.now();
+        seats.update("{_id: 9}", "{$set: {seat: 6}}");
+        seats.update("{_id: 7}", "{$set: {paid: 50}}");
+        seats.update("{_id: {$ne: 8}}", "{$unset: {ends: 1}}");
+        seats.run("{collMod: '%s', index: {name: 'ttl', expireAfterSeconds: 0}}");
+
+        Document result = seats.undo(since, until);
+
+        assertThat(result).containsEntry("undone", 6).containsEntry("conflicts", 3);
+        assertThat(seats.contents())
+                .map(json -> Document.parse(json).getInteger("seat"))
+                .containsExactly(0, 1, 2, 3, 4, 5, 60, 7, 8, 6);
+        assertThat(seats.listed(result, "conflicts"))
+                .extracting(conflict -> conflict.get("_id"), conflict -> conflict.get("reason"))
+                .containsExactlyInAnyOrder(
+                        tuple(6, "another document now holds its unique value"),
+                        tuple(7, "the validator refuses the result"),
+                        tuple(8, "as it was, a TTL index would delete it now"));
+    }
+
+    @Test
+    void oddDocumentsComeBackByteForByte() {
+        Undoing odd = new Undoing(sandbox, "odd")
+                .run("{create: '%s', collation: {locale: 'en', strength: 2},"
+                        + " clusteredIndex: {key: {_id: 1}, unique: true}}");
+        odd.insert(
+                "{_id: 'abc', v: 1}",
+                "{_id: 1, v: 1}",
+                "{_id: 2, '$top': '$v', 'a.b': 1.0, v: NumberLong(1), t: {x: {$timestamp: {t: 0, i: 0}}}}",
+                "{_id: 3, v: 1, large: '%s'}".formatted("x".repeat(3 << 20)),
+                "{_id: {a: 1}, v: 1}");
+        List<RawBsonDocument> before = odd.collection().find().into(new ArrayList<>());
+        ClusterTime since = odd.now();
+        odd.update("{}", "{$set: {v: 2}}");
+        odd.delete("{_id: {$in: ['abc', 1]}}");
+        odd.insert("{_id: 'ABC', v: 3}", "{_id: 1.0, v: 3}");
+
+        assertThat(odd.undo(since, odd.now())).containsEntry("undone", 6).containsEntry("conflicts", 0);
+
+        assertThat(odd.collection().find().map(UndoModel::bytes).into(new ArrayList<>()))
+                .containsExactlyElementsOf(before.stream().map(UndoModel::bytes).toList());
+    }
+
+    @Test
+    void splitTransactionsAndSharedIdsAreListed() {
+        Undoing accounts = new Undoing(sandbox, "accounts").sharded();
+        Undoing ledger = new Undoing(sandbox, "ledger").run("{create: '%s'}");
+        accounts.insert(6, i -> "{_id: %d, k: %d, balance: 100}".formatted(i, i % 2));
+        accounts.insert("{_id: 9, k: 0, balance: 1}", "{_id: 9, k: 1, balance: 2}");
+        ClusterTime since = accounts.now();
+        transfer(accounts, 0, 1, ledger, false);
+        transfer(accounts, 2, 3, ledger, false);
+        transfer(accounts, 4, 5, ledger, true);
+        accounts.update("{_id: 9}", "{$set: {balance: 0}}");
+        ClusterTime until = accounts.now();
+        accounts.update("{_id: 3}", "{$inc: {balance: 1}}");
+        sandbox.awaitRestorable(accounts.now());
+
+        assertThat(sandbox.cli().json(accounts.command(since, until, "--dry-run")))
+                .containsEntry("splitTransactions", 2);
+        Document result = accounts.undo(since, until);
+
+        assertThat(accounts.listed(result, "splitTransactions"))
+                .extracting(
+                        split -> split.get("ids"), split -> split.get("documents"), split -> split.get("collections"))
+                .containsExactly(
+                        tuple(List.of(2), 2, List.of("shop.accounts")),
+                        tuple(List.of(4, 5), 3, List.of("shop.accounts", "shop.ledger")));
+        assertThat(accounts.listed(result, "conflicts"))
+                .extracting(conflict -> conflict.get("_id"))
+                .containsExactlyInAnyOrder(3, 9);
+
+        // The first run has put the other accounts back, and they must not lose the damage again.
+        accounts.update("{_id: {$lt: 9}}", "{$inc: {balance: 10}}");
+        assertThat(accounts.undo(since, until, "--counter", "balance")).containsEntry("undone", 1);
+        assertThat(accounts.contents())
+                .map(json -> Document.parse(json).getInteger("balance"))
+                .containsExactly(110, 110, 110, 111, 110, 110, 0, 0);
+    }
+
+    @Test
+    void whatCannotBeUndoneIsRefusedByName() {
+        Undoing capped = new Undoing(sandbox, "capped").run("{create: '%s', capped: true, size: 4096}");
+        Undoing series = new Undoing(sandbox, "series").run("{create: '%s', timeseries: {timeField: 't'}}");
+        Undoing remade = new Undoing(sandbox, "remade").run("{create: '%s'}");
+        Undoing fine = new Undoing(sandbox, "fine").run("{create: '%s'}");
+        ClusterTime since = capped.now();
+        remade.run("{drop: '%s'}").run("{create: '%s'}");
+        ClusterTime until = capped.now();
+
+        assertEnds(capped.start(since, until), 3, "is capped");
+        assertEnds(series.start(since, until), 3, "is a time series");
+        assertEnds(remade.start(since, until), 3, "dropped or renamed");
+        assertEnds(new Undoing(sandbox, "none").start(since, until), 3, "no collection shop.none");
+        assertEnds(fine.start(since, until, "--bad", "{a: {$nonsense: 1}}"), 2, "$nonsense");
+        assertEnds(fine.start(since, until, "--field", "a..b"), 2, "--field");
+        assertEnds(sandbox.cli().start("undo", "shop.fine", "--reverse", "nothing"), 3, "no undo 'nothing'");
+        assertEnds(sandbox.cli().start("undo", "shop.fine", "--yes"), 2, "--since");
+    }
+
+    private static void assertEnds(Cli.Running command, int status, String message) {
+        Cli.Result result = command.await();
+        assertThat(result.status()).as(result::toString).isEqualTo(status);
+        assertThat(result.err()).contains(message);
+    }
+
+    private static void transfer(Undoing accounts, int from, int to, Undoing ledger, boolean booked) {
+        try (ClientSession session = accounts.client().startSession()) {
+            session.withTransaction(() -> {
+                accounts.collection()
+                        .updateOne(session, new Document("_id", from), Document.parse("{$inc: {balance: -5}}"));
+                accounts.collection()
+                        .updateOne(session, new Document("_id", to), Document.parse("{$inc: {balance: 5}}"));
+                return booked
+                        && ledger.collection()
+                                .insertOne(session, RawBsonDocument.parse("{_id: 1}"))
+                                .wasAcknowledged();
+            });
+        }
+    }
+
+    private static void assertAsModel(Undoing orders, List<RandomHistory> histories, UndoModel model, Document result) {
+        List<UndoModel.Expected> expected = histories.stream().map(model::undo).toList();
+        assertThat(orders.contents())
+                .containsExactlyElementsOf(expected.stream()
+                        .map(UndoModel.Expected::document)
+                        .filter(Objects::nonNull)
+                        .map(BsonDocument::toJson)
+                        .toList());
+        assertThat(orders.listed(result, "conflicts"))
+                .map(conflict -> conflict.getInteger("_id"))
+                .containsExactlyInAnyOrderElementsOf(IntStream.range(0, expected.size())
+                        .filter(id -> expected.get(id).conflict())
+                        .boxed()
+                        .toList())
+                .hasSize(result.getInteger("conflicts"))
+                .isNotEmpty();
+        assertThat(result.getInteger("undone"))
+                .isEqualTo(expected.stream()
+                        .filter(each -> each.changed() && !each.conflict())
+                        .count())
+                .isPositive();
+    }
+
+    private static void play(Undoing orders, List<RandomHistory> histories, int step) {
+        List<WriteModel<RawBsonDocument>> writes = new ArrayList<>();
+        for (RandomHistory history : histories) {
+            BsonDocument before = step == 0 ? null : history.states().get(step - 1);
+            BsonDocument state = history.states().get(step);
+            RawBsonDocument after = state == null ? null : new RawBsonDocument(state, new BsonDocumentCodec());
+            Document filter = before == null ? null : new Document("_id", history.id()).append("k", before.get("k"));
+            if (before != null && after != null && !before.get("k").equals(after.get("k"))) {
+                // The server changes a shard key only in a write of its own.
+                orders.collection().replaceOne(filter, after);
+            } else if (filter != null) {
+                writes.add(after == null ? new DeleteOneModel<>(filter) : new ReplaceOneModel<>(filter, after));
+            } else if (after != null) {
+                writes.add(new InsertOneModel<>(after));
+            }
+        }
+        orders.collection().bulkWrite(writes, new BulkWriteOptions().ordered(false));
+    }
+}

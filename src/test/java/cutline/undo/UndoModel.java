@@ -1,0 +1,132 @@
+package cutline.undo;
+
+import cutline.bson.RawDocument;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.bson.BsonDocument;
+import org.bson.BsonInt32;
+import org.bson.BsonValue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The manual's rules, said as simply as they can be: over decoded documents, with every state at hand.
+ *
+ * @param bad whether only the write after which the price first is 0 counts
+ * @param fields top-level names; none means all
+ * @param counter whether {@code count} is one
+ */
+record UndoModel(boolean bad, List<String> fields, boolean counter) {
+    static final List<UndoModel> KINDS = List.of(
+            new UndoModel(false, List.of(), false),
+            new UndoModel(true, List.of(), false),
+            new UndoModel(false, List.of("price", "fee"), false),
+            new UndoModel(true, List.of(), true),
+            new UndoModel(false, List.of("name"), true));
+
+    record Expected(@Nullable BsonDocument document, boolean changed, boolean conflict) {}
+
+    static boolean isBad(@Nullable BsonDocument document) {
+        return document != null && document.getNumber("price").doubleValue() == 0;
+    }
+
+    List<String> counters() {
+        return counter ? List.of("count") : List.of();
+    }
+
+    Expected undo(RandomHistory history) {
+        List<@Nullable BsonDocument> states = history.states();
+        int last = !bad
+                ? RandomHistory.IN_SPAN
+                : IntStream.rangeClosed(1, RandomHistory.IN_SPAN)
+                        .filter(step -> isBad(states.get(step)) && !isBad(states.get(step - 1)))
+                        .findFirst()
+                        .orElse(-1);
+        BsonDocument live = states.getLast();
+        BsonDocument then = last < 0 ? null : states.get(bad ? last - 1 : 0);
+        if (last < 0 || (!fields.isEmpty() && (then == null || states.get(last) == null))) {
+            return new Expected(live, false, false);
+        }
+        List<String> kept = new ArrayList<>();
+        BsonValue result = merge("", then, new ArrayList<>(states.subList(last, states.size())), kept);
+        return new Expected((BsonDocument) result, !same(result, live), !kept.isEmpty());
+    }
+
+    /** {@code since} runs from the damaged value to the live one. */
+    private @Nullable BsonValue merge(
+            String path, @Nullable BsonValue then, List<@Nullable BsonValue> since, List<String> kept) {
+        BsonValue damaged = since.getFirst();
+        BsonValue now = since.getLast();
+        if (same(then, damaged) || !touchesChosen(path, then, damaged)) {
+            return now;
+        }
+        if (since.stream().allMatch(state -> same(state, damaged)) && (fields.isEmpty() || !path.isEmpty())) {
+            return then;
+        }
+        if (counter && path.equals(".count")) {
+            return new BsonInt32(number(now) - number(damaged) + number(then));
+        }
+        if (then instanceof BsonDocument old && since.stream().allMatch(BsonDocument.class::isInstance)) {
+            return mergeFields(path, old, since, kept);
+        }
+        if (!same(then, now)) {
+            kept.add(path);
+        }
+        return now;
+    }
+
+    private BsonDocument mergeFields(
+            String path, BsonDocument old, List<@Nullable BsonValue> since, List<String> kept) {
+        List<String> order = new ArrayList<>(document(since.getLast()).keySet());
+        String previous = null;
+        for (String name : old.keySet()) {
+            if (!order.contains(name)) {
+                order.add(order.indexOf(previous) + 1, name);
+            }
+            previous = name;
+        }
+        BsonDocument merged = new BsonDocument();
+        for (String name : order) {
+            List<@Nullable BsonValue> values = new ArrayList<>();
+            since.forEach(state -> values.add(document(state).get(name)));
+            BsonValue value = merge(path + "." + name, old.get(name), values, kept);
+            if (value != null) {
+                merged.put(name, value);
+            }
+        }
+        return merged;
+    }
+
+    private boolean touchesChosen(String path, @Nullable BsonValue then, @Nullable BsonValue damaged) {
+        List<String> chosen = new ArrayList<>(fields);
+        chosen.addAll(counters());
+        return fields.isEmpty()
+                || chosen.stream()
+                        .anyMatch(name -> path.isEmpty()
+                                ? !same(
+                                        document(then).get(name),
+                                        document(damaged).get(name))
+                                : path.startsWith("." + name));
+    }
+
+    private static BsonDocument document(@Nullable BsonValue value) {
+        return Objects.requireNonNull(value).asDocument();
+    }
+
+    private static int number(@Nullable BsonValue value) {
+        return Objects.requireNonNull(value).asInt32().getValue();
+    }
+
+    /** Order and types count. */
+    static boolean same(@Nullable BsonValue one, @Nullable BsonValue other) {
+        return (one == null || other == null)
+                ? one == null && other == null
+                : Arrays.equals(bytes(new BsonDocument("", one)), bytes(new BsonDocument("", other)));
+    }
+
+    static byte @Nullable [] bytes(@Nullable BsonDocument document) {
+        return document == null ? null : RawDocument.of(document).copy();
+    }
+}
