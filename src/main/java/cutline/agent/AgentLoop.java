@@ -14,7 +14,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
- * An agent's loop: look at the member, read the control tables, bring the running turns into line with the group's duties,
+ * An agent's loop: look at the member, read the control tables, bring the running attempts into line with the group's duties,
  * and wait for the doorbell. It starts no thread and opens no connection, so the simulation runs it as it is.
  */
 public final class AgentLoop {
@@ -26,7 +26,7 @@ public final class AgentLoop {
         /** Renews what {@link MemberFitness} knows. False once the member belongs to another group, which ends the loop. */
         boolean probeMember();
 
-        /** Empty while they are not known, which leaves the running turns alone. */
+        /** Empty while they are not known, which leaves the running attempts alone. */
         Optional<Map<Duty, Supplier<Job>>> requiredJobs(ControlSnapshot controlSnapshot);
 
         /** Why this agent should leave {@code duty} to its peers. */
@@ -34,8 +34,8 @@ public final class AgentLoop {
             return Optional.empty();
         }
 
-        /** Plays the turn, and renews its lease, while the loop goes on. */
-        StartedAttempt start(JobAttempt turn);
+        /** Runs the attempt, and renews its lease, while the loop goes on. */
+        StartedAttempt start(JobAttempt attempt);
 
         /** Runs one step, and takes care of whatever it throws. */
         void attempt(Runnable step);

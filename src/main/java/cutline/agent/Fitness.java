@@ -24,7 +24,7 @@ final class Fitness implements MemberFitness {
     private static final Duration SECOND_CHOICE_WAITS = Duration.ofMillis(400);
     private static final Duration WAIT_PER_SECOND_BEHIND = Duration.ofMillis(100);
 
-    /** Longer than an agent takes to read the board without a ring. */
+    /** Longer than an agent takes to read the control rows without being woken. */
     private static final Duration UNTAGGED_WAITS = Duration.ofSeconds(7);
 
     private static final Duration PROBE = Duration.ofSeconds(2);

@@ -115,8 +115,8 @@ final class GroupService implements AgentLoop.Surroundings, AutoCloseable {
     }
 
     @Override
-    public StartedAttempt start(JobAttempt turn) {
-        return RunningAttempt.start(turn, context.clock(), this::turnEnded);
+    public StartedAttempt start(JobAttempt attempt) {
+        return RunningAttempt.start(attempt, context.clock(), this::attemptEnded);
     }
 
     @Override
@@ -172,8 +172,8 @@ final class GroupService implements AgentLoop.Surroundings, AutoCloseable {
         }
     }
 
-    /** What ended the turn may be a fault of this agent's own. */
-    private void turnEnded() {
+    /** What ended the attempt may be a fault of this agent's own. */
+    private void attemptEnded() {
         readiness.doubt();
         wakeSignal.ring();
     }

@@ -23,7 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** Brings the turns that this agent runs into line with its group's duties. */
+/** Brings the attempts that this agent runs into line with its group's duties. */
 final class JobScheduler {
     /** Lets an idle peer get there first. */
     private static final Duration WAIT_PER_RUNNING_TURN = Duration.ofMillis(40);
@@ -60,7 +60,7 @@ final class JobScheduler {
         jobScheduler.forEach((duty, slot) -> {
             if (!requiredJobs.containsKey(duty)) {
                 jobScheduler.remove(duty);
-                slot.turn().ifPresent(StartedAttempt::abandon);
+                slot.attempt().ifPresent(StartedAttempt::abandon);
             }
         });
         boolean waiting = false;
@@ -71,7 +71,7 @@ final class JobScheduler {
     }
 
     List<Lease> leases() {
-        return running().stream().map(turn -> turn.heldLease().lease()).toList();
+        return running().stream().map(attempt -> attempt.heldLease().lease()).toList();
     }
 
     boolean holds(String job) {
@@ -79,18 +79,18 @@ final class JobScheduler {
     }
 
     void handOver(String reason) {
-        List<StartedAttempt> turns = running();
-        Parallel.forEach(turns.size() + 1, turns, turn -> turn.stop(reason));
+        List<StartedAttempt> attempts = running();
+        Parallel.forEach(attempts.size() + 1, attempts, attempt -> attempt.stop(reason));
     }
 
     private boolean fill(Duty duty, Supplier<Job> job) {
         JobSlot slot = jobScheduler.computeIfAbsent(duty, _ -> new JobSlot(claimant.clock()));
         slot.noteEnd();
-        Optional<StartedAttempt> turn = slot.turn();
-        if (turn.isPresent()) {
+        Optional<StartedAttempt> attempt = slot.attempt();
+        if (attempt.isPresent()) {
             fitness.lastingProblem()
                     .filter(_ -> duty.needs() == Needs.FIT_MEMBER)
-                    .ifPresent(turn.get()::stop);
+                    .ifPresent(attempt.get()::stop);
             return false;
         }
         reader.controlSnapshot()
@@ -145,7 +145,7 @@ final class JobScheduler {
                 .plus(holds(Lease.LOG) ? WAIT_FOR_HOLDING_LOG : Duration.ZERO);
     }
 
-    /** A turn that ended because the config group was away could not release its lease, and peers would sit out the grace. */
+    /** An attempt that ended because the config group was away could not release its lease, and peers would sit out the grace. */
     private void releaseLate(Row<Lease> row) {
         reader.markStale();
         claimant.control().leases().reopen(row);
@@ -175,7 +175,7 @@ final class JobScheduler {
 
     private List<StartedAttempt> running() {
         return jobScheduler.values().stream()
-                .flatMap(slot -> slot.turn().stream())
+                .flatMap(slot -> slot.attempt().stream())
                 .toList();
     }
 }

@@ -9,13 +9,13 @@ import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** This agent's standing for one duty: its running turn, or how long it should leave the lease to its peers. */
+/** This agent's standing for one duty: its running attempt, or how long it should leave the lease to its peers. */
 final class JobSlot {
     private static final Duration FIRST_BACKOFF = Duration.ofSeconds(1);
     private static final Duration LONGEST_BACKOFF = Duration.ofSeconds(8);
 
     private final Clock clock;
-    private volatile @Nullable StartedAttempt turn;
+    private volatile @Nullable StartedAttempt attempt;
     private @Nullable Duration freeSince;
     private @Nullable Duration gaveUpAt;
     private @Nullable Holder gaveUpAs;
@@ -25,16 +25,16 @@ final class JobSlot {
         this.clock = clock;
     }
 
-    Optional<StartedAttempt> turn() {
-        return Optional.ofNullable(turn).filter(running -> !running.hasEnded());
+    Optional<StartedAttempt> attempt() {
+        return Optional.ofNullable(attempt).filter(running -> !running.hasEnded());
     }
 
     void begin(StartedAttempt running) {
-        turn = running;
+        attempt = running;
         freeSince = null;
     }
 
-    /** Whether {@code lease} is still held in the name of the turn that this agent last gave up. */
+    /** Whether {@code lease} is still held in the name of the attempt that this agent last gave up. */
     boolean hasLeftBehind(Lease lease) {
         return lease.isHeld() && lease.claimed().equals(gaveUpAs);
     }
@@ -55,9 +55,9 @@ final class JobSlot {
 
     /** An agent that has just given up lets its peers try first, and waits longer if it keeps failing quickly. */
     void noteEnd() {
-        StartedAttempt ended = turn;
+        StartedAttempt ended = attempt;
         if (ended != null && ended.hasEnded()) {
-            turn = null;
+            attempt = null;
             gaveUpAt = ended.hasFinished() ? null : clock.uptime();
             gaveUpAs = ended.hasFinished() ? null : ended.heldLease().holder();
             backoff = ended.age().compareTo(LONGEST_BACKOFF) > 0

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The periodic work that needs no lease, because any number of agents may do it at once. */
 final class PeriodicTasks implements AutoCloseable {
-    /** Enough that the chores which wait for a dead store leave threads for the heartbeat and the write block. */
+    /** Enough that the tasks which wait for a dead store leave threads for the heartbeat and the write block. */
     private static final int THREADS = 8;
 
     private static final Duration OFTEN = Duration.ofMillis(500);
@@ -32,16 +32,16 @@ final class PeriodicTasks implements AutoCloseable {
     private static final Duration RARELY = Duration.ofHours(1);
 
     private final AgentContext context;
-    private final RecurringFailures lapses;
+    private final RecurringFailures failures;
     private final JobScheduler jobScheduler;
     private final StateFolder state;
     private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(
-            THREADS, Thread.ofPlatform().daemon().name("chore-", 0).factory());
+            THREADS, Thread.ofPlatform().daemon().name("task-", 0).factory());
     private @Nullable StoreAddress remembered;
 
-    PeriodicTasks(AgentContext context, RecurringFailures lapses, JobScheduler jobScheduler, StateFolder state) {
+    PeriodicTasks(AgentContext context, RecurringFailures failures, JobScheduler jobScheduler, StateFolder state) {
         this.context = context;
-        this.lapses = lapses;
+        this.failures = failures;
         this.jobScheduler = jobScheduler;
         this.state = state;
     }
@@ -138,24 +138,24 @@ final class PeriodicTasks implements AutoCloseable {
     }
 
     /** For one that has just been done. */
-    void later(Duration period, String task, Runnable chore) {
-        schedule(period, period, task, chore);
+    void later(Duration period, String name, Runnable task) {
+        schedule(period, period, name, task);
     }
 
-    void often(String task, Runnable chore) {
-        every(OFTEN, task, chore);
+    void often(String name, Runnable task) {
+        every(OFTEN, name, task);
     }
 
     /** {@code task} completes the words "cannot ...". */
-    private void every(Duration period, String task, Runnable chore) {
-        schedule(Duration.ZERO, period, task, chore);
+    private void every(Duration period, String name, Runnable task) {
+        schedule(Duration.ZERO, period, name, task);
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The task catches its own errors.
-    private void schedule(Duration delay, Duration period, String task, Runnable chore) {
+    private void schedule(Duration delay, Duration period, String name, Runnable task) {
         Runnable once = () -> {
-            Duration next = lapses.attempt(task, chore) ? period : Comparators.min(period, SOMETIMES);
-            schedule(next, period, task, chore);
+            Duration next = failures.attempt(name, task) ? period : Comparators.min(period, SOMETIMES);
+            schedule(next, period, name, task);
         };
         timer.schedule(once, delay.toMillis(), TimeUnit.MILLISECONDS);
     }

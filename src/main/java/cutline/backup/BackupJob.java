@@ -130,14 +130,14 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
 
     /** The log must be running before any document is read. */
     private Epoch awaitLog(HeldLease heldLease) {
-        PollBackoff patience = new PollBackoff(heldLease, clock);
+        PollBackoff backoff = new PollBackoff(heldLease, clock);
         while (true) {
             Optional<Epoch> epoch =
                     archive.log(source.group().id()).tail().state().openEpoch();
             if (epoch.isPresent()) {
                 return epoch.get();
             }
-            patience.pause("waiting for the log to start");
+            backoff.pause("waiting for the log to start");
         }
     }
 }

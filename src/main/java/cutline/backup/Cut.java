@@ -87,7 +87,7 @@ final class Cut {
     }
 
     private List<Row<Lease>> awaitParts() {
-        PollBackoff patience = new PollBackoff(heldLease, job.clock());
+        PollBackoff backoff = new PollBackoff(heldLease, job.clock());
         while (true) {
             List<String> missing = new ArrayList<>(job.source().shards());
             missing.remove(Group.CONFIG_SHARD);
@@ -100,20 +100,20 @@ final class Cut {
             if (missing.isEmpty()) {
                 return done;
             }
-            patience.pause("waiting for the copy of " + some(missing));
+            backoff.pause("waiting for the copy of " + some(missing));
         }
     }
 
     /** Only the groups that are still behind are asked again. */
     private void awaitLogs(List<Group> groups, ClusterTime time) {
-        PollBackoff patience = new PollBackoff(heldLease, job.clock());
+        PollBackoff backoff = new PollBackoff(heldLease, job.clock());
         while (true) {
             List<Group> behind =
                     groups.stream().filter(group -> logOf(group).isBehind(time)).toList();
             if (behind.isEmpty()) {
                 return;
             }
-            patience.pause(describeWait(behind, time));
+            backoff.pause(describeWait(behind, time));
             List<LogState> fresh = archive.store()
                     .each(behind, group -> archive.log(group.id()).tail().state());
             for (int i = 0; i < behind.size(); i++) {

@@ -90,9 +90,9 @@ public record MongoSource(AgentContext context, Archive archive) implements Sour
         if (excluded.version() == 0) {
             return false;
         }
-        PollBackoff patience = new PollBackoff(heldLease, context.clock());
+        PollBackoff backoff = new PollBackoff(heldLease, context.clock());
         while (archive.log(group().id()).tail().state().isBehind(time)) {
-            patience.pause("waiting for the log of " + group().name());
+            backoff.pause("waiting for the log of " + group().name());
         }
         GroupView stored = archive.group(group(), archive.contents());
         ClusterTime settled = stored.log().settled();
@@ -111,7 +111,7 @@ public record MongoSource(AgentContext context, Archive archive) implements Sour
      * where an earlier one would go unnoticed. An epoch that has ended is left to the cut.
      */
     private void awaitLogged(Base base, HeldLease heldLease) {
-        PollBackoff patience = new PollBackoff(heldLease, context.clock());
+        PollBackoff backoff = new PollBackoff(heldLease, context.clock());
         while (true) {
             LogState log = archive.log(base.group()).tail().state();
             LogPosition end = log.position();
@@ -124,7 +124,7 @@ public record MongoSource(AgentContext context, Archive archive) implements Sour
                 }
                 return;
             }
-            patience.pause("waiting for the log of " + group().name());
+            backoff.pause("waiting for the log of " + group().name());
         }
     }
 }

@@ -90,7 +90,7 @@ public final class CompactionJob implements Job {
         Parallel.forEach(loops.size(), loops, Runnable::run);
     }
 
-    /** A store that refuses deletes must not end the turn: a successor would wait out a new grace period. */
+    /** A store that refuses deletes must not end the attempt: a successor would wait out a new grace period. */
     private boolean retain(Retention retention, SelfCheck check) {
         try {
             if (context.group().leads()) {

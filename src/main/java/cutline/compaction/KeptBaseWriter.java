@@ -59,7 +59,7 @@ public final class KeptBaseWriter {
             writePiece(due.get());
             return true;
         } catch (Fenced overtaken) {
-            // This chain's token is not the lease's, so its loss must not end the turn.
+            // This chain's token is not the lease's, so its loss must not end the attempt.
             attempt = null;
             progressed.run();
             return false;

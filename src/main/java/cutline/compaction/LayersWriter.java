@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One holder's turn on the layers chain, shared by the threads that merge layers and write bases. */
+/** One holder's attempt at the layers chain, shared by the threads that merge layers and write bases. */
 public final class LayersWriter {
     private static final long RUN_BYTES = 32 << 20;
 

@@ -9,7 +9,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;
 
-/** What the workers of one holder's turn share. */
+/** What the workers of one holder's attempt share. */
 final class CopyContext {
     final Scanner scanner;
     final CopyRateLimit pace;

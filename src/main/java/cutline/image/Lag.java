@@ -15,7 +15,7 @@ record Lag(AgentContext context) {
     private static final long BEHIND_MAJORITY_SECONDS = 3;
     private static final Duration PROBE = Duration.ofSeconds(2);
 
-    /** Behind the group's newest write. Ends the turn if that is far, and the rest of the group is keeping up. */
+    /** Behind the group's newest write. Ends the attempt if that is far, and the rest of the group is keeping up. */
     Duration measure() {
         Duration lag = context.member().status().lag();
         if (lag.compareTo(HOPELESS) > 0) {
@@ -24,7 +24,7 @@ record Lag(AgentContext context) {
         return lag;
     }
 
-    /** Ends the turn if the member is behind a majority. If the majority itself is slow, no peer could do better. */
+    /** Ends the attempt if the member is behind a majority. If the majority itself is slow, no peer could do better. */
     void requireKeepingUp() {
         ClusterTime group;
         try {

@@ -16,7 +16,7 @@ import java.util.List;
  * 750 GB, so a large collection is sorted in a few dozen stripes, through local files if need be.
  */
 final class Stripe implements AutoCloseable {
-    /** With a few more while a turn's stripes grow, about as many as a reader merges straight from the store. */
+    /** With a few more while an attempt's stripes grow, about as many as a reader merges straight from the store. */
     static final int IN_A_COLLECTION = 64;
     /** All workers' stripes together take a sixth of the memory, and a sixth of the free disk. */
     private static final int SHARES = 6 * CopyRateLimit.MOST_WORKERS;
@@ -35,8 +35,8 @@ final class Stripe implements AutoCloseable {
     }
 
     /**
-     * How large a stripe should be. A takeover loses the unfinished ones, so they are no larger than what this turn has
-     * stored already, and even short turns make progress.
+     * How large a stripe should be. A takeover loses the unfinished ones, so they are no larger than what this attempt has
+     * stored already, and even short attempts make progress.
      */
     long wantedBytes(long collectionBytes, long storedThisTurn) {
         long wanted = Math.min(collectionBytes / IN_A_COLLECTION, storedThisTurn);

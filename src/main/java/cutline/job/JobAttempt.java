@@ -16,7 +16,7 @@ public record JobAttempt(Job job, HeldLease heldLease) {
     private static final Logger LOG = LoggerFactory.getLogger(JobAttempt.class);
 
     /** True if the part was finished. Otherwise the lease has been given up, or left to expire. */
-    public boolean play() {
+    public boolean run() {
         try {
             runOrFail();
             heldLease.finish();

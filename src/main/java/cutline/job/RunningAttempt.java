@@ -11,7 +11,7 @@ import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A turn on a thread of its own, and a second thread that renews its lease for as long as it makes progress. */
+/** An attempt on a thread of its own, and a second thread that renews its lease for as long as it makes progress. */
 public final class RunningAttempt implements StartedAttempt {
     private static final Logger LOG = LoggerFactory.getLogger(RunningAttempt.class);
     private static final Duration RENEW_EVERY = Duration.ofSeconds(2);
@@ -22,22 +22,22 @@ public final class RunningAttempt implements StartedAttempt {
 
     private static final int LIMITS_UNTIL_FORGIVEN = 3;
 
-    private final JobAttempt turn;
+    private final JobAttempt attempt;
     private final Clock clock;
     private final Duration startedAt;
     private final Thread worker;
     private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
 
-    private RunningAttempt(JobAttempt turn, Clock clock, Runnable onEnd) {
-        this.turn = turn;
+    private RunningAttempt(JobAttempt attempt, Clock clock, Runnable onEnd) {
+        this.attempt = attempt;
         this.clock = clock;
         this.startedAt = clock.uptime();
         this.worker = Thread.ofPlatform()
                 .daemon()
-                .name(turn.heldLease().lease().job())
+                .name(attempt.heldLease().lease().job())
                 .unstarted(() -> {
                     try {
-                        finished.complete(turn.play());
+                        finished.complete(attempt.run());
                     } finally {
                         finished.complete(false);
                         onEnd.run();
@@ -45,8 +45,8 @@ public final class RunningAttempt implements StartedAttempt {
                 });
     }
 
-    public static RunningAttempt start(JobAttempt turn, Clock clock, Runnable onEnd) {
-        RunningAttempt running = new RunningAttempt(turn, clock, onEnd);
+    public static RunningAttempt start(JobAttempt attempt, Clock clock, Runnable onEnd) {
+        RunningAttempt running = new RunningAttempt(attempt, clock, onEnd);
         running.worker.start();
         Thread.ofPlatform().daemon().name(running.worker.getName() + "-lease").start(running::keep);
         return running;
@@ -54,7 +54,7 @@ public final class RunningAttempt implements StartedAttempt {
 
     @Override
     public HeldLease heldLease() {
-        return turn.heldLease();
+        return attempt.heldLease();
     }
 
     @Override
@@ -89,7 +89,7 @@ public final class RunningAttempt implements StartedAttempt {
 
     private void stop(String reason, UnaryOperator<Lease> lastChange) {
         if (!hasEnded()) {
-            end(turn.giveUp(reason, lastChange));
+            end(attempt.giveUp(reason, lastChange));
         }
     }
 

@@ -17,6 +17,6 @@ public interface StartedAttempt {
     /** Hands the job over at once. */
     void stop(String reason);
 
-    /** Stops a turn whose job has ended. */
+    /** Stops an attempt whose job has ended. */
     void abandon();
 }

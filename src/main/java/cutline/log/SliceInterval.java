@@ -4,7 +4,7 @@ import cutline.base.ClusterTime;
 import java.time.Instant;
 
 /**
- * The two seconds that start at an even one. Every group stores a slice as soon as its log enters a new beat, so all of
+ * The two seconds that start at an even one. Every group stores a slice as soon as its log enters a new interval, so all of
  * them make the same second restorable at the same moment.
  */
 record SliceInterval(long number) {

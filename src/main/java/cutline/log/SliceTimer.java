@@ -12,21 +12,21 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Decides when a slice is due, and nudges a quiet group so that "nothing happened" is on record too. */
+/** Decides when a slice is due, and writes a no-op on a quiet group so that "nothing happened" is on record too. */
 final class SliceTimer {
     private static final Logger LOG = LoggerFactory.getLogger(SliceTimer.class);
 
     /** A slice is due at each {@link SliceInterval}, but a prepared transaction or a clock that was set back can put that off. */
     private static final Duration SLICE_AT_LATEST = Duration.ofSeconds(3);
 
-    /** In a backlog every batch brings a new beat, and a commit stops the reading until it is stored. */
+    /** In a backlog every batch brings a new interval, and a commit stops the reading until it is stored. */
     private static final Duration SLICE_AT_SOONEST = Duration.ofSeconds(1);
 
-    /** A nudge waits this long into its beat, in case the primary's clock is a little behind the agent's. */
+    /** A no-op waits this long into its interval, in case the primary's clock is a little behind the agent's. */
     private static final Duration CLOCK_MARGIN = Duration.ofMillis(50);
 
     /** A link with nothing new shows that the group has a primary, though its majority lags. */
-    private static final Duration PULSE_EVERY = Duration.ofSeconds(10);
+    private static final Duration IDLE_COMMIT_EVERY = Duration.ofSeconds(10);
 
     private static final Duration POLL = Duration.ofMillis(100);
     private static final Duration HURRIED_POLL = Duration.ofMillis(10);
@@ -35,7 +35,7 @@ final class SliceTimer {
     private final AgentContext context;
     private final Clock clock;
     private Duration lastCommit;
-    private @Nullable SliceInterval nudgedIn;
+    private @Nullable SliceInterval noOpWrittenIn;
     private Duration hurrySince;
     private ClusterTime wanted;
     private boolean hurrying = true;
@@ -57,10 +57,10 @@ final class SliceTimer {
             hurrying = true;
             hurrySince = clock.uptime();
             if (slicer.settled().isBefore(cut)) {
-                nudge();
+                writeNoOp();
             }
-        } else if (!sawEntries && needsNudge(slicer)) {
-            nudge();
+        } else if (!sawEntries && needsNoOp(slicer)) {
+            writeNoOp();
         }
         if (slicer.canCommit() && isDue(slicer)) {
             slicer.commit();
@@ -91,26 +91,26 @@ final class SliceTimer {
         }
         return slicer.isAheadOfStore()
                 ? hasPassed(lastCommit, slicer.hasNewBeat() ? SLICE_AT_SOONEST : SLICE_AT_LATEST)
-                : primaryAnswered && hasPassed(lastCommit, PULSE_EVERY);
+                : primaryAnswered && hasPassed(lastCommit, IDLE_COMMIT_EVERY);
     }
 
-    /** Once a beat, unless the log is in it already. A wrong clock shifts the nudge, and cannot stop it. */
-    private boolean needsNudge(Slicer slicer) {
-        SliceInterval beat = currentBeat();
-        return !beat.equals(nudgedIn) && !beat.equals(SliceInterval.of(slicer.settled()));
+    /** Once an interval, unless the log is in it already. A wrong clock shifts the no-op, and cannot stop it. */
+    private boolean needsNoOp(Slicer slicer) {
+        SliceInterval interval = currentInterval();
+        return !interval.equals(noOpWrittenIn) && !interval.equals(SliceInterval.of(slicer.settled()));
     }
 
-    private void nudge() {
+    private void writeNoOp() {
         try {
             NoOp.write(context.place().primary());
             primaryAnswered = true;
         } catch (MongoException e) {
-            LOG.debug("could not nudge the group", e);
+            LOG.debug("could not write a no-op", e);
         }
-        nudgedIn = currentBeat();
+        noOpWrittenIn = currentInterval();
     }
 
-    private SliceInterval currentBeat() {
+    private SliceInterval currentInterval() {
         return SliceInterval.of(clock.now().minus(CLOCK_MARGIN));
     }
 

@@ -123,7 +123,7 @@ final class Slicer implements AutoCloseable {
         return decoder.settled();
     }
 
-    /** Whether the next commit would settle a later beat than the store has. */
+    /** Whether the next commit would settle a later interval than the store has. */
     boolean hasNewBeat() {
         return SliceInterval.of(settled())
                 .isAfter(SliceInterval.of(chain.state().settled()));

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 final class Tail implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Tail.class);
 
-    /** No member is asked anything unless a beat's first entry is this late. */
+    /** No member is asked anything unless an interval's first entry is this late. */
     private static final Duration OVERDUE = Duration.ofMillis(500);
 
     private static final Duration BETWEEN_REVIEWS = Duration.ofMillis(500);

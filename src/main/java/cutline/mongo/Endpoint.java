@@ -61,22 +61,22 @@ public final class Endpoint {
             .build();
 
     private final Server server;
-    private final Runnable pulse;
+    private final Runnable keepAlive;
     private final Predicate<Duration> hasElectedWithin;
     private final Supplier<Boolean> anonymous = Suppliers.memoize(this::isAnonymous);
 
-    /** {@code pulse} runs before each command and during long ones, and may throw to stop them. */
-    public Endpoint(Server server, Runnable pulse) {
-        this(server, pulse, _ -> false);
+    /** {@code keepAlive} runs before each command and during long ones, and may throw to stop them. */
+    public Endpoint(Server server, Runnable keepAlive) {
+        this(server, keepAlive, _ -> false);
     }
 
     /**
      * For a router. It waits five minutes for a primary that lost power, and for ever for a frozen one, so a call ends if
      * {@code hasElectedWithin} says that a group has had an election since it began.
      */
-    public Endpoint(Server server, Runnable pulse, Predicate<Duration> hasElectedWithin) {
+    public Endpoint(Server server, Runnable keepAlive, Predicate<Duration> hasElectedWithin) {
         this.server = server;
-        this.pulse = pulse;
+        this.keepAlive = keepAlive;
         this.hasElectedWithin = hasElectedWithin;
     }
 
@@ -263,7 +263,7 @@ public final class Endpoint {
 
     /** A frozen process would hold a call with no time limit for ever, so the call ends when another one takes its place. */
     private <T> T watched(Supplier<T> call) {
-        pulse.run();
+        keepAlive.run();
         // Noted before the call: by the first probe, a successor may already be the one that answers.
         Set<ObjectId> addressees = likelyAddressees();
         FutureTask<T> task = new FutureTask<>(call::get);
@@ -282,7 +282,7 @@ public final class Endpoint {
                             && !task.isDone()) {
                         throw new MongoException("the router may be waiting for a primary that has been replaced");
                     }
-                    pulse.run();
+                    keepAlive.run();
                 }
             }
         } catch (ExecutionException e) {

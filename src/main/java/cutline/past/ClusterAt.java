@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterAt {
     private final GroupsAt groups;
     private final Listing listing;
-    private final @Nullable CatalogSummary outline;
+    private final @Nullable CatalogSummary summary;
     private final Cache<Sharding, Ownership> ownerships =
             CacheBuilder.newBuilder().weakKeys().build();
 
@@ -45,10 +45,10 @@ public final class ClusterAt {
         this(time, groups, open, null);
     }
 
-    ClusterAt(ClusterTime time, List<Group> groups, Function<Group, GroupAt> open, @Nullable CatalogSummary outline) {
+    ClusterAt(ClusterTime time, List<Group> groups, Function<Group, GroupAt> open, @Nullable CatalogSummary summary) {
         this.groups = new GroupsAt(time, groups, open);
         this.listing = new Listing(this.groups);
-        this.outline = outline;
+        this.summary = summary;
     }
 
     /** Refuses a time that cannot be restored. */
@@ -62,9 +62,9 @@ public final class ClusterAt {
                 time, view.groupsAt(time).stream().map(GroupView::group).toList(), opener(view, time, reader));
     }
 
-    /** Takes {@code outline}'s word for what existed, and that its time can be restored. */
-    public static ClusterAt of(ArchiveView view, CatalogSummary outline, RunReader reader) {
-        return new ClusterAt(outline.time(), outline.groups(), opener(view, outline.time(), reader), outline);
+    /** Takes {@code summary}'s word for what existed, and that its time can be restored. */
+    public static ClusterAt of(ArchiveView view, CatalogSummary summary, RunReader reader) {
+        return new ClusterAt(summary.time(), summary.groups(), opener(view, summary.time(), reader), summary);
     }
 
     private static Function<Group, GroupAt> opener(ArchiveView view, ClusterTime time, RunReader reader) {
@@ -117,13 +117,13 @@ public final class ClusterAt {
         return this;
     }
 
-    /** Reads the routing tables and one shard's catalog side by side, which is all that a reader with an outline needs. */
+    /** Reads the routing tables and one shard's catalog side by side, which is all that a reader with an summary needs. */
     public void readAhead(String shard) {
         groups.readCatalogs(shard::equals);
     }
 
     public List<DatabaseAt> databases() {
-        return outline == null ? listing.databases() : outline.databases();
+        return summary == null ? listing.databases() : summary.databases();
     }
 
     /** In order of namespace. A time series is here as its buckets collection. */
@@ -169,11 +169,11 @@ public final class ClusterAt {
     }
 
     private List<CollectionAt> describe(BiPredicate<String, String> required) {
-        return outline == null
+        return summary == null
                 ? listing.collections(required).stream()
                         .filter(collection -> !collection.isExcluded())
                         .toList()
-                : outline.collections().stream()
+                : summary.collections().stream()
                         .map(entry -> entry.expand(groups.routing()))
                         .toList();
     }
@@ -199,7 +199,7 @@ public final class ClusterAt {
 
     /** Without the views of time series, which come and go with their buckets. */
     public List<ViewAt> views() {
-        return outline == null ? listing.views() : outline.views();
+        return summary == null ? listing.views() : summary.views();
     }
 
     public List<ViewAt> views(String db) {

@@ -26,7 +26,7 @@ final class DdlInFlight {
 
     private final Set<UUID> incomplete = new HashSet<>();
     private final Map<String, String> renamedTo = new HashMap<>();
-    private final Map<String, UUID> heirs = new HashMap<>();
+    private final Map<String, UUID> renamedInto = new HashMap<>();
     private final Map<String, String> dataShards = new HashMap<>();
     private final Map<String, BsonDocument> droppedDatabases = new HashMap<>();
     private final Map<String, String> commands = new HashMap<>();
@@ -73,12 +73,12 @@ final class DdlInFlight {
 
     /** Whether the collection is losing its name to another. */
     boolean isReplaced(String namespace, UUID collection) {
-        return !heirs.getOrDefault(namespace, collection).equals(collection);
+        return !renamedInto.getOrDefault(namespace, collection).equals(collection);
     }
 
     /** Whether the collection is getting, or has just got, a new name. */
     boolean isRenamed(UUID collection) {
-        return heirs.containsValue(collection);
+        return renamedInto.containsValue(collection);
     }
 
     /** Where a moved collection is while it becomes capped, when the config group forgets it for a moment. */
@@ -112,6 +112,6 @@ final class DdlInFlight {
     /** The primary shard holds the source under one name or the other. Across databases, the UUID changes with it. */
     private void addRename(String from, String to, GroupCatalog primary) {
         renamedTo.put(from, to);
-        primary.entry(from).or(() -> primary.entry(to)).ifPresent(source -> heirs.put(to, source.uuid()));
+        primary.entry(from).or(() -> primary.entry(to)).ifPresent(source -> renamedInto.put(to, source.uuid()));
     }
 }

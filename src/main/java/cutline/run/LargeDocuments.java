@@ -27,12 +27,12 @@ public final class LargeDocuments {
         return inTurnIf(areIn(runs), () -> {}, work);
     }
 
-    /** Runs {@code work}, after waiting for the turn if it is {@code large}. {@code pulse} runs each second of the wait. */
-    public static <T> T inTurnIf(boolean large, Runnable pulse, Supplier<T> work) {
+    /** Runs {@code work}, after waiting for the turn if it is {@code large}. {@code keepAlive} runs each second of the wait. */
+    public static <T> T inTurnIf(boolean large, Runnable keepAlive, Supplier<T> work) {
         if (!large) {
             return work.get();
         }
-        awaitTurn(pulse);
+        awaitTurn(keepAlive);
         try {
             return work.get();
         } finally {
@@ -40,8 +40,8 @@ public final class LargeDocuments {
         }
     }
 
-    public static void runInTurnIf(boolean large, Runnable pulse, Runnable work) {
-        inTurnIf(large, pulse, () -> {
+    public static void runInTurnIf(boolean large, Runnable keepAlive, Runnable work) {
+        inTurnIf(large, keepAlive, () -> {
             work.run();
             return large;
         });
@@ -52,10 +52,10 @@ public final class LargeDocuments {
         return TURN.isHeldByCurrentThread();
     }
 
-    private static void awaitTurn(Runnable pulse) {
+    private static void awaitTurn(Runnable keepAlive) {
         try {
             while (!TURN.tryLock(1, TimeUnit.SECONDS)) {
-                pulse.run();
+                keepAlive.run();
             }
         } catch (InterruptedException e) {
             throw Parallel.cancelled();

@@ -108,7 +108,7 @@ class JobAttemptTest {
             }
         };
         for (int i = 0; i < times; i++) {
-            new JobAttempt(job, claim(name)).play();
+            new JobAttempt(job, claim(name)).run();
             clock.sleep(BETWEEN_ATTEMPTS);
         }
     }

@@ -22,7 +22,7 @@ final class SimAttempt implements StartedAttempt {
         this.process = process;
         this.startedAt = process.uptime();
         world.scheduler.spawn(() -> {
-            SimProcess.holding(turn.heldLease(), () -> finished = turn.play());
+            SimProcess.holding(turn.heldLease(), () -> finished = turn.run());
             ended = true;
         });
         world.scheduler.spawn(() -> {

@@ -98,7 +98,7 @@ public final class GlobalLock {
         }
     }
 
-    /** The turnstile's own transaction is among them. */
+    /** The gate's own transaction is among them. */
     private static void abortWhileWaiting(Endpoint group, BsonDocument applyOps, AtomicBoolean answered) {
         BsonDocument waiting = Fields.of("command.comment", applyOps.getString("comment"), "waitingForLock", true);
         try {

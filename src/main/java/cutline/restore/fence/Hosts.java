@@ -29,7 +29,7 @@ public final class Hosts {
     public static final int SIDE_BY_SIDE = 16;
 
     private final Cluster cluster;
-    private final Runnable pulse;
+    private final Runnable keepAlive;
     private final CommandFence fence;
     private final Endpoint leading;
     private final Supplier<Endpoint> leadingPrimary;
@@ -37,23 +37,24 @@ public final class Hosts {
     private final Supplier<List<Shard>> shards;
     private final Map<String, Endpoint> primaries = new ConcurrentHashMap<>();
 
-    /** See {@link Cluster#router} for {@code routerHints}, and {@link Endpoint} for {@code pulse}. */
-    public Hosts(Cluster cluster, List<String> routerHints, Runnable pulse) {
-        this(cluster, routerHints, pulse, () -> {});
+    /** See {@link Cluster#router} for {@code routerHints}, and {@link Endpoint} for {@code keepAlive}. */
+    public Hosts(Cluster cluster, List<String> routerHints, Runnable keepAlive) {
+        this(cluster, routerHints, keepAlive, () -> {});
     }
 
     /** For a holder, which can be replaced. See {@link CommandFence} for {@code stillCurrent}. */
-    public Hosts(Cluster cluster, List<String> routerHints, Runnable pulse, Runnable stillCurrent) {
+    public Hosts(Cluster cluster, List<String> routerHints, Runnable keepAlive, Runnable stillCurrent) {
         this.fence = new CommandFence(stillCurrent);
         this.cluster = cluster;
-        this.pulse = pulse;
-        this.leading = new Endpoint(cluster.config(), pulse);
+        this.keepAlive = keepAlive;
+        this.leading = new Endpoint(cluster.config(), keepAlive);
         this.leadingPrimary = Suppliers.memoize(() -> Cluster.isRouter(
                         leading.run(Server.ADMIN, Server.command("hello")))
                 ? new Endpoint(
-                        cluster.connector().primary(cluster.leadingSeeds().toString()), pulse)
+                        cluster.connector().primary(cluster.leadingSeeds().toString()), keepAlive)
                 : leading);
-        this.router = Suppliers.memoize(() -> new Endpoint(cluster.router(routerHints), pulse, this::hasElectedWithin));
+        this.router =
+                Suppliers.memoize(() -> new Endpoint(cluster.router(routerHints), keepAlive, this::hasElectedWithin));
         this.shards = Suppliers.memoize(cluster::shards);
     }
 
@@ -105,7 +106,7 @@ public final class Hosts {
                 .filter(candidate -> candidate.name().equals(name))
                 .findAny()
                 .orElseThrow(() -> new Failure("shard " + name + " has been removed from the target"));
-        return primaries.computeIfAbsent(name, _ -> new Endpoint(cluster.provenPrimaryOf(shard), pulse));
+        return primaries.computeIfAbsent(name, _ -> new Endpoint(cluster.provenPrimaryOf(shard), keepAlive));
     }
 
     /** The primary of every group that can hold user data. */
@@ -122,7 +123,7 @@ public final class Hosts {
 
     /** One process, whatever it is. */
     public Endpoint direct(String host) {
-        return new Endpoint(cluster.connector().direct(host), pulse);
+        return new Endpoint(cluster.connector().direct(host), keepAlive);
     }
 
     public List<Endpoint> allGroups() {

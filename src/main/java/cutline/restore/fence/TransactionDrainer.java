@@ -58,7 +58,7 @@ public final class TransactionDrainer implements AutoCloseable {
     private final Hosts hosts;
     private final CountDownLatch closed = new CountDownLatch(1);
     private final Semaphore endings = new Semaphore(ENDINGS_AT_ONCE);
-    private final Map<Endpoint, TransactionGate> turnstiles = new HashMap<>();
+    private final Map<Endpoint, TransactionGate> gates = new HashMap<>();
 
     private final Stopwatch sinceFirstEnding = Stopwatch.createUnstarted();
 
@@ -88,7 +88,7 @@ public final class TransactionDrainer implements AutoCloseable {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         } finally {
-            openTurnstiles();
+            openGates();
         }
     }
 
@@ -100,12 +100,12 @@ public final class TransactionDrainer implements AutoCloseable {
         }
     }
 
-    /** Not for long, as the block first waits for DDL commands, which a turnstile holds back too. */
+    /** Not for long, as the block first waits for DDL commands, which a gate holds back too. */
     private void drain() {
         if (hosts.isSharded() && !operations(OPEN).isEmpty()) {
-            lockTurnstiles(TIME_TO_FINISH.multipliedBy(2));
+            lockGates(TIME_TO_FINISH.multipliedBy(2));
             Failsafe.with(FOR_A_MOMENT)
-                    .get(() -> turnstiles.values().stream().allMatch(TransactionGate::isLocked)
+                    .get(() -> gates.values().stream().allMatch(TransactionGate::isLocked)
                             && operations(PREPARED).isEmpty());
         }
     }
@@ -115,7 +115,7 @@ public final class TransactionDrainer implements AutoCloseable {
         boolean futile = tried.compareTo(TIME_TO_COMMIT) > 0
                 && !Sessions.preparedFor(hosts.router(), tried).isEmpty();
         if (futile) {
-            openTurnstiles();
+            openGates();
         }
         List<BsonDocument> waiting = operations(WAITING_REQUEST);
         if (waiting.isEmpty()) {
@@ -126,12 +126,12 @@ public final class TransactionDrainer implements AutoCloseable {
                 sinceFirstEnding.start();
             }
             if (!futile) {
-                lockTurnstiles(UNTIL_THE_NEXT_REQUEST);
+                lockGates(UNTIL_THE_NEXT_REQUEST);
             }
             inBackground(() -> Sessions.end(hosts.router(), waiting));
             return;
         }
-        openTurnstiles(); // The requests now keep new transactions out by themselves.
+        openGates(); // The requests now keep new transactions out by themselves.
         long micros = waiting.getFirst().getNumber("microsecs_running").longValue();
         if (micros > TimeUnit.MICROSECONDS.convert(TIME_TO_FINISH)) {
             inBackground(() -> Sessions.abortTransactions(hosts.router(), STUCK));
@@ -152,15 +152,15 @@ public final class TransactionDrainer implements AutoCloseable {
         return Sessions.operations(hosts.router(), match);
     }
 
-    private void lockTurnstiles(Duration limit) {
-        turnstiles.values().removeIf(TransactionGate::hasOpened);
+    private void lockGates(Duration limit) {
+        gates.values().removeIf(TransactionGate::hasOpened);
         for (Endpoint group : hosts.dataGroups()) {
-            turnstiles.computeIfAbsent(group, _ -> TransactionGate.lock(group, hosts.router(), limit));
+            gates.computeIfAbsent(group, _ -> TransactionGate.lock(group, hosts.router(), limit));
         }
     }
 
-    private void openTurnstiles() {
-        turnstiles.values().forEach(TransactionGate::close);
-        turnstiles.clear();
+    private void openGates() {
+        gates.values().forEach(TransactionGate::close);
+        gates.clear();
     }
 }

@@ -73,7 +73,7 @@ final class TransactionGate implements AutoCloseable {
             databases.forEach(db -> Thread.startVirtualThread(() -> queue(db)));
             locked = true;
         } catch (RuntimeException e) {
-            LOG.debug("could not lock the turnstile", e);
+            LOG.debug("could not lock the gate", e);
             close();
         }
     }
@@ -94,7 +94,7 @@ final class TransactionGate implements AutoCloseable {
         try {
             group.server().run(db, Fields.of("dbHash", 1, "collections", List.of(NO_COLLECTION)), limit);
         } catch (MongoOperationTimeoutException e) {
-            LOG.debug("the turnstile of {} has run out", db, e);
+            LOG.debug("the gate of {} has run out", db, e);
         } catch (MongoException e) {
             LOG.warn("could not hold back the transactions of {}: {}", db, e.getMessage());
         }

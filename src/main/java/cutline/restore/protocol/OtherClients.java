@@ -24,7 +24,7 @@ record OtherClients(Target target, HeldLease heldLease, Clock clock) {
      */
     void awaitPreparedTransactions() {
         Duration start = clock.uptime();
-        PollBackoff patience = new PollBackoff(heldLease, clock);
+        PollBackoff backoff = new PollBackoff(heldLease, clock);
         while (true) {
             Optional<String> shard = target.shardWithTransactionPreparedFor(clock.since(start));
             if (shard.isEmpty()) {
@@ -35,7 +35,7 @@ record OtherClients(Target target, HeldLease heldLease, Clock clock) {
                         + PREPARED_PATIENCE.toSeconds() + " s; end any frozen member, or step down the primary of the"
                         + " shard that coordinates it");
             }
-            patience.pause("waiting for a prepared transaction on " + shard.get());
+            backoff.pause("waiting for a prepared transaction on " + shard.get());
         }
     }
 

@@ -55,7 +55,7 @@ public record TargetArchive(Control control, Optional<Archive> archive, Clock cl
             control.operations().publishCut(operation, time);
         }
         Duration start = clock.uptime();
-        PollBackoff patience = new PollBackoff(heldLease, clock);
+        PollBackoff backoff = new PollBackoff(heldLease, clock);
         ArchiveView view = heldLease.waiting(archive.get()::viewWithDirtySpans);
         while (true) {
             if (view.window().contains(time)) {
@@ -69,7 +69,7 @@ public record TargetArchive(Control control, Optional<Archive> archive, Clock cl
                         "the log has not reached the present in " + LOG_PATIENCE.toSeconds()
                                 + " s, so the restore could not be undone; see 'cutline status', or pass --method load --no-undo");
             }
-            patience.pause("waiting for the log to reach the present");
+            backoff.pause("waiting for the log to reach the present");
             ArchiveView nearer = view.nearerTo(time);
             heldLease.waiting(nearer::window);
             view = nearer;

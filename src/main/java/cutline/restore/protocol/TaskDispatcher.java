@@ -111,7 +111,7 @@ public final class TaskDispatcher {
     }
 
     private Map<String, Report> await(String task, BiPredicate<String, Report> enough) {
-        PollBackoff patience = new PollBackoff(heldLease, clock);
+        PollBackoff backoff = new PollBackoff(heldLease, clock);
         Map<String, Duration> lastHeld = new HashMap<>();
         long bytesBefore = Long.MAX_VALUE;
         while (true) {
@@ -132,7 +132,7 @@ public final class TaskDispatcher {
                 heldLease.advanced(); // While it waits, the shards' progress is the leader's.
             }
             bytesBefore = bytes;
-            patience.pause("waiting for " + Units.some(behind) + " to " + task);
+            backoff.pause("waiting for " + Units.some(behind) + " to " + task);
             leadership.check();
         }
     }

@@ -25,7 +25,7 @@ public final class Worker {
         String operation = heldLease.lease().job();
         Route route = null;
         int served = 0;
-        PollBackoff patience = new PollBackoff(heldLease, clock);
+        PollBackoff backoff = new PollBackoff(heldLease, clock);
         while (true) {
             Optional<State> state = State.rows(control)
                     .value(Rows.ONLY)
@@ -39,10 +39,10 @@ public final class Worker {
                 continue;
             } else if (served < state.get().tasks().size()) {
                 new TaskRun(heldLease, state.get().tasks().get(served++)).serve(route);
-                patience = new PollBackoff(heldLease, clock);
+                backoff = new PollBackoff(heldLease, clock);
                 continue;
             }
-            patience.pause(""); // Status shows what the leader is doing instead.
+            backoff.pause(""); // Status shows what the leader is doing instead.
         }
     }
 }

@@ -111,20 +111,20 @@ final class Stager {
 
     /** Only a conversion makes these. That is done under another name, so that a late one cannot replace a filled copy. */
     private void createClusteredCapped(Name staging, BsonDocument options) {
-        Name mould = new Name(staging.db(), staging.collection() + ".mould");
+        Name template = new Name(staging.db(), staging.collection() + ".mould");
         options.keySet().removeAll(List.of("capped", "size"));
-        creation.create(mould, options, options);
+        creation.create(template, options, options);
         Endpoint router = hosts.router();
-        Endpoint home = hosts.homeOf(mould.db());
+        Endpoint home = hosts.homeOf(template.db());
         Endpoint converter = Release.of(home.server()).convertsToCappedByRouter() ? router : home;
-        converter.change(mould.db(), Fields.of("convertToCapped", mould.collection(), "size", NO_CAP));
-        BsonDocument rename = Fields.of("renameCollection", mould, "to", staging);
+        converter.change(template.db(), Fields.of("convertToCapped", template.collection(), "size", NO_CAP));
+        BsonDocument rename = Fields.of("renameCollection", template, "to", staging);
         if (!Rejected.unless(
                 () -> router.change(Server.ADMIN, rename),
                 ErrorCodes.NAMESPACE_EXISTS,
                 ErrorCodes.NAMESPACE_NOT_FOUND)) {
             Rejected.unless(
-                    () -> router.change(mould.db(), Fields.of("drop", mould.collection())),
+                    () -> router.change(template.db(), Fields.of("drop", template.collection())),
                     ErrorCodes.NAMESPACE_NOT_FOUND);
         }
     }
