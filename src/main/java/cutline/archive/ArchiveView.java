@@ -7,6 +7,7 @@ import cutline.base.Refused;
 import cutline.store.ObjectStore;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
@@ -123,6 +124,22 @@ public final class ArchiveView {
     /** Whether it keeps a time that has not expired out of the window. */
     public boolean isWithholding(AwaitedBase awaited) {
         return !inForce(withheldBy(List.of(awaited))).isEmpty();
+    }
+
+    /** The withheld times that will be offered once compaction has copied a restore's documents from another store. */
+    public List<Withdrawal> awaitingImport() {
+        List<Withdrawal> onRecord = withdrawnOnRecord();
+        return inForce(withheldBy(AwaitedBase.in(ledger))).stream()
+                .filter(withheld -> {
+                    ClusterTime first = withheld.after().next();
+                    // With no earlier image there is no history to continue, and one on record has been given up.
+                    return group(Objects.requireNonNull(withheld.cause()).group())
+                                    .filter(stored -> stored.bases().stream()
+                                            .anyMatch(base -> base.time().isBefore(first)))
+                                    .isPresent()
+                            && onRecord.stream().noneMatch(each -> each.cause() != null && each.contains(first));
+                })
+                .toList();
     }
 
     private Stream<Withdrawal> withheldBy(List<AwaitedBase> awaited) {

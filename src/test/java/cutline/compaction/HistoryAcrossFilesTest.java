@@ -174,6 +174,7 @@ class HistoryAcrossFilesTest {
         ClusterTime clean = restoreFromOther(true);
         assertThatThrownBy(() -> archive.view().groupsAt(clean)).hasMessageContaining("copied from the other store");
         assertThatThrownBy(() -> model.assertExact(model.sourcesAt(clean))).isInstanceOf(Refused.class);
+        assertThat(archive.view().awaitingImport()).singleElement().matches(each -> each.contains(clean));
 
         compactor.settle();
         otherStore.list("").forEach(object -> otherStore.delete(object.key()));
@@ -194,6 +195,7 @@ class HistoryAcrossFilesTest {
         write();
         compactor.retain();
         compactor.retain();
+        assertThat(archive.view().awaitingImport()).hasSize(1);
 
         compactor.settle();
 
@@ -283,6 +285,7 @@ class HistoryAcrossFilesTest {
         compactor.settle();
         times.removeIf(time -> !time.isBefore(clean) && time.isBefore(model.now()));
         write();
+        assertThat(archive.view().awaitingImport()).isEmpty();
         assertThat(List.of(clean, last)).noneMatch(archive.view().window()::contains);
         assertAllExact();
     }

@@ -91,7 +91,8 @@ public final class ProgressLine implements AutoCloseable {
             return ": " + Units.bytes(done) + (total == 0 ? rate() : "");
         }
         long perSecond = bytesPerSecond();
-        String left = perSecond == 0
+        // The pace of the first moments says nothing of the rest.
+        String left = perSecond == 0 || done < total / 100
                 ? ""
                 : ", " + Units.span(Duration.ofSeconds(Math.ceilDiv(total - done, perSecond))) + " left";
         return ": " + Units.bytes(done) + " of " + Units.bytes(total) + " (" + 100 * done / total + "%)" + rate()
