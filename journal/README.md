@@ -49,6 +49,7 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [One moving front](moving-front.md) | How is a deep log read from a distant store near the hardware's limit? |
 | [One record](one-record.md) | How does `get` answer quickly from a week of layers? |
 | [Compaction](compaction.md) | When is a new base written, and how is garbage found? |
+| [Erasure](erasure.md) | How does a document leave a history that never changes? |
 | [Compaction at full size](compaction-at-size.md) | What do the sweep and a new base need at 750 GB a shard? |
 | [Damaged objects](damaged-objects.md) | What may one bad reply or object cost? |
 | [The S3 client and the directory server](store-client-and-server.md) | Why a lean client, and a server of our own? |

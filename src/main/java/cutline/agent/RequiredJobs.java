@@ -1,6 +1,7 @@
 package cutline.agent;
 
 import cutline.archive.Archive;
+import cutline.archive.Erasures;
 import cutline.archive.Group;
 import cutline.backup.BackupJob;
 import cutline.backup.BackupRequest;
@@ -36,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 public record RequiredJobs(AgentContext context, BooleanSupplier inCluster) {
     /** What the heartbeat advertises. A command checks it before it starts an operation. */
     static final List<String> SUPPORTED = Stream.concat(
-                    Stream.of("backup", BackupRules.FEATURE, Undos.FEATURE),
+                    Stream.of("backup", BackupRules.FEATURE, Undos.FEATURE, Erasures.FEATURE),
                     Arrays.stream(Request.Method.values()).map(RequiredJobs::feature))
             .toList();
 

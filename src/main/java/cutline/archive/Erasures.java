@@ -16,6 +16,9 @@ import java.util.Optional;
 public final class Erasures {
     public static final String FOLDER = "erased/";
 
+    /** What an agent supports if its restores heed the list. */
+    public static final String FEATURE = "forget";
+
     private static final StoredForm<Erasure> FORM = StoredForm.of(Erasure.class);
     private static final int TIME_DIGITS = 16;
 
@@ -44,6 +47,12 @@ public final class Erasures {
     /** Gives {@code other} all that it lacks. */
     public void copyTo(Erasures other) {
         from(ClusterTime.MIN).forEach(other::add);
+    }
+
+    /** Deletes those whose times can no longer be restored, since an id may itself name a person. */
+    public void expire(ClusterTime floor, KeptList kept) {
+        ClusterTime earliest = kept.backups().stream().map(KeptBackup::time).reduce(floor, ClusterTime::min);
+        keys().stream().filter(key -> lastTimeOf(key).isBefore(earliest)).forEach(store::delete);
     }
 
     private List<String> keys() {

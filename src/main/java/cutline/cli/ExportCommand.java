@@ -13,6 +13,7 @@ import cutline.cli.output.ProgressLine;
 import cutline.inspect.Export;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
+import cutline.past.ErasedDocuments;
 import cutline.past.Name;
 import cutline.past.ViewAt;
 import cutline.restore.plan.Scope;
@@ -107,11 +108,20 @@ final class ExportCommand implements Runnable {
         AtomicLong bytes = new AtomicLong();
         Supplier<ClusterAt> afresh = () -> ClusterAt.of(archive.view().about(only), cluster.time());
         long documents;
+        long erased;
         try (ProgressLine progress = output.progress()) {
             Export export = new Export(
-                    cluster, afresh, out, more -> progress.update("exporting", bytes.addAndGet(more), total));
+                    cluster,
+                    afresh,
+                    archive.erasures().from(cluster.time()),
+                    out,
+                    more -> progress.update("exporting", bytes.addAndGet(more), total));
             documents = export.write(collections, views, parts);
             export.remarks().forEach(output::note);
+            erased = export.erased();
+        }
+        if (erased > 0) {
+            output.note(ErasedDocuments.leftOut(erased));
         }
         output.result(
                 Json.object(
@@ -125,6 +135,8 @@ final class ExportCommand implements Runnable {
                         excluded,
                         "documents",
                         documents,
+                        "erased",
+                        erased,
                         "bytes",
                         bytes.get()),
                 "Wrote %d documents (%s) of %d collections, and %d views, as of %s into %s."

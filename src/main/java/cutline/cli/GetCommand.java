@@ -11,6 +11,7 @@ import cutline.inspect.Lookup.Found;
 import cutline.inspect.TypedId;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
+import cutline.past.ErasedDocuments;
 import cutline.past.Name;
 import cutline.store.ObjectStore;
 import java.util.List;
@@ -75,6 +76,11 @@ final class GetCommand implements Runnable {
         List<Found> found = lookup.find(id.readings()).stream()
                 .filter(each -> shard == null || each.shard().equals(shard))
                 .toList();
+        ErasedDocuments erased = ErasedDocuments.of(view.store(), lookup.collection(), cluster.time(), cluster.time());
+        if (!found.isEmpty() && found.stream().allMatch(each -> erased.containsId(each.id()))) {
+            throw new NoSuchDocument("that document of " + name + " was erased, as 'cutline forget' has recorded");
+        }
+        found = found.stream().filter(each -> !erased.containsId(each.id())).toList();
         if (found.isEmpty()) {
             throw document.missing(
                     "at " + cluster.time().describe() + (shard == null ? "" : " on shard " + shard),

@@ -60,6 +60,7 @@ final class HistoryCommand implements Runnable {
         final Queue<Revision> newest;
         final Set<BsonValue> ids = new LinkedHashSet<>();
         long total;
+        boolean erased;
 
         Shown(int limit) {
             newest = EvictingQueue.create(limit);
@@ -107,6 +108,9 @@ final class HistoryCommand implements Runnable {
             throw new Refused("no time in that range is kept; the newest that is kept is " + newest.describe());
         }
         Shown shown = replay(view, name, id.readings());
+        if (shown.total == 0 && shown.erased) {
+            throw new NoSuchDocument("that document of " + name + " was erased, as 'cutline forget' has recorded");
+        }
         if (shown.total == 0) {
             throw document.missing("at any time kept", replay(view, name, id.nearMisses()).ids);
         }
@@ -117,14 +121,18 @@ final class HistoryCommand implements Runnable {
     private Shown replay(ArchiveView view, MongoNamespace name, List<BsonValue> ids) {
         Shown shown = new Shown(limit);
         if (!ids.isEmpty()) {
-            new History(view, name.getDatabaseName(), name.getCollectionName(), ids)
-                    .replay(new Span(since, until), shown::add);
+            History history = new History(view, name.getDatabaseName(), name.getCollectionName(), ids);
+            history.replay(new Span(since, until), shown::add);
+            shown.erased = history.hasLeftOutErased();
         }
         return shown;
     }
 
     private void print(Shown shown) {
         long omitted = shown.total - shown.newest.size();
+        if (shown.erased) {
+            output.note("Left out: the versions that 'cutline forget' recorded as erased.");
+        }
         if (omitted > 0) {
             output.note(omitted + " older versions are not shown; raise --limit, or give --until.");
         }

@@ -57,6 +57,7 @@ public final class Main {
             // Looking after the store
             VerifyCommand.class,
             WithdrawCommand.class,
+            ForgetCommand.class,
             DeleteCommand.class,
             PruneCommand.class,
             CopyCommand.class,

@@ -2,6 +2,7 @@ package cutline.cli;
 
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
+import cutline.archive.Erasure;
 import cutline.archive.LedgerState;
 import cutline.base.ClusterTime;
 import cutline.base.SystemClock;
@@ -14,6 +15,7 @@ import cutline.restore.RestoreMethod;
 import cutline.restore.Restores;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.DesiredState;
+import cutline.restore.plan.ErasedAgain;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
 import cutline.restore.preflight.Preflight;
@@ -24,7 +26,10 @@ import cutline.restore.preview.SideEffects;
 import cutline.restore.protocol.UndoPoint;
 import cutline.store.StoreAddress;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -197,16 +202,21 @@ final class RestoreCommand implements Callable<Integer> {
 
     private static RestorePlan plan(Restores restores, Request request, DesiredState desired, Forecast forecast) {
         Optional<ClusterAt> newest = newest(restores);
+        Archive source = restores.source(request.from());
+        Map<String, List<String>> effects =
+                new LinkedHashMap<>(SideEffects.of(hosts(restores), request, desired, newest, source.contents()));
+        if (request.method() != Request.Method.DOCUMENTS) {
+            // An own store that has just answered will do so again.
+            List<Erasure> own = request.from() != null && newest.isPresent()
+                    ? restores.source(null).erasures().from(request.time())
+                    : List.of();
+            ErasedAgain.in(desired, source.erasures().from(request.time()), own)
+                    .forEach(erased -> effects.computeIfAbsent(
+                                    "erased, so deleted again afterwards", _ -> new ArrayList<>())
+                            .add(erased.describe()));
+        }
         return new RestorePlan(
-                request,
-                RestorePlan.describe(restores.cluster()),
-                Counts.addTo(forecast, desired, newest),
-                SideEffects.of(
-                        hosts(restores),
-                        request,
-                        desired,
-                        newest,
-                        restores.source(request.from()).contents()));
+                request, RestorePlan.describe(restores.cluster()), Counts.addTo(forecast, desired, newest), effects);
     }
 
     /** The target as its own store last saw it. That store may be the very thing that was lost, so it is only tried. */

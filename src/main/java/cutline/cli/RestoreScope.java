@@ -12,6 +12,7 @@ import cutline.inspect.Lookup;
 import cutline.inspect.Lookup.Found;
 import cutline.oplog.Namespaces;
 import cutline.past.ClusterAt;
+import cutline.past.ErasedDocuments;
 import cutline.past.Name;
 import cutline.restore.documents.DocumentKey;
 import cutline.restore.documents.DocumentsRoute;
@@ -120,13 +121,22 @@ final class RestoreScope {
                 past,
                 past.collection(name.db(), name.collection())
                         .orElseThrow(() -> new Refused(name + " was not a collection at " + time.describe())));
+        ErasedDocuments erased = ErasedDocuments.of(source.store(), lookup.collection(), time, time);
         List<BsonDocument> restored = undo.filter(point -> point.scope().equals(scope))
                 .map(UndoPoint::ids)
                 .orElse(List.of());
         return ids.stream()
                 .flatMap(typed -> keys(lookup, new DocumentOption(name.toString(), typed), restored).stream())
+                .map(key -> requireNotErased(key, erased))
                 .distinct()
                 .toList();
+    }
+
+    private static BsonDocument requireNotErased(BsonDocument key, ErasedDocuments erased) {
+        if (erased.containsId(new DocumentKey(key).id())) {
+            throw new Refused("the document " + new DocumentKey(key) + " was erased, as 'cutline forget' has recorded");
+        }
+        return key;
     }
 
     /** {@code restored} is what the restore that began at this very time has changed, if one did. */

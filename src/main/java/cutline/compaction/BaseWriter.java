@@ -71,7 +71,9 @@ public final class BaseWriter {
         writer.commit(needs::trim, List.of());
         rules.keySet().retainAll(needs.bases());
         Optional<BasesAfterRestores.Pending> pending = afterRestores.next(ledger, view);
-        Optional<Plan> plan = (pending.isPresent() ? planFor(pending.get(), view) : planByRule(needs, view))
+        Optional<Plan> plan = (pending.isPresent()
+                        ? planFor(pending.get(), view)
+                        : planByRule(needs, view).or(() -> planAtFloor(ledger.floor(), view)))
                 // A base folded from bad history could take the place of the image that is to mend it.
                 .filter(_ -> archive.withdrawals()
                         .imageWantedAfter(view, ledger.floor())
@@ -105,6 +107,18 @@ public final class BaseWriter {
         return needs.bases().reversed().stream()
                 .flatMap(base -> planAfter(base, view).stream())
                 .findFirst();
+    }
+
+    /** Not from history that was found bad: a base at the floor would count as having mended it. */
+    private Optional<Plan> planAtFloor(ClusterTime floor, GroupView view) {
+        return view.coverage()
+                .baseFor(floor)
+                .filter(base -> ErasureDeadline.callsForBaseAt(floor, base, view))
+                .filter(_ -> archive.withdrawals().read().stream()
+                        .noneMatch(each ->
+                                each.cause() != null && each.cause().group().equals(group.id())))
+                .filter(_ -> !new Images(reader, view.sourcesAt(floor)).hasFills())
+                .map(base -> new Plan(base, floor));
     }
 
     /** Nothing is due once a later base has taken over, or where the log does not lead. */

@@ -95,6 +95,10 @@ public final class CompactionJob implements Job {
         try {
             if (context.group().leads()) {
                 archive.ledger().unpinEnded(context.control().operations()::hasEnded);
+                archive.erasures()
+                        .expire(
+                                archive.ledger().read().floor(),
+                                archive.keptBackups().read());
             }
             Retention.Round round = retention.round(retain());
             if (round == Retention.Round.FINISHED) {

@@ -33,6 +33,14 @@ public record TtlPauseCopies(ObjectStore store) {
         }
     }
 
+    /** Gives {@code other} all that it lacks. */
+    public void copyTo(TtlPauseCopies other) {
+        Set<String> there = other.keys();
+        store.each(
+                keys().stream().filter(key -> !there.contains(key)).toList(),
+                key -> other.store.putIfAbsent(key, FORM.encode(FORM.require(store, key))));
+    }
+
     public List<Copy> read() {
         return store.each(keys(), key -> FORM.get(store, key)).stream()
                 .flatMap(Optional::stream)

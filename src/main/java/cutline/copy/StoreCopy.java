@@ -9,6 +9,7 @@ import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.base.Units;
+import cutline.control.TtlPauseCopies;
 import cutline.copy.Documents.Document;
 import cutline.retention.DeletePace;
 import cutline.retention.Garbage;
@@ -64,6 +65,7 @@ public final class StoreCopy {
                 StoreState now = StoreState.of(source);
                 check(now, copied);
                 source.erasures().copyTo(copy.erasures());
+                new TtlPauseCopies(source.store()).copyTo(new TtlPauseCopies(copy.store()));
                 List<GroupCopy> groups = Parallel.map(
                         GROUPS_AT_ONCE, now.view().groups(), group -> copyData(group, now, copied, transfers));
                 Set<String> unreadable = groups.stream()
@@ -74,6 +76,8 @@ public final class StoreCopy {
                     List<Garbage> garbage = isLookedOver(now, copied) ? garbage(copied) : List.of();
                     publish(groups, NewOutcomes.of(source, ended, now.view().ledger(), copy), now, copied);
                     delete(garbage);
+                    copy.erasures()
+                            .expire(now.view().ledger().floor(), now.view().kept());
                     return new Copied(transfers.objects(), transfers.bytes());
                 }
                 unreadableBefore = unreadable;

@@ -3,9 +3,11 @@ package cutline.inspect;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Striped;
+import cutline.archive.Erasure;
 import cutline.base.Failure;
 import cutline.base.Refused;
 import cutline.bson.Fields;
+import cutline.bson.RawDocument;
 import cutline.fold.CatalogEntry;
 import cutline.fold.Definitions;
 import cutline.fold.Folded;
@@ -13,6 +15,7 @@ import cutline.mongo.Creatable;
 import cutline.mongo.Release;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
+import cutline.past.ErasedDocuments;
 import cutline.past.ViewAt;
 import cutline.run.Cursor;
 import cutline.store.FreshView;
@@ -26,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.Lock;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -39,6 +43,8 @@ public final class Export {
     private static final Striped<Lock> APPENDING = Striped.lock(64);
 
     private final Supplier<ClusterAt> afresh;
+    private final List<Erasure> erasures;
+    private final LongAdder leftOut = new LongAdder();
     private final Path folder;
     private final DumpFiles files;
     private final LongConsumer onBytes;
@@ -47,9 +53,11 @@ public final class Export {
     private volatile ClusterAt cluster;
 
     /** {@code afresh} gives the same time from a new view of the store: an export pins nothing, and can take days. */
-    public Export(ClusterAt cluster, Supplier<ClusterAt> afresh, Path folder, LongConsumer onBytes) {
+    public Export(
+            ClusterAt cluster, Supplier<ClusterAt> afresh, List<Erasure> erasures, Path folder, LongConsumer onBytes) {
         this.cluster = cluster;
         this.afresh = afresh;
+        this.erasures = erasures;
         this.folder = folder;
         this.files = new DumpFiles(folder.resolve(PARTIAL));
         this.onBytes = onBytes;
@@ -83,6 +91,11 @@ public final class Export {
         } catch (IOException e) {
             throw cannotWrite("a dump", e);
         }
+    }
+
+    /** After {@link #write}: how many documents it left out because they were erased. */
+    public long erased() {
+        return leftOut.sum();
     }
 
     /** After {@link #write}: a sentence for each index that will not be as it was. */
@@ -172,18 +185,27 @@ public final class Export {
     private final class Appender {
         private final CollectionAt collection;
         private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+        private final ErasedDocuments erased;
         private long documents;
+        private long read;
 
         Appender(CollectionAt collection) {
             this.collection = collection;
+            this.erased = ErasedDocuments.among(
+                    erasures, collection.namespace(), collection.uuid(), cluster.time(), cluster.time());
         }
 
         void continueWith(Cursor<Folded> cursor) {
-            for (long passed = 0; passed < documents; passed++) {
+            for (long passed = 0; passed < read; passed++) {
                 cursor.next();
             }
             while (cursor.hasNext()) {
                 byte[] document = cursor.next().bytes();
+                read++;
+                if (erased.contains(RawDocument.of(document))) {
+                    leftOut.increment();
+                    continue;
+                }
                 buffer.writeBytes(document);
                 documents++;
                 if (collection.isTimeSeries() && TimeSeries.mixesTypes(document)) {

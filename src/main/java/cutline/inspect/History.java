@@ -2,14 +2,19 @@ package cutline.inspect;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
+import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
+import cutline.archive.Erasure;
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
+import cutline.bson.RawDocument;
 import cutline.diff.CollectionHistory;
 import cutline.diff.CollectionHistory.Generation;
 import cutline.diff.DocumentWrites;
 import cutline.diff.Write;
 import cutline.fold.Folded;
+import cutline.past.CollectionAt;
+import cutline.past.ErasedDocuments;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.RunReader;
@@ -34,6 +39,8 @@ public final class History {
     private final String name;
     private final List<BsonValue> ids;
     private List<byte[]> seen = new ArrayList<>();
+    private final List<Erasure> erasures;
+    private boolean leftOut;
 
     public History(ArchiveView view, String db, String name, List<BsonValue> ids) {
         this.view = view;
@@ -41,6 +48,15 @@ public final class History {
         this.db = db;
         this.name = name;
         this.ids = ids;
+        this.erasures = new Archive(view.store())
+                .erasures().from(ClusterTime.MIN).stream()
+                        .filter(erasure -> ids.stream().anyMatch(ErasedDocuments.of(erasure.ids())::containsId))
+                        .toList();
+    }
+
+    /** After {@link #replay}: whether there were versions that {@code cutline forget} has recorded as erased. */
+    public boolean hasLeftOutErased() {
+        return leftOut;
     }
 
     /** Reports, oldest first, what happened in the restorable part of {@code wanted}. */
@@ -66,6 +82,8 @@ public final class History {
     private List<byte[]> atStart(DocumentWrites writes) {
         return writes.start().find(writes.collection(), ids).stream()
                 .map(Folded::bytes)
+                .filter(document ->
+                        unlessErased(document, writes, writes.start().time()) != null)
                 .toList();
     }
 
@@ -86,15 +104,31 @@ public final class History {
                 streams.add(writes.read(List.of(key)));
             }
             Iterators.mergeSorted(streams, Comparator.comparing(Write::time)).forEachRemaining(write -> {
-                seen.removeIf(document -> Arrays.equals(document, write.before()));
-                if (write.after() != null) {
-                    seen.add(write.after());
+                byte[] before =
+                        unlessErased(write.before(), writes, write.time().previous());
+                byte[] after = unlessErased(write.after(), writes, write.time());
+                seen.removeIf(document -> Arrays.equals(document, before));
+                if (after != null) {
+                    seen.add(after);
                 }
-                out.accept(revision(write.time(), true, write.before(), write.after()));
+                if (before != null || after != null) {
+                    out.accept(revision(write.time(), true, before, after));
+                }
             });
         } finally {
             streams.forEach(Cursor::close);
         }
+    }
+
+    private byte @Nullable [] unlessErased(byte @Nullable [] document, DocumentWrites writes, ClusterTime time) {
+        CollectionAt collection = writes.collection();
+        if (document == null
+                || !ErasedDocuments.among(erasures, collection.namespace(), collection.uuid(), time, time)
+                        .contains(RawDocument.of(document))) {
+            return document;
+        }
+        leftOut = true;
+        return null;
     }
 
     private static Revision revision(

@@ -33,11 +33,16 @@ public final class ErasedDocuments {
     /** For a reader of several collections, which has read the list itself. */
     public static ErasedDocuments among(
             List<Erasure> erasures, String namespace, UUID collection, ClusterTime from, ClusterTime to) {
-        ErasedDocuments erased = new ErasedDocuments();
-        erasures.stream()
+        return of(erasures.stream()
                 .filter(erasure -> erasure.overlaps(from, to) && erasure.concerns(namespace, collection))
                 .flatMap(erasure -> erasure.ids().stream())
-                .forEach(id -> erased.bySortKey.put(SortKey.ofId(RawDocument.of(id)), id));
+                .toList());
+    }
+
+    /** @param ids each as {@code {_id: value}} */
+    public static ErasedDocuments of(List<BsonDocument> ids) {
+        ErasedDocuments erased = new ErasedDocuments();
+        ids.forEach(id -> erased.bySortKey.put(SortKey.ofId(RawDocument.of(id)), id));
         return erased;
     }
 

@@ -72,7 +72,7 @@ class LongExportTest {
     }
 
     private long export(ClusterAt first, ClusterAt fresh) {
-        return new Export(first, () -> fresh, folder, _ -> store.delete("replaced"))
+        return new Export(first, () -> fresh, List.of(), folder, _ -> store.delete("replaced"))
                 .write(first.collections(), List.of());
     }
 

@@ -9,6 +9,7 @@ import cutline.control.Control;
 import cutline.job.HeldLease;
 import cutline.restore.plan.Placement;
 import cutline.restore.plan.Request;
+import cutline.store.StoreUnavailable;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -97,7 +98,7 @@ public final class Leader {
                     case PREPARING -> prepare();
                     case BLOCKING -> blockAndFreeze();
                     case CHANGING -> change();
-                    default -> switchOver();
+                    default -> switchOrErase();
                 }
                 heldLease.advanced();
             }
@@ -116,6 +117,9 @@ public final class Leader {
         }
         route.prepare(dispatcher);
         TargetArchive writable = writableHistory.get();
+        if (route.erasure().isNeeded(writableHistory)) {
+            heldLease.post("the erased documents that come back will be deleted after the switch");
+        }
         // Only what comes after this is left to search while writes are blocked.
         route.requireStagingIntact(dispatcher);
         if (wantsUndo() && route.blocksWrites()) {
@@ -204,6 +208,30 @@ public final class Leader {
         return now;
     }
 
+    private void switchOrErase() {
+        State.Verdict proved = Objects.requireNonNull(state().frozen()).proved();
+        if (proved == null) {
+            switchOver();
+        } else {
+            erase(proved);
+        }
+    }
+
+    /** The cluster is usable whether or not this works, so a failure denies success and leaves no mixture. */
+    private void erase(State.Verdict proved) {
+        announce("deleting erased documents");
+        ClusterTime cleanAt = Objects.requireNonNull(proved.cleanAt());
+        try {
+            String done = durably(() -> route.erasure().run(writableHistory, blockedAt()));
+            leadership.advance(state -> state.switched(cleanAt, done + " " + proved.reason(), proved.inexact()));
+        } catch (Failure | StoreUnavailable failure) {
+            String left = "every document is restored, but some that were erased may be too; delete those, and run"
+                    + " 'cutline forget' again (" + failure.getMessage() + ")"
+                    + (proved.inexact() == null ? "" : ". Also, " + proved.inexact());
+            leadership.advance(state -> state.switched(cleanAt, proved.reason(), left));
+        }
+    }
+
     private void switchOver() {
         announce("switching");
         State.Frozen frozen = Objects.requireNonNull(state().frozen());
@@ -216,8 +244,11 @@ public final class Leader {
         SwitchStep.Proved proved = durably(() -> step.run(swaps, frozen));
         String inexact = step.shortfall(proved);
         ClusterTime cleanAt = proved.cleanAt();
-        leadership.advance(
-                state -> state.switched(cleanAt, Remarks.onSuccess(state, cleanAt, route.remarks()), inexact));
+        String remarks = Remarks.onSuccess(state(), cleanAt, route.remarks());
+        boolean erases = route.erasure().isNeeded(writableHistory);
+        leadership.advance(state -> erases
+                ? state.erasing(new State.Verdict(cleanAt, false, remarks, inexact, null))
+                : state.switched(cleanAt, remarks, inexact));
     }
 
     /**

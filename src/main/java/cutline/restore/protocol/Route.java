@@ -56,6 +56,11 @@ public interface Route {
         return Optional.empty();
     }
 
+    /** Comes after the proof. A route that puts back no erased document needs none. */
+    default ErasureStep erasure() {
+        return ErasureStep.NONE;
+    }
+
     /** Sentences for the operator, once the restore has succeeded. */
     List<String> remarks();
 

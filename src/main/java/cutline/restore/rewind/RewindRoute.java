@@ -9,6 +9,7 @@ import cutline.diff.CollectionPair;
 import cutline.past.Name;
 import cutline.restore.plan.Scope;
 import cutline.restore.preflight.Preflight;
+import cutline.restore.protocol.ErasureStep;
 import cutline.restore.protocol.Route;
 import cutline.restore.protocol.Swap;
 import cutline.restore.protocol.Switch;
@@ -17,6 +18,7 @@ import cutline.restore.protocol.TaskArguments.Order;
 import cutline.restore.protocol.TaskDispatcher;
 import cutline.restore.protocol.TaskRun;
 import cutline.restore.protocol.UndoPoint;
+import cutline.restore.route.ErasedDeletion;
 import cutline.restore.route.FinalCheck;
 import cutline.restore.route.MetadataRestorer;
 import cutline.restore.route.RestoreContext;
@@ -48,6 +50,7 @@ public final class RewindRoute implements Route {
     private final StagingWatches guard;
     private final MetadataRestorer metadata;
     private final Preflight preflight;
+    private final ErasureStep erasure;
     private final List<String> remarks = new ArrayList<>();
 
     public RewindRoute(RestoreContext job) {
@@ -60,6 +63,7 @@ public final class RewindRoute implements Route {
         this.guard = new StagingWatches(job);
         this.metadata = new MetadataRestorer(job);
         this.preflight = new Preflight(job);
+        this.erasure = new ErasedDeletion(job);
     }
 
     /** A partial rewind leaves the cluster live, unless clients turn out to write to what it restores. */
@@ -150,6 +154,11 @@ public final class RewindRoute implements Route {
                 ? Switch.laterWrite(job.target(), rounds(dispatcher).provedAt(), Set.copyOf(kept(dispatcher)))
                 : Optional.empty();
         return sinceProof.or(rounds(dispatcher)::unrepaired);
+    }
+
+    @Override
+    public ErasureStep erasure() {
+        return erasure;
     }
 
     @Override

@@ -1,0 +1,204 @@
+package cutline.cli;
+
+import com.mongodb.MongoNamespace;
+import cutline.archive.Archive;
+import cutline.archive.ArchiveView;
+import cutline.archive.Erasure;
+import cutline.archive.Erasures;
+import cutline.base.Clock;
+import cutline.base.ClusterTime;
+import cutline.base.Refused;
+import cutline.base.SystemClock;
+import cutline.base.Units;
+import cutline.bson.Fields;
+import cutline.cli.input.WrongUsage;
+import cutline.cli.output.Json;
+import cutline.cli.output.Output;
+import cutline.compaction.ErasureDeadline;
+import cutline.control.Control;
+import cutline.control.LiveAgents;
+import cutline.control.Operation;
+import cutline.control.Settings;
+import cutline.inspect.ErasureSubject;
+import cutline.mongo.Cluster;
+import cutline.mongo.Server;
+import cutline.past.ErasedDocuments;
+import cutline.past.Name;
+import cutline.store.ObjectStore;
+import cutline.store.Stores;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.bson.BsonValue;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "forget",
+        description = {
+            "Record that deleted documents were erased, so that nothing brings them back.",
+            "It prints the date by which they leave the store."
+        },
+        footer = {"%nExample:", "  cutline forget shop.customers --id 65a1f0c2e4b0a1b2c3d4e5f6 --id 42"})
+final class ForgetCommand implements Runnable {
+    private static final Duration LOG_PATIENCE = Duration.ofMinutes(1);
+    private static final Duration POLL = Duration.ofMillis(250);
+
+    @Parameters(paramLabel = "DB.COLL", description = "The collection.")
+    String namespace = "";
+
+    @Option(
+            names = "--id",
+            paramLabel = "JSON",
+            required = true,
+            description = "An _id, typed as for 'get'. May be repeated.")
+    List<String> ids = new ArrayList<>();
+
+    @Option(
+            names = {"--yes", "-y"},
+            description = "Go ahead without asking.")
+    boolean yes;
+
+    @Mixin
+    StoreOption store;
+
+    @Mixin
+    Output output;
+
+    /** @param unseen how many of the typed ids have no document at any restorable time */
+    private record Chosen(Name name, ErasureSubject subject, List<BsonValue> ids, int unseen) {}
+
+    @Override
+    public void run() {
+        List<DocumentOption> documents = ids.stream()
+                .distinct()
+                .map(id -> new DocumentOption(namespace, id))
+                .toList();
+        documents.getFirst().validate();
+        documents.forEach(DocumentOption::id);
+        if (store.from().isPresent()) {
+            throw new WrongUsage("forget changes the cluster's own store, and 'cutline copy' takes that to a copy");
+        }
+        try (Cluster cluster = store.cluster().connect();
+                ObjectStore opened = store.openToChange()) {
+            LiveAgents.of(cluster.control()).requireSupport(Erasures.FEATURE);
+            requireNoRestore(cluster.control());
+            forget(cluster, new Archive(opened), documents);
+        }
+    }
+
+    private void forget(Cluster cluster, Archive archive, List<DocumentOption> documents) {
+        ClusterTime through = awaitPresent(cluster, archive);
+        Chosen chosen = Past.read(archive.store(), view -> choose(view, documents, through));
+        Settings settings = cluster.control().requireSettings();
+        Instant deleted = ErasureDeadline.after(
+                through, settings.retain(), archive.keptBackups().read());
+        Optional<Instant> gone =
+                Stores.protection(settings.store()).keepsDeletedFor().map(deleted::plus);
+        String what = Units.count(documents.size(), "document") + " of " + chosen.name();
+        String when = gone.map(date -> "They leave the store by " + date)
+                        .orElse("Cutline deletes them by " + deleted + ", but the bucket may keep old versions of"
+                                + " its objects until you remove those")
+                + ", as long as backups go on succeeding.";
+        if (chosen.unseen() > 0) {
+            output.note(chosen.unseen() + " of the ids had no document at any restorable time, or had been recorded.");
+        }
+        if (!yes) {
+            Consent.require(
+                    output,
+                    "This records " + what + " as erased, which cannot be taken back. No command will show them, and"
+                            + " every restore will delete them again.\n" + when);
+        }
+        archive.erasures()
+                .add(new Erasure(
+                        List.of(chosen.name().toString()),
+                        chosen.subject().collections(),
+                        chosen.ids().stream().map(id -> Fields.of("_id", id)).toList(),
+                        ClusterTime.MIN,
+                        through,
+                        Instant.now()));
+        store.post("forget", "Recorded " + what + " as erased");
+        requireStillAbsent(cluster, archive, chosen);
+        output.result(
+                Json.object(
+                        "collection", chosen.name().toString(),
+                        "documents", documents.size(),
+                        "through", through,
+                        "goneBy", gone.map(Instant::toString).orElse(null)),
+                "Recorded " + what + " as erased. " + when);
+    }
+
+    /** A restore that began before the record was stored may have brought them back. */
+    private static void requireStillAbsent(Cluster cluster, Archive archive, Chosen chosen) {
+        requireNoRestore(cluster.control());
+        ClusterTime now = awaitPresent(cluster, archive);
+        Past.read(archive.store(), view -> {
+            new ErasureSubject(view, chosen.name()).requireAbsent(chosen.ids(), now);
+            return view;
+        });
+    }
+
+    private static Chosen choose(ArchiveView view, List<DocumentOption> documents, ClusterTime through) {
+        MongoNamespace typed = documents.getFirst().name(() -> TypedName.namesAt(view, List.of()));
+        Name name = new Name(typed.getDatabaseName(), typed.getCollectionName());
+        ErasureSubject subject = new ErasureSubject(view, name);
+        ErasedDocuments restorable = subject.restorable(documents.stream()
+                .map(DocumentOption::id)
+                .flatMap(id -> Stream.concat(id.readings().stream(), id.nearMisses().stream()))
+                .toList());
+        List<BsonValue> chosen = new ArrayList<>();
+        int unseen = 0;
+        for (DocumentOption document : documents) {
+            List<BsonValue> readings = document.id().readings();
+            List<BsonValue> found =
+                    readings.stream().filter(restorable::containsId).toList();
+            List<BsonValue> near = document.id().nearMisses().stream()
+                    .filter(restorable::containsId)
+                    .toList();
+            document.requireOneMeaning(found);
+            if (found.isEmpty() && !near.isEmpty()) {
+                throw document.missing("at any time kept", near);
+            }
+            unseen += found.isEmpty() ? 1 : 0;
+            chosen.addAll(found.isEmpty() ? readings : found);
+        }
+        subject.requireAbsent(chosen, through);
+        return new Chosen(name, subject, chosen, unseen);
+    }
+
+    /** A restorable time that is after every write made before the call. */
+    private static ClusterTime awaitPresent(Cluster cluster, Archive archive) {
+        Clock clock = new SystemClock();
+        long millis = cluster.config()
+                .run(Server.ADMIN, Server.command("hello"))
+                .getDateTime("localTime")
+                .getValue();
+        ClusterTime now = ClusterTime.endOfSecond(Instant.ofEpochMilli(millis));
+        Duration start = clock.uptime();
+        while (true) {
+            ClusterTime newest = Past.newest(archive.view().ignoringWithdrawals());
+            if (!newest.isBefore(now)) {
+                return newest;
+            }
+            if (clock.since(start).compareTo(LOG_PATIENCE) > 0) {
+                throw new Refused("the store ends at " + newest.describe()
+                        + ", so it cannot show that the documents are deleted; see 'cutline status'");
+            }
+            clock.sleep(POLL);
+        }
+    }
+
+    private static void requireNoRestore(Control control) {
+        control.operations()
+                .running()
+                .filter(running -> running.kind() != Operation.Kind.BACKUP)
+                .ifPresent(running -> {
+                    throw new Refused(running.id() + " is running, and may bring them back; run this again after it");
+                });
+    }
+}

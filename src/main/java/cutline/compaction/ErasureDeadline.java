@@ -1,0 +1,38 @@
+package cutline.compaction;
+
+import com.google.common.collect.Comparators;
+import cutline.archive.Base;
+import cutline.archive.GroupView;
+import cutline.archive.KeptList;
+import cutline.base.ClusterTime;
+import java.time.Duration;
+import java.time.Instant;
+
+/**
+ * Bounds how long the store holds a document after it was deleted or changed. The floor passes that moment after {@code --retain},
+ * but the base at the floor may be far older, and it and the layers since still hold the document. So after {@code --retain} once
+ * more, they are folded into a base at the floor. That costs at most one base in each such period, and none where there is one anyway.
+ */
+public final class ErasureDeadline {
+    /** For writing that base and sweeping, in large layers. A day, at the default. */
+    private static final int ALLOWANCE = 24;
+
+    private ErasureDeadline() {}
+
+    /** When Cutline has deleted every object that holds what was overwritten at {@code time}, if backups go on. */
+    public static Instant after(ClusterTime time, Duration retain, KeptList kept) {
+        Instant ofLog = time.instant().plus(retain.multipliedBy(2));
+        return Comparators.max(ofLog, kept.lastExpiry(time).orElse(ofLog))
+                .plus(Tiers.of(retain).large().multipliedBy(ALLOWANCE));
+    }
+
+    /** Whether a layer after {@code base} has been below the floor for as long as the window is wide. */
+    static boolean callsForBaseAt(ClusterTime floor, Base base, GroupView view) {
+        long window = view.log().settled().seconds() - floor.seconds();
+        return floor.isAfter(base.time())
+                && view.layers().layers().stream()
+                        .filter(layer -> !layer.newest().isAfter(floor))
+                        .anyMatch(layer -> layer.newest().isAfter(base.from())
+                                && floor.seconds() - layer.oldest().seconds() >= window);
+    }
+}

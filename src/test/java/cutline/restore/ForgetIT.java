@@ -1,0 +1,159 @@
+package cutline.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ObjectArrays;
+import com.mongodb.client.MongoCollection;
+import com.mongodb.client.model.Filters;
+import cutline.base.ClusterTime;
+import cutline.kit.Lab;
+import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.Cli;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Sandbox;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.bson.BsonDocument;
+import org.bson.BsonString;
+import org.bson.BsonValue;
+import org.bson.Document;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Two of ten customers, one on each shard, are deleted and recorded as erased. Their collection ignores case. */
+class ForgetIT {
+    @RegisterExtension
+    static final Lab LAB = new Lab();
+
+    private static final String CUSTOMERS = "shop.customers";
+
+    private static Sandbox sandbox;
+    private static Rewinding shop;
+    private static Snapshot withThem;
+    private static Document recorded;
+
+    @BeforeAll
+    static void forgetTwo() {
+        sandbox = Rewinding.backedUp(LAB.sandbox(ClusterSpec.sharded(2).members(1)));
+        shop = Rewinding.in(sandbox, "shop");
+        shop.run("{create: 'customers', collation: {locale: 'en', strength: 2}}");
+        shop.admin("{shardCollection: 'shop.customers', key: {k: 1}, collation: {locale: 'simple'}}");
+        shop.move("customers", 5, 100, 1, true);
+        List<String> ids = List.of("'anna'", "1", "2", "3", "4", "'Anna'", "6", "7", "8", "9");
+        shop.insert("customers", ids.size(), i -> "{_id: %s, k: %d}".formatted(ids.get(i), i));
+        withThem = shop.remember();
+        shop.delete("customers", "{k: {$in: [0, 7]}}");
+        recorded = sandbox.cli().json("forget", CUSTOMERS, "--id", "anna", "--id", "7", "--yes");
+    }
+
+    @Test
+    void itAsksFirstIsAnEventAndGivesADate() {
+        shop.insert("notes", 2, i -> "{_id: %d}".formatted(i));
+        shop.delete("notes", "{_id: 0}");
+
+        assertThat(forget("shop.notes", "--id", "0").status()).isEqualTo(2);
+        assertThat(forget("shop.notes", "--id", "1", "--yes").err()).contains("still has the _id 1");
+        assertThat(forget("shop.noets", "--id", "0", "--yes").status()).isEqualTo(3);
+        assertThat(sandbox.cli().run("history", "shop.notes", "--id", "0").status())
+                .isZero();
+        assertThat(sandbox.cli().run("events").out()).contains("Recorded 2 documents of shop.customers as erased");
+        assertThat(Instant.parse(recorded.getString("goneBy")))
+                .isEqualTo(Sandbox.time(recorded, "through").instant().plus(Duration.ofDays(15)));
+    }
+
+    @Test
+    void itIsRefusedWhileAnAgentOfAnEarlierReleaseRuns() {
+        MongoCollection<BsonDocument> rows =
+                Menagerie.collection(sandbox.cluster().config().primary().client(), "admin", "cutline.state");
+        BsonDocument old = rows.find(Filters.regex("_id", "^agent/")).first();
+        old.put("_id", new BsonString("agent/old"));
+        old.getDocument("value").remove("abilities");
+        rows.insertOne(old);
+        try {
+            assertThat(forget(CUSTOMERS, "--id", "7", "--yes").err()).contains("too old for forget");
+        } finally {
+            rows.deleteOne(Filters.eq("agent/old"));
+        }
+    }
+
+    @Test
+    void noCommandShowsThem() {
+        Cli.Result got = sandbox.cli().run("get", CUSTOMERS, "--id", "7", "--time", time(withThem));
+        Cli.Result history = sandbox.cli().run("history", CUSTOMERS, "--id", "7");
+        Document export = sandbox.cli()
+                .json(
+                        "export",
+                        "--only",
+                        CUSTOMERS,
+                        "--time",
+                        time(withThem),
+                        "--out",
+                        LAB.newFolder().toString());
+        Cli.Result single = sandbox.cli().run(Rewinding.restore(withThem, "--only", CUSTOMERS, "--id", "7", "--yes"));
+
+        assertThat(List.of(got.status(), history.status(), single.status())).containsExactly(4, 4, 3);
+        assertThat(List.of(got.err(), history.err(), single.err())).allMatch(text -> text.contains("was erased"));
+        assertThat(export.get("documents", Number.class).intValue()).isEqualTo(8);
+        assertThat(export.get("erased", Number.class).intValue()).isEqualTo(2);
+        sandbox.cli().json("get", CUSTOMERS, "--id", "Anna", "--time", time(withThem));
+    }
+
+    @Test
+    void everyRestoreDeletesThemAgainAndSaysSo() {
+        assertThat(sandbox.cli().run(Rewinding.restore(withThem, "--dry-run")).out())
+                .contains("deleted again afterwards: 2 documents of shop.customers");
+
+        assertErasedAgain("customers", "--method", "rewind", "--only", CUSTOMERS);
+        assertErasedAgain("customers", "--method", "load");
+        assertErasedAgain(
+                "copy",
+                ObjectArrays.concat(
+                        shop.restoring().asSource(),
+                        new String[] {"--only", CUSTOMERS, "--as", "shop.copy"},
+                        String.class));
+
+        shop.remember();
+        assertThat(sandbox.cli().run("history", "shop.copy", "--id", "7").status())
+                .isEqualTo(4);
+    }
+
+    @Test
+    void aLaterDocumentWithTheSameIdIsAnotherOne() {
+        shop.insert("guests", 1, _ -> "{_id: 1, name: 'first'}");
+        shop.delete("guests", "{}");
+        forget("shop.guests", "--id", "1", "--yes").succeeded();
+        shop.insert("guests", 1, _ -> "{_id: 1, name: 'second'}");
+        Snapshot later = shop.remember();
+        shop.delete("guests", "{}");
+
+        shop.restoring().restore(later, "--only", "shop.guests");
+
+        assertThat(shop.collection("guests").countDocuments()).isOne();
+        assertThat(sandbox.cli().run("history", "shop.guests", "--id", "1").out())
+                .contains("second")
+                .doesNotContain("first");
+    }
+
+    private static void assertErasedAgain(String collection, String... options) {
+        Document result = sandbox.cli().json(Rewinding.restore(withThem, ObjectArrays.concat(options, "--yes")));
+
+        assertThat(result.getString("reason")).contains("deleted again: 2 documents of shop." + collection);
+        assertThat(shop.collection(collection)
+                        .find()
+                        .map(customer -> customer.get("k"))
+                        .into(new ArrayList<BsonValue>()))
+                .extracting(k -> k.asInt32().getValue())
+                .containsExactlyInAnyOrder(1, 2, 3, 4, 5, 6, 8, 9);
+    }
+
+    private static Cli.Result forget(String... arguments) {
+        return sandbox.cli().run(ObjectArrays.concat("forget", arguments));
+    }
+
+    private static String time(Snapshot snapshot) {
+        return ClusterTime.of(snapshot.time()).toString();
+    }
+}
