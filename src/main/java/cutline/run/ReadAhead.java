@@ -13,8 +13,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends a front's requests in the order in which they will be needed, as far ahead as its memory allows, whichever runs
- * they are for. One that is needed now is sent regardless, so no reader waits for another. Thread-safe.
+ * Sends a front's requests in the order in which they will be needed, as far ahead as its memory and its
+ * {@link RequestWindow} allow, whichever runs they are for. One that is needed now is sent regardless, so no reader waits for another. Thread-safe.
  */
 final class ReadAhead implements AutoCloseable {
     /** It starts small and grows with what is used, as many readers want only their first few versions. */
@@ -26,6 +26,7 @@ final class ReadAhead implements AutoCloseable {
     private final long mostBytes;
     private final Deque<Request> queue = new ArrayDeque<>();
     private final Set<Request> held = new HashSet<>();
+    private final RequestWindow window = new RequestWindow();
     private long heldBytes;
     private long allowedBytes;
     private boolean closed;
@@ -56,7 +57,7 @@ final class ReadAhead implements AutoCloseable {
         while (!closed && !queue.isEmpty()) {
             Request next = queue.element();
             if (next.reply == null && next.holds > 0) {
-                if (heldBytes + next.length > allowedBytes) {
+                if (heldBytes + next.length > allowedBytes || !window.hasRoomFor(next.length)) {
                     return;
                 }
                 next.send();
@@ -81,6 +82,7 @@ final class ReadAhead implements AutoCloseable {
         private int holds;
         private boolean queued;
         private boolean used;
+        private boolean isOpen;
         private @Nullable Future<byte[]> reply;
 
         private Request(RunRef run, Extent extent, Supplier<byte[]> fetch) {
@@ -146,9 +148,29 @@ final class ReadAhead implements AutoCloseable {
         }
 
         private void send() {
-            reply = fetcher.ahead(fetch);
             held.add(this);
             heldBytes += length;
+            isOpen = true;
+            window.sent(length);
+            reply = fetcher.ahead(this::fetchAndMakeRoom);
+        }
+
+        private byte[] fetchAndMakeRoom() {
+            long began = System.nanoTime();
+            try {
+                return fetch.get();
+            } finally {
+                long nanos = System.nanoTime() - began;
+                synchronized (ReadAhead.this) {
+                    if (isOpen) {
+                        isOpen = false;
+                        window.answered(length, nanos);
+                    }
+                    if (reply != null) { // Null if the store answers within send(), whose caller goes on sending.
+                        sendWhatFits();
+                    }
+                }
+            }
         }
 
         private void forget() {
@@ -157,6 +179,10 @@ final class ReadAhead implements AutoCloseable {
                 reply = null;
                 held.remove(this);
                 heldBytes -= length;
+                if (isOpen) {
+                    isOpen = false;
+                    window.abandoned(length);
+                }
             }
         }
     }
