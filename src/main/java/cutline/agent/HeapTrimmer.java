@@ -2,16 +2,23 @@ package cutline.agent;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryType;
 import java.time.Duration;
+import java.util.List;
 
 /**
- * Hands memory back once a burst of work is over. A busy agent is fastest with a roomy heap, and the serial collector
- * shrinks one only in a full collection, as far as its two free ratios allow.
+ * Keeps the agent's heap in proportion to what it holds. Left alone, the serial collector fills the old generation with
+ * garbage up to the whole memory budget before its first full collection, and only a full collection resizes anything. So
+ * this asks for one when the old generation has grown severalfold, and for a tight one when a burst of work is over.
  */
 public final class HeapTrimmer {
     private static final Duration INTERVAL = Duration.ofSeconds(5);
     private static final Duration IDLE_CPU_TIME = INTERVAL.dividedBy(5);
     private static final long IDLE_HEAP_BYTES = 48L << 20;
+    private static final int LOOKS_IN_AN_INTERVAL = 50;
+    private static final long LEAST_COLLECTED_BYTES = 160L << 20;
+    private static final int TIMES_WHAT_SURVIVED = 3;
     private static final String MIN_FREE = "MinHeapFreeRatio";
     private static final String MAX_FREE = "MaxHeapFreeRatio";
     private static final String TIGHT_PERCENT = "15";
@@ -23,10 +30,19 @@ public final class HeapTrimmer {
     }
 
     private static void run() {
+        // Of the heap's pools, only the old generation supports thresholds.
+        List<MemoryPoolMXBean> oldGeneration = ManagementFactory.getMemoryPoolMXBeans().stream()
+                .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
+                .toList();
         try {
             while (true) {
                 Duration before = cpuTime();
-                Thread.sleep(INTERVAL);
+                for (int look = 0; look < LOOKS_IN_AN_INTERVAL; look++) {
+                    Thread.sleep(INTERVAL.dividedBy(LOOKS_IN_AN_INTERVAL));
+                    if (oldGeneration.stream().anyMatch(HeapTrimmer::isMostlyGarbage)) {
+                        System.gc();
+                    }
+                }
                 boolean idle = cpuTime().minus(before).compareTo(IDLE_CPU_TIME) < 0;
                 if (idle && Runtime.getRuntime().totalMemory() > IDLE_HEAP_BYTES) {
                     trim();
@@ -35,6 +51,11 @@ public final class HeapTrimmer {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    private static boolean isMostlyGarbage(MemoryPoolMXBean pool) {
+        long survived = pool.getCollectionUsage().getUsed();
+        return pool.getUsage().getUsed() > Math.max(LEAST_COLLECTED_BYTES, TIMES_WHAT_SURVIVED * survived);
     }
 
     private static void trim() {
