@@ -61,7 +61,7 @@ public final class BuildProcess implements AutoCloseable {
                 settings.threads() > 0 ? settings.threads() : machine.processors());
         try {
             BuildProcess build = new BuildProcess(
-                    new ProcessBuilder(BuildJvm.command(budget))
+                    new ProcessBuilder(BuildJvm.command(budget, request.diskBytes()))
                             .redirectError(Redirect.INHERIT)
                             .start(),
                     folder);

@@ -11,6 +11,15 @@ import org.jspecify.annotations.Nullable;
  * before the staging collections exist.
  *
  * @param outline spares the build reading every group's catalog
+ * @param diskBytes as {@link DiskNeed} estimates them, or 0 if unknown. It only sizes the build's JVM
  */
 public record BuildRequest(
-        StoreAddress store, ClusterTime time, @Nullable CatalogSummary outline, List<CollectionRequest> collections) {}
+        StoreAddress store, ClusterTime time, @Nullable CatalogSummary outline, List<CollectionRequest> collections, long diskBytes) {
+    public BuildRequest(StoreAddress store, ClusterTime time, @Nullable CatalogSummary outline, List<CollectionRequest> collections) {
+        this(store, time, outline, collections, 0);
+    }
+
+    public BuildRequest needing(long estimatedDiskBytes) {
+        return new BuildRequest(store, time, outline, collections, estimatedDiskBytes);
+    }
+}

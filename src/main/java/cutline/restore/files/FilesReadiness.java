@@ -90,8 +90,8 @@ public final class FilesReadiness {
         return !agent.memberState().equals("ARBITER");
     }
 
-    /** {@code agents} are those of the group that would build {@code requests}. */
-    public static void requireDisk(LiveAgents agents, ClusterAt past, List<CollectionRequest> requests) {
+    /** {@code agents} are those of the group that would build {@code requests}. Returns the bytes that each needs. */
+    public static long requireDisk(LiveAgents agents, ClusterAt past, List<CollectionRequest> requests) {
         long leastFree =
                 agents.all().stream().mapToLong(FilesReadiness::freeBytes).min().orElse(Long.MAX_VALUE);
         long needed = DiskNeed.estimate(past, requests, leastFree);
@@ -102,6 +102,7 @@ public final class FilesReadiness {
                         + ", which has " + Units.bytes(free) + " free");
             }
         }
+        return needed;
     }
 
     public static Refused cannot(String reason) {

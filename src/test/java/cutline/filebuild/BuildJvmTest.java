@@ -1,0 +1,32 @@
+package cutline.filebuild;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import cutline.base.Budget;
+import org.junit.jupiter.api.Test;
+
+class BuildJvmTest {
+    private static final Budget LARGE_MACHINE = new Budget(4L << 30, 32);
+    private static final String QUICK_COMPILER = "-XX:TieredStopAtLevel=1";
+
+    @Test
+    void aSmallBuildTakesLittleOfALargeMachine() {
+        assertThat(BuildJvm.command(LARGE_MACHINE, 1L << 30))
+                .contains("-Xmx672m", "-XX:ActiveProcessorCount=10", QUICK_COMPILER);
+    }
+
+    @Test
+    void aLargeBuildOrOneOfUnknownSizeTakesTheWholeBudget() {
+        for (long diskBytes : new long[] {0, 500L << 30}) {
+            assertThat(BuildJvm.command(LARGE_MACHINE, diskBytes))
+                    .containsAll(LARGE_MACHINE.jvmOptions())
+                    .doesNotContain(QUICK_COMPILER);
+        }
+    }
+
+    @Test
+    void noBuildExceedsItsBudget() {
+        Budget small = new Budget(288 << 20, 2);
+        assertThat(BuildJvm.command(small, 1L << 30)).containsAll(small.jvmOptions());
+    }
+}
