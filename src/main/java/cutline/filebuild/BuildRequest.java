@@ -11,11 +11,19 @@ import org.jspecify.annotations.Nullable;
  * before the staging collections exist.
  *
  * @param outline spares the build reading every group's catalog
- * @param diskBytes as {@link DiskNeed} estimates them, or 0 if unknown. It only sizes the build's JVM
+ * @param diskBytes as {@link DiskNeed} estimates them, or 0 if unknown. Only speed depends on it
  */
 public record BuildRequest(
-        StoreAddress store, ClusterTime time, @Nullable CatalogSummary outline, List<CollectionRequest> collections, long diskBytes) {
-    public BuildRequest(StoreAddress store, ClusterTime time, @Nullable CatalogSummary outline, List<CollectionRequest> collections) {
+        StoreAddress store,
+        ClusterTime time,
+        @Nullable CatalogSummary outline,
+        List<CollectionRequest> collections,
+        long diskBytes) {
+    public BuildRequest(
+            StoreAddress store,
+            ClusterTime time,
+            @Nullable CatalogSummary outline,
+            List<CollectionRequest> collections) {
         this(store, time, outline, collections, 0);
     }
 

@@ -156,7 +156,9 @@ final class GroupFiles {
                 new GroupMembers(context, job.heldLease()).read().members(),
                 context.control().agents().list().stream().map(Row::value).toList());
         LiveAgents agents = FilesReadiness.onShard(LiveAgents.of(context.control()), job.shard());
-        return job.heldLease().waiting(() -> request.needing(FilesReadiness.requireDisk(agents, job.desired().past(), request.collections())));
+        return job.heldLease()
+                .waiting(() -> request.needing(
+                        FilesReadiness.requireDisk(agents, job.desired().past(), request.collections())));
     }
 
     /** For each collection, the indexes for which this group's server makes other keys than we do. */
