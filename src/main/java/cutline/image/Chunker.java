@@ -7,13 +7,13 @@ import cutline.bson.SortKey;
 import cutline.mongo.ReplyBuffer;
 import cutline.run.Cursor;
 import cutline.run.Key;
+import cutline.run.KeyRange;
 import cutline.run.RunBytes;
 import cutline.run.RunWriter;
 import cutline.run.Version;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -45,7 +45,13 @@ final class Chunker implements AutoCloseable {
 
     private long stripeBytes;
 
-    private record Striped(UUID collection, long bytes) {}
+    /** Documents that have been read since the stripe began, with those that went to the runBuffer. */
+    private long readForStripe;
+
+    /** While there is a stripe, the ids that still go to the run buffer, as its run overlaps few others. */
+    private @Nullable KeyRange local;
+
+    private record Striped(IdQuantiles ids, long bytes) {}
 
     Chunker(CopyContext copying, Executor uploads) {
         this.copying = copying;
@@ -58,9 +64,9 @@ final class Chunker implements AutoCloseable {
         return newSink(source, ordinals, left);
     }
 
-    /** For documents whose ids are in no order. Any of them may be committed before any other. */
-    Scanner.Sink sinkInStorageOrder(CollectionToCopy source, Size size) {
-        stripeFor(new Striped(source.uuid(), size.bytes()));
+    /** For documents whose ids may be in any order. Any of them may be committed before any other. */
+    Scanner.Sink sinkInStorageOrder(CollectionToCopy source, Size size, IdQuantiles ids) {
+        stripeFor(new Striped(ids, size.bytes()));
         return newSink(source, () -> 0, List::of);
     }
 
@@ -73,7 +79,7 @@ final class Chunker implements AutoCloseable {
     void endInStorageOrder(Runnable next) {
         afterStripe.add(next);
         flush();
-        if (stripe.bytes() == 0 || stripe.bytes() >= stripeBytes) {
+        if (stripe.bytes() == 0 || readForStripe >= stripeBytes) {
             storeStripe();
         }
     }
@@ -105,7 +111,9 @@ final class Chunker implements AutoCloseable {
                     flush(left.get());
                     sizeStripe();
                 }
-                if (stripe.bytes() > 0 && stripe.bytes() >= stripeBytes && stripeBytes <= MOST_BYTES_STORED_IN_A_SCAN) {
+                if (stripe.bytes() > 0
+                        && readForStripe >= stripeBytes
+                        && stripe.bytes() <= MOST_BYTES_STORED_IN_A_SCAN) {
                     storeStripe();
                 }
                 copying.pace.spend(bytes, copying.heldLease);
@@ -135,25 +143,50 @@ final class Chunker implements AutoCloseable {
     /** Huge documents are left out of stripes, as merging files of them would take too much memory. */
     private long add(CollectionToCopy source, List<RawDocument> documents, ClusterTime time, LongSupplier ordinals) {
         StuckTransactions stuck = copying.scanner.snapshots().stuck();
+        List<Key> keys = documents.stream()
+                .map(document -> Key.of(source.uuid(), SortKey.ofId(document)))
+                .toList();
+        follow(keys);
         long bytes = 0;
-        for (RawDocument document : documents) {
-            Key key = Key.of(source.uuid(), SortKey.ofId(document));
+        for (int i = 0; i < keys.size(); i++) {
+            Key key = keys.get(i);
+            RawDocument document = documents.get(i);
             bytes += document.length();
             if (stuck.hasWorkedOut(key)) {
                 continue;
             }
-            if (stripeBytes > 0 && document.length() <= CopyRateLimit.MOST_BATCH_BYTES) {
+            if (stripeBytes > 0
+                    && document.length() <= CopyRateLimit.MOST_BATCH_BYTES
+                    && (local == null || !local.contains(key))) {
                 stripe.add(key, time, document);
             } else {
                 runBuffer.add(key, time, ordinals.getAsLong(), document);
             }
         }
+        readForStripe += bytes;
         return bytes;
+    }
+
+    /** Ids that ascend are still shuffled a little in storage, by parallel writers. Only their strays need a stripe. */
+    private void follow(List<Key> keys) {
+        if (striped == null
+                || stripeBytes == 0
+                || keys.isEmpty()
+                || (local != null && IdQuantiles.holdsMost(local, keys))) {
+            return;
+        }
+        KeyRange next = striped.ids().around(keys);
+        if (next != null || local != null) {
+            flush();
+            local = next;
+            sizeStripe();
+        }
     }
 
     private void stripeFor(@Nullable Striped collection) {
         if (!Objects.equals(striped, collection)) {
             striped = collection;
+            local = null;
             storeStripe();
         }
     }
@@ -162,7 +195,7 @@ final class Chunker implements AutoCloseable {
     private void sizeStripe() {
         long wanted = striped == null ? 0 : stripe.wantedBytes(striped.bytes(), copying.storedThisTurn());
         stripeBytes = wanted > CopyRateLimit.MOST_RUN_BYTES ? wanted : 0;
-        if (stripeBytes > 0) {
+        if (stripeBytes > 0 && local == null) {
             runBuffer.freePagesIfEmpty();
         } else {
             stripe.freePagesIfEmpty();
@@ -172,22 +205,35 @@ final class Chunker implements AutoCloseable {
     private void storeStripe() {
         if (stripe.bytes() > 0) {
             try (Cursor<Version> sorted = stripe.takeSorted()) {
-                RunWriter.cut(sorted, CopyRateLimit.MOST_RUN_BYTES).forEachRemaining(run -> {
+                while (sorted.hasNext()) {
+                    KeyedRunWriter run = new KeyedRunWriter();
+                    while (sorted.hasNext() && run.size() < CopyRateLimit.MOST_RUN_BYTES) {
+                        Version image = sorted.next();
+                        run.add(image, RawDocument.of(image.body()));
+                    }
                     copying.heldLease.progressed();
-                    store(() -> copying.commit(List.of(run), List.of()));
-                });
+                    store(run.finish(copying));
+                }
             }
         }
+        readForStripe = 0;
         afterStripe.forEach(this::store);
         afterStripe.clear();
         sizeStripe();
     }
 
     private void flush(List<RemainingIdRange> left) {
+        if (striped != null && runBuffer.heapBytes() > 0) {
+            KeyedRunWriter run = new KeyedRunWriter();
+            runBuffer.drain(run::add);
+            store(run.finish(copying));
+        }
         List<RemainingIdRange> ranges = new ArrayList<>(ended);
         ranges.addAll(left);
         ended.clear();
-        List<RunBytes> runs = runBuffer.takeRun();
+        RunWriter writer = new RunWriter();
+        runBuffer.drain(writer::add);
+        List<RunBytes> runs = writer.isEmpty() ? List.of() : List.of(writer.finish());
         if (!runs.isEmpty() || !ranges.isEmpty()) {
             store(() -> copying.commit(runs, ranges));
         }

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 
@@ -17,6 +18,7 @@ final class Committed {
     private static final int LINKS_AT_ONCE = 1024;
 
     private final List<RunRef> runs = new ArrayList<>();
+    private final List<RunRef> keyRuns = new ArrayList<>();
     private final Map<UUID, Map<Integer, RemainingIdRange>> ranges = new HashMap<>();
     private ClusterTime time = ClusterTime.MIN;
     private long rawBytes;
@@ -40,6 +42,7 @@ final class Committed {
             rawBytes += run.rawBytes();
             versions += run.versions();
         }
+        keyRuns.addAll(Objects.requireNonNullElse(chunk.keys(), chunk.runs()));
         for (RemainingIdRange range : chunk.ranges()) {
             ranges.computeIfAbsent(range.collection(), _ -> new TreeMap<>()).put(range.number(), range);
         }
@@ -51,6 +54,15 @@ final class Committed {
 
     /** The runs that hold this collection and no other. */
     synchronized List<RunRef> runsOf(UUID collection) {
+        return onlyOf(collection, runs);
+    }
+
+    /** The smallest runs that have the keys of {@link #runsOf}. */
+    synchronized List<RunRef> keysOf(UUID collection) {
+        return onlyOf(collection, keyRuns);
+    }
+
+    private static List<RunRef> onlyOf(UUID collection, List<RunRef> runs) {
         return runs.stream()
                 .filter(run -> run.firstKey().collection().equals(collection)
                         && run.lastKey().collection().equals(collection))

@@ -47,7 +47,20 @@ final class CopyContext {
     }
 
     void commit(List<RunBytes> runs, List<RemainingIdRange> ranges) {
-        committer.commit(new Chunk(committer.upload(runs), scanner.snapshots().newest(), ranges));
+        commit(new Chunk(committer.upload(runs), scanner.snapshots().newest(), ranges));
+    }
+
+    /** For documents that were read in storage order. */
+    void commitWithKeys(RunBytes run, RunBytes keys) {
+        commit(new Chunk(
+                committer.upload(List.of(run)),
+                scanner.snapshots().newest(),
+                List.of(),
+                committer.upload(List.of(keys))));
+    }
+
+    private void commit(Chunk chunk) {
+        committer.commit(chunk);
         report();
     }
 

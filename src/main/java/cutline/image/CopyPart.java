@@ -1,7 +1,6 @@
 package cutline.image;
 
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** A stretch of one collection that one worker copies. */
@@ -25,19 +24,14 @@ sealed interface CopyPart {
         }
     }
 
-    /** A range of record ids. The worker that commits the last of {@code unfinished} ends the collection. */
-    record ByRecord(CollectionToCopy source, Size size, RecordRange range, AtomicInteger unfinished)
+    /** A range of record ids. {@code next} runs once it is committed. */
+    record ByRecord(CollectionToCopy source, Size size, IdQuantiles ids, RecordRange range, Runnable next)
             implements CopyPart {
         @Override
         public void copy(CopyContext copying, Chunker chunker) {
-            Scanner.Sink sink = chunker.sinkInStorageOrder(source, size);
+            Scanner.Sink sink = chunker.sinkInStorageOrder(source, size, ids);
             copying.scanner.scan(source, new RecordWalk(range), batchSize(copying, size), sink);
-            chunker.endInStorageOrder(() -> {
-                if (unfinished.decrementAndGet() == 0) {
-                    copying.requireSameRecordIds();
-                    copying.commit(List.of(), List.of(RemainingIdRange.allCopied(source.uuid())));
-                }
-            });
+            chunker.endInStorageOrder(next);
         }
     }
 

@@ -5,7 +5,7 @@ import cutline.base.Clock;
 import cutline.job.HeldLease;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** How hard a copy works its member: within the operator's limit, and gently while the member lags. */
 final class CopyRateLimit {
@@ -20,20 +20,21 @@ final class CopyRateLimit {
 
     private static final long BYTES_PER_WORKER_SECOND = 40_000_000;
     private static final int BATCHES_PER_SECOND = 10;
-    private static final Duration TOLERATED_LAG = Duration.ofSeconds(3);
+    static final Duration TOLERATED_LAG = Duration.ofSeconds(3);
     private static final Duration BETWEEN_LAG_CHECKS = Duration.ofSeconds(1);
     /** Time lost to an upload or a slow read can be made up, but only this much of it. */
     private static final Duration CATCH_UP = Duration.ofMillis(500);
 
     private final long limit;
     private final Clock clock;
-    private final Supplier<Duration> lag;
+    private final UnaryOperator<Duration> lag;
     private Duration paidUntil;
     private Duration lagChecked;
     private boolean lagging;
+    private Duration heldBack = Duration.ZERO;
 
-    /** A limit of 0 is none. */
-    CopyRateLimit(long bytesPerSecond, Clock clock, Supplier<Duration> lag) {
+    /** A limit of 0 is none. {@code lag} is told for how long in all its answers have slowed the copy. */
+    CopyRateLimit(long bytesPerSecond, Clock clock, UnaryOperator<Duration> lag) {
         this.limit = bytesPerSecond == 0 ? Long.MAX_VALUE : bytesPerSecond;
         this.clock = clock;
         this.lag = lag;
@@ -72,7 +73,10 @@ final class CopyRateLimit {
     /** How long to wait after reading {@code bytes}. */
     synchronized Duration charge(long bytes) {
         if (clock.since(lagChecked).compareTo(BETWEEN_LAG_CHECKS) >= 0) {
-            lagging = lag.get().compareTo(TOLERATED_LAG) > 0;
+            if (lagging && limit > LAGGING_BYTES_PER_SECOND) {
+                heldBack = heldBack.plus(clock.since(lagChecked));
+            }
+            lagging = lag.apply(heldBack).compareTo(TOLERATED_LAG) > 0;
             lagChecked = clock.uptime();
         }
         long rate = lagging ? Math.min(limit, LAGGING_BYTES_PER_SECOND) : limit;

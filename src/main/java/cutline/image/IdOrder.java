@@ -6,6 +6,7 @@ import cutline.bson.RawDocument;
 import cutline.bson.SortKey;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.RawCursor;
+import cutline.run.Key;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -29,8 +30,11 @@ final class IdOrder {
 
     private static final int PROBES = 8;
     private static final int KEYS_PER_PROBE = 256;
-    /** Neighbours in the index whose documents are further apart than this are unlikely to share a read from disk. */
-    private static final long NEAR_BYTES = 256 << 10;
+    /**
+     * Neighbours in the index whose documents are further apart than this are on different pages. A member whose cache is full
+     * drops a page as soon as a reader leaves it, so coming back to one costs as much as the first visit.
+     */
+    private static final long NEAR_BYTES = 16 << 10;
     /** A jump costs about as much as reading this many bytes in order. */
     private static final long JUMP_COST_BYTES = 32 << 10;
 
@@ -83,12 +87,20 @@ final class IdOrder {
         return ranges;
     }
 
-    /** How many separate stretches of storage hold these records, less one. */
+    /** How often reading these records in turn goes to another page. */
     static long jumps(long[] recordIds, long documentBytes) {
-        long[] sorted = Arrays.stream(recordIds).sorted().toArray();
-        return IntStream.range(1, sorted.length)
-                .filter(i -> (sorted[i] - sorted[i - 1] - 1) * documentBytes > NEAR_BYTES)
+        return IntStream.range(1, recordIds.length)
+                .filter(i -> (Math.abs(recordIds[i] - recordIds[i - 1]) - 1) * documentBytes > NEAR_BYTES)
                 .count();
+    }
+
+    IdQuantiles quantiles() {
+        return new IdQuantiles(
+                source.uuid(),
+                sample.stream()
+                        .map(id -> Key.of(source.uuid(), SortKey.ofId(id)))
+                        .sorted()
+                        .toList());
     }
 
     /** The points that cut the sample into at most {@code parts}. */

@@ -75,6 +75,11 @@ final class IdWalk implements Walk {
         return repeats ? batch.subList(1, batch.size()) : batch;
     }
 
+    /** Whether the latest batch was the collection's last document, which comes out of its turn. */
+    boolean hasSkippedToLast() {
+        return seekingLast;
+    }
+
     @Override
     public boolean isDone() {
         return left.copied();

@@ -151,7 +151,8 @@ public final class ImageCopy {
     /** Returns the time of the last read. */
     private ClusterTime copyCollections(Committed committed, Release release, StuckTransactions stuck) {
         Snapshots snapshots = new Snapshots(member.server(), committed.time(), stuck, clock);
-        CopyRateLimit pace = new CopyRateLimit(request.bytesPerSecond(), clock, retries.lag()::measure);
+        CopyRateLimit pace = new CopyRateLimit(
+                request.bytesPerSecond(), clock, heldBack -> retries.lag().measure(heldBack, committed.rawBytes()));
         CopyContext copying = new CopyContext(
                 new Scanner(snapshots, retries, release, clock),
                 pace,
@@ -162,9 +163,9 @@ public final class ImageCopy {
             snapshots.readAt(time);
             copying.commit(runs, List.of());
         });
-        List<List<CopyPart>> tasks = new Planner(copying).plan(sources(committed));
-        heldLease.note("copying");
-        new Workers(copying).copy(tasks);
+        Planner planner = new Planner(copying);
+        new Workers(copying).copy(planner.plan(sources(committed)));
+        new Workers(copying).copy(planner.planRest());
         return snapshots.newest();
     }
 

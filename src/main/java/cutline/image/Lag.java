@@ -4,6 +4,7 @@ import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
 import cutline.job.AgentContext;
 import cutline.mongo.MajorityPoint;
+import cutline.mongo.MemberStatus;
 import cutline.mongo.Server;
 import java.time.Duration;
 
@@ -12,16 +13,27 @@ record Lag(AgentContext context) {
     /** Slowing the copy down has not helped by now. */
     private static final Duration HOPELESS = Duration.ofSeconds(30);
 
+    private static final Duration LEAST_TAKEOVER = Duration.ofSeconds(15);
+    private static final long COMPARED_BYTES_PER_SECOND = 2_000_000_000;
     private static final long BEHIND_MAJORITY_SECONDS = 3;
     private static final Duration PROBE = Duration.ofSeconds(2);
 
-    /** Behind the group's newest write. Ends the attempt if that is far, and the rest of the group is keeping up. */
-    Duration measure() {
-        Duration lag = context.member().status().lag();
-        if (lag.compareTo(HOPELESS) > 0) {
+    /**
+     * The lag that the copy should give way to. That is the member's own, until it has cost more time than a takeover would.
+     * Then the attempt ends if a peer can do better, and otherwise only the majority's lag counts, as clients wait for no more.
+     */
+    Duration measure(Duration heldBack, long copiedBytes) {
+        MemberStatus status = context.member().status();
+        boolean costly = heldBack.compareTo(takeoverCost(copiedBytes)) > 0;
+        if (status.lag().compareTo(costly ? CopyRateLimit.TOLERATED_LAG : HOPELESS) > 0) {
             requireKeepingUp();
         }
-        return lag;
+        return costly ? status.lag().minus(status.behindMajority()) : status.lag();
+    }
+
+    /** A successor may have to compare every id that has been copied. */
+    private static Duration takeoverCost(long copiedBytes) {
+        return LEAST_TAKEOVER.plusSeconds(copiedBytes / COMPARED_BYTES_PER_SECOND);
     }
 
     /** Ends the attempt if the member is behind a majority. If the majority itself is slow, no peer could do better. */

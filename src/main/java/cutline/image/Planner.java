@@ -1,11 +1,11 @@
 package cutline.image;
 
 import cutline.base.Parallel;
-import cutline.run.RunRef;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
 
 /** Works out what is left to copy, and in which order to read each collection. */
 final class Planner {
@@ -16,10 +16,8 @@ final class Planner {
     private static final int LEAST_PART_BYTES = 8 << 20;
     private static final int MOST_PART_BYTES = 256 << 20;
     private static final int PARTS_PER_WORKER = 4;
-    /** What a successor copies for the sake of one missing document. */
-    private static final int PIECE_BYTES = 128 << 10;
-
     private final CopyContext copying;
+    private final Queue<Supplier<List<CopyPart>>> later = new ConcurrentLinkedQueue<>();
 
     Planner(CopyContext copying) {
         this.copying = copying;
@@ -55,6 +53,14 @@ final class Planner {
         return small;
     }
 
+    /** What could not be planned until the tasks of {@link #plan} were committed. */
+    List<List<CopyPart>> planRest() {
+        return later.stream()
+                .flatMap(parts -> parts.get().stream())
+                .map(List::of)
+                .toList();
+    }
+
     private List<CopyPart> partsOf(CollectionToCopy source, Size size) {
         List<RemainingIdRange> planned = copying.committed.rangesOf(source.uuid());
         if (!planned.isEmpty()) {
@@ -66,16 +72,20 @@ final class Planner {
         if (size.bytes() <= SMALL_BYTES) {
             return byId(source, size, List.of(RemainingIdRange.whole(source.uuid())));
         }
-        List<RunRef> copied = copying.committed.runsOf(source.uuid());
-        if (copied.isEmpty() || source.clustered()) {
-            IdOrder order = new IdOrder(copying.scanner, source, size, partBytes(size));
-            if (source.clustered() || order.followsStorage()) {
-                List<RemainingIdRange> ranges = order.ranges();
-                copying.commit(List.of(), ranges);
-                return byId(source, size, ranges);
-            }
+        boolean begun = !copying.committed.runsOf(source.uuid()).isEmpty();
+        IdOrder order = new IdOrder(copying.scanner, source, size, partBytes(size));
+        if (source.clustered() || (!begun && order.followsStorage())) {
+            List<RemainingIdRange> ranges = order.ranges();
+            copying.commit(List.of(), ranges);
+            return byId(source, size, ranges);
         }
-        return byRecord(source, size, copied);
+        StorageOrderPlan plan = new StorageOrderPlan(copying, source, size, order.quantiles(), partBytes(size));
+        return begun ? resume(plan) : plan.everything();
+    }
+
+    /** One at a time, for the sake of memory. */
+    private synchronized List<CopyPart> resume(StorageOrderPlan plan) {
+        return plan.missing(later::add);
     }
 
     private static List<CopyPart> byId(CollectionToCopy source, Size size, List<RemainingIdRange> ranges) {
@@ -83,37 +93,6 @@ final class Planner {
                 .filter(range -> !range.copied())
                 .<CopyPart>map(range -> new CopyPart.ById(source, size, range))
                 .toList();
-    }
-
-    private List<CopyPart> byRecord(CollectionToCopy source, Size size, List<RunRef> copied) {
-        Optional<RecordRange> all = RecordRange.of(copying.scanner, source);
-        List<RecordRange> ranges =
-                all.map(range -> uncopied(source, size, range, copied)).orElse(List.of());
-        if (ranges.isEmpty()) {
-            copying.requireSameRecordIds();
-            copying.commit(List.of(), List.of(RemainingIdRange.allCopied(source.uuid())));
-        }
-        AtomicInteger unfinished = new AtomicInteger(ranges.size());
-        return ranges.stream()
-                .<CopyPart>map(range -> new CopyPart.ByRecord(source, size, range, unfinished))
-                .toList();
-    }
-
-    private List<RecordRange> uncopied(CollectionToCopy source, Size size, RecordRange all, List<RunRef> copied) {
-        RecordPieces pieces = new RecordPieces(all, size.bytes() / PIECE_BYTES);
-        if (copied.isEmpty()) {
-            pieces.wantAll();
-        } else {
-            markMissing(source, all, copied, pieces);
-        }
-        return pieces.ranges(partBytes(size) / PIECE_BYTES);
-    }
-
-    /** One at a time, for the sake of memory. */
-    private synchronized void markMissing(
-            CollectionToCopy source, RecordRange all, List<RunRef> copied, RecordPieces pieces) {
-        copying.heldLease.note("finding what is left of " + source.db() + "." + source.name());
-        new UncopiedRecords(copying, source).forEach(copied, all, pieces::want);
     }
 
     private static int partBytes(Size size) {

@@ -20,7 +20,7 @@ final class RecordPieces {
     }
 
     /** A record outside the collection's range was inserted after that was read, and is in the log. */
-    void want(long recordId) {
+    synchronized void want(long recordId) {
         if (recordId >= all.first() && recordId <= all.last()) {
             wanted.set(pieceOf(recordId));
         }

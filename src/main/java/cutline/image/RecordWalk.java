@@ -23,7 +23,10 @@ final class RecordWalk implements Walk {
 
     @Override
     public BsonDocument query() {
-        BsonDocument query = inStorageOrder(1).append("$_requestResumeToken", BsonBoolean.TRUE);
+        // With readOnce, the pages that this brings in do not push the application's out of the cache.
+        BsonDocument query = inStorageOrder(1)
+                .append("$_requestResumeToken", BsonBoolean.TRUE)
+                .append("readOnce", BsonBoolean.TRUE);
         // This starts after the record, whether or not it still exists.
         return passed <= 0
                 ? query

@@ -4,12 +4,11 @@ import cutline.base.ClusterTime;
 import cutline.bson.RawDocument;
 import cutline.run.Cursor;
 import cutline.run.Key;
-import cutline.run.RunBytes;
-import cutline.run.RunWriter;
 import cutline.run.Version;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiConsumer;
 
 /**
  * Documents that wait to be sorted into a run. They lie in pages that are used again and again: as arrays of their
@@ -40,14 +39,12 @@ final class RunBuffer {
         return heapBytes;
     }
 
-    /** Empties the pile into one run, or none. */
-    List<RunBytes> takeRun() {
-        RunWriter writer = new RunWriter();
-        takeImages().forEach(image -> writer.add(image.head(), image.body()));
-        return writer.isEmpty() ? List.of() : List.of(writer.finish());
+    /** Empties the pile, in order. Each version comes without its body. */
+    void drain(BiConsumer<Version, RawDocument> sink) {
+        takeImages().forEach(image -> sink.accept(image.head(), image.body()));
     }
 
-    /** Empties the pile. Nothing may be added until the result has been read. */
+    /** Empties the runBuffer. Nothing may be added until the result has been read. */
     Cursor<Version> takeSorted() {
         return Cursor.of(takeImages())
                 .map(image -> new Version(

@@ -1,6 +1,7 @@
 package cutline.image;
 
-import com.google.common.collect.Lists;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
 import cutline.base.Budget;
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
@@ -12,77 +13,104 @@ import cutline.run.KeyRange;
 import cutline.run.RunRef;
 import cutline.run.Sorter;
 import cutline.run.Version;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.ObjLongConsumer;
 import org.bson.BsonDocument;
 
 /**
- * Finds the records of this member that a predecessor's storage-order runs do not hold. Its record ids mean nothing
- * here, so the runs' keys are compared with the {@code _id} index. Both are sorted on local disk, without documents.
+ * Finds the records of this member that the committed storage-order runs do not heldLease. A predecessor's record ids mean
+ * nothing here, so the runs' keys are compared with the {@code _id} index. A record counts as copied only if its very key is met.
  */
 record UncopiedRecords(CopyContext copying, CollectionToCopy source) {
-    private static final int RUN_READERS = 3;
     private static final long SORTER_BYTES = Budget.shareOfProcess(24);
     private static final long KEY_BYTES = 50;
     private static final byte[] NO_BODY = {};
 
-    /** Visits record ids in no useful order. */
-    void forEach(List<RunRef> runs, RecordRange all, LongConsumer missing) {
-        List<Consumer<Sorter>> feeds = new ArrayList<>();
-        feeds.add(sorter -> addMemberKeys(all, sorter));
-        for (List<RunRef> share : Lists.partition(runs, Math.ceilDiv(runs.size(), RUN_READERS))) {
-            feeds.add(sorter -> share.forEach(run -> addCopiedKeys(run, sorter)));
-        }
-        try (Cursor<Version> keys = Cursor.merge(Parallel.map(feeds.size(), feeds, this::sorted))) {
-            Key copied = null;
-            while (keys.hasNext()) {
-                Version next = keys.next();
-                if (next.kind() == Version.Kind.IMAGE) {
-                    copied = next.key();
-                } else if (!next.key().equals(copied)) {
-                    missing.accept(next.ordinal());
-                }
-                copying.heldLease.progressed();
+    /** Both sides come in key order, so nothing is sorted. Several threads call {@code missing}. */
+    void inRanges(List<RemainingIdRange> ranges, LongConsumer missing) {
+        announce();
+        List<RunRef> runs = copying.committed.keysOf(source.uuid());
+        Parallel.forEach(copying.pace.workers(), ranges, range -> {
+            IdWalk walk = new IdWalk(range);
+            withCopied(
+                    runs,
+                    keysOf(range),
+                    copied -> scan(walk, (key, recordId) -> {
+                        if (walk.hasSkippedToLast() || !skipTo(copied, key)) {
+                            missing.accept(recordId);
+                        }
+                    }));
+        });
+    }
+
+    /** A collated index cannot give back the {@code _id}s that it holds, so the collection is scanned, and its keys sorted. */
+    void inStorage(RecordRange all, LongConsumer missing) {
+        announce();
+        try (Sorter sorter = new Sorter(SORTER_BYTES)) {
+            scan(
+                    new RecordWalk(all),
+                    (key, recordId) ->
+                            sorter.add(new Version(key, ClusterTime.MIN, recordId, Version.Kind.IMAGE, NO_BODY)));
+            try (Cursor<Version> own = copying.heldLease.waiting(sorter::sorted)) {
+                withCopied(
+                        copying.committed.keysOf(source.uuid()),
+                        KeyRange.of(source.uuid()),
+                        copied -> own.forEachRemaining(record -> {
+                            if (!skipTo(copied, record.key())) {
+                                missing.accept(record.ordinal());
+                            }
+                            copying.heldLease.progressed();
+                        }));
             }
         }
     }
 
-    private Cursor<Version> sorted(Consumer<Sorter> feed) {
-        try (Sorter sorter = new Sorter(SORTER_BYTES)) {
-            feed.accept(sorter);
-            return copying.heldLease.waiting(sorter::sorted);
-        }
+    private void announce() {
+        copying.heldLease.note("finding what is left of " + source.db() + "." + source.name());
     }
 
-    /** A copied key sorts just before the same key from the member. */
-    private void addCopiedKeys(RunRef run, Sorter sorter) {
-        Runnable add = () -> {
-            try (Cursor<Version> versions = copying.reader.scan(List.of(run), KeyRange.of(source.uuid()))) {
-                versions.forEachRemaining(version ->
-                        sorter.add(new Version(version.key(), ClusterTime.MIN, 0, Version.Kind.IMAGE, NO_BODY)));
+    private void withCopied(List<RunRef> runs, KeyRange range, Consumer<PeekingIterator<Version>> compare) {
+        Runnable work = () -> {
+            try (Cursor<Version> copied = copying.reader.scan(runs, range)) {
+                // Runs that overlap a great deal go through local files first.
+                copying.heldLease.waiting(copied::hasNext);
+                compare.accept(Iterators.peekingIterator(copied));
             }
         };
-        if (run.largestBlock() > CopyRateLimit.MOST_BATCH_BYTES) {
-            copying.alone(add);
+        if (runs.stream().anyMatch(run -> run.largestBlock() > CopyRateLimit.MOST_BATCH_BYTES)) {
+            copying.alone(work);
         } else {
-            add.run();
+            work.run();
         }
-        copying.heldLease.progressed();
     }
 
-    /** A collated index cannot give back the {@code _id}s that it holds, so then the collection itself is scanned. */
-    private void addMemberKeys(RecordRange all, Sorter sorter) {
-        Walk walk = source.collated() ? new RecordWalk(all) : new IdWalk(RemainingIdRange.whole(source.uuid()));
-        BatchSize batchSize = new BatchSize(CopyRateLimit.MOST_BATCH_BYTES, KEY_BYTES);
-        copying.scanner.scan(source, new IdsOnly(walk), batchSize, (ids, time) -> {
-            for (RawDocument id : ids) {
-                Key key = Key.of(source.uuid(), SortKey.ofId(id));
-                sorter.add(new Version(key, time, RecordRange.recordIdOf(id.copy()), Version.Kind.INSERT, NO_BODY));
-            }
-            copying.heldLease.progressed();
-        });
+    /** True if {@code key} is next. */
+    private static boolean skipTo(PeekingIterator<Version> copied, Key key) {
+        while (copied.hasNext() && copied.peek().key().compareTo(key) < 0) {
+            copied.next();
+        }
+        return copied.hasNext() && copied.peek().key().equals(key);
+    }
+
+    private KeyRange keysOf(RemainingIdRange range) {
+        KeyRange all = KeyRange.of(source.uuid());
+        return new KeyRange(
+                range.from() == null ? all.from() : Key.of(source.uuid(), SortKey.ofId(range.from())),
+                range.to() == null ? all.to() : Key.of(source.uuid(), SortKey.ofId(range.to())));
+    }
+
+    private void scan(Walk walk, ObjLongConsumer<Key> visitor) {
+        copying.scanner.scan(
+                source, new IdsOnly(walk), new BatchSize(CopyRateLimit.MOST_BATCH_BYTES, KEY_BYTES), (ids, _) -> {
+                    for (RawDocument id : ids) {
+                        visitor.accept(
+                                Key.of(source.uuid(), SortKey.ofId(id)),
+                                id.require(RecordRange.RECORD_ID).longValue());
+                    }
+                    copying.heldLease.progressed();
+                });
     }
 
     private record IdsOnly(Walk walk) implements Walk {

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 record Workers(CopyContext copying) {
     /** Returns once all of them are committed. */
     void copy(List<List<CopyPart>> tasks) {
+        copying.heldLease.note("copying");
         int count = copying.pace.workers();
         Queue<List<CopyPart>> waiting = new ConcurrentLinkedQueue<>(tasks);
         ExecutorService uploads =

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import cutline.base.Clock;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 class CopyRateLimitTest {
@@ -31,25 +32,39 @@ class CopyRateLimitTest {
 
     @Test
     void theLimitHoldsThoughReadsAndUploadsTakeTime() {
-        assertThat(timeToRead(new CopyRateLimit(10 * MB, clock, () -> lag), 200))
+        assertThat(timeToRead(new CopyRateLimit(10 * MB, clock, _ -> lag), 200))
                 .isBetween(Duration.ofMillis(19_900), Duration.ofMillis(20_400));
     }
 
     @Test
     void aLongStallIsNotMadeUpInABurst() {
-        CopyRateLimit pace = new CopyRateLimit(10 * MB, clock, () -> lag);
+        CopyRateLimit pace = new CopyRateLimit(10 * MB, clock, _ -> lag);
         clock.sleep(Duration.ofMinutes(1));
         assertThat(timeToRead(pace, 100)).isGreaterThan(Duration.ofSeconds(9));
     }
 
     @Test
     void aLaggingMemberIsReadGentlyUntilItCatchesUp() {
-        CopyRateLimit pace = new CopyRateLimit(0, clock, () -> lag);
+        CopyRateLimit pace = new CopyRateLimit(0, clock, _ -> lag);
         Duration flatOut = timeToRead(pace, 1000);
         lag = Duration.ofSeconds(10);
         assertThat(timeToRead(pace, 1000)).isGreaterThan(Duration.ofSeconds(45));
         lag = Duration.ZERO;
         assertThat(timeToRead(pace, 1000)).isLessThan(flatOut.plusSeconds(2));
+    }
+
+    @Test
+    void theTimeThatLagHasCostIsCountedUnlessTheLimitWasLowerAnyway() {
+        UnaryOperator<Duration> lagsFor10Seconds = heldBack -> Duration.ofSeconds(heldBack.toSeconds() < 10 ? 5 : 0);
+
+        assertThat(timeToRead(new CopyRateLimit(0, clock, lagsFor10Seconds), 1000))
+                .isBetween(Duration.ofSeconds(19), Duration.ofSeconds(23));
+        timeToRead(
+                new CopyRateLimit(MB, clock, heldBack -> {
+                    assertThat(heldBack).isZero();
+                    return Duration.ofSeconds(5);
+                }),
+                100);
     }
 
     /** Reading takes 2 ms a megabyte, and every tenth is followed by an upload of 100 ms. */

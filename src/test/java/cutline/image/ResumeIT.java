@@ -102,22 +102,43 @@ class ResumeIT {
         Truth.assertExact(primary, store, rig.copy(secondaries.getLast(), store, backup, 0));
     }
 
-    /** In runs of their own, these 1,000 MB would overlap 125 times. Far larger documents would be read by id. */
+    /** In runs of their own, these 1,000 MB would overlap 125 times. */
     @Test
     void aLargeCollectionOfRandomIdsIsSortedInStripesAcrossATakeover() {
+        assertThat(RunRef.overlap(runsAfterATakeover(Data::randomId))).isBetween(30, 110);
+    }
+
+    /** Four writers took turns, and one id in a hundred is far from its neighbours. */
+    @Test
+    void idsThatAreOnlyShuffledALittleAreReadInStorageOrderToo() {
+        IntFunction<Object> ids =
+                i -> i % 100 == 0 ? i * 7919L % 100_000 : i / 400 * 400 + i % 4 * 100 + i % 400 / 4 + 0.5;
+
+        List<RunRef> runs = runsAfterATakeover(ids);
+
+        assertThat(RunRef.overlap(runs)).as("the strays are in stripes").isBetween(30, 110);
+        assertThat(RunRef.overlap(
+                        runs.stream().filter(run -> run.rawBytes() > 4_000_000).toList()))
+                .as("most of the rest are not")
+                .isLessThan(30);
+    }
+
+    /** Far larger documents would be read by id. */
+    private List<RunRef> runsAfterATakeover(IntFunction<Object> ids) {
         for (int batch = 0; batch < 100; batch++) {
             parcels.insertMany(IntStream.range(1000 * batch, 1000 * (batch + 1))
-                    .mapToObj(i -> new Document("_id", Data.randomId(i)).append("text", "x".repeat(10_000)))
+                    .mapToObj(i -> new Document("_id", ids.apply(i)).append("text", "x".repeat(10_000)))
                     .toList());
         }
-        store.failFromUpload(30);
+        store.failFromUpload(60);
         assertThatThrownBy(() -> rig.copy(secondaries.getFirst(), store, backup, 0))
                 .isInstanceOf(StoreUnavailable.class);
         store.heal();
         Base base = rig.copy(primary, store, backup, 0);
 
-        assertThat(RunRef.overlap(new Manifest(store, base.manifest()).runs())).isBetween(30, 110);
+        assertThat(rig.bytesRead()).isLessThan(1_300_000_000);
         Truth.assertExact(primary, store, base);
+        return new Manifest(store, base.manifest()).runs();
     }
 
     @Test
