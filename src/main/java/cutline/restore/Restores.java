@@ -26,6 +26,7 @@ import cutline.owner.StoreOwnership;
 import cutline.past.ClusterAt;
 import cutline.past.Name;
 import cutline.restore.fence.Hosts;
+import cutline.restore.files.FilePlacement;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
@@ -112,11 +113,13 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
     /** {@code blueprint} is what {@link #check} gave for {@code request}. */
     public Preview preview(Request request, DesiredState desired) {
         Archive source = source(request.from());
+        Hosts hosts = hosts(request.routers());
         return new Preview(
                 source.view().about(request.scope().only()),
                 desired,
                 request,
-                hosts(request.routers()),
+                () -> LiveCatalog.read(hosts, desired.scope()::touches),
+                new FilePlacement(desired, hosts),
                 LiveAgents.of(control()),
                 this::dataMembers,
                 () -> {

@@ -4,9 +4,9 @@ import com.google.common.hash.Hashing;
 import com.google.common.primitives.ImmutableLongArray;
 import java.util.OptionalLong;
 
-/** A Bloom filter over a run's keys and collections. About one in a hundred absent keys passes it. */
+/** A Bloom filter over a run's keys and collections. One absent key in 1,400 passes it, as a lookup asks 150 of them and reads a block for each yes. */
 record KeyFilter(byte[] bits) {
-    private static final int BITS_PER_KEY = 10;
+    private static final int BITS_PER_KEY = 16;
     private static final int PROBES = 7;
     private static final int MIN_BYTES = 16;
 

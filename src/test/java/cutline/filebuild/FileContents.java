@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** What a collection's built files hold, read from the disk. */
-final class FileContents implements EntryVisitor {
+public final class FileContents implements EntryVisitor {
     private final boolean isClustered;
     private final List<EntrySum> expected;
     private final IndexEntries entries;
@@ -40,7 +40,7 @@ final class FileContents implements EntryVisitor {
     }
 
     /** Requires that each index has just its records' entries, and that the description is true. */
-    static FileContents checked(Path folder, BuiltCollection built) {
+    public static FileContents checked(Path folder, BuiltCollection built) {
         boolean isClustered =
                 built.indexes().stream().noneMatch(index -> index.name().equals("_id_"));
         FileContents contents = new FileContents(built, isClustered);
@@ -67,7 +67,7 @@ final class FileContents implements EntryVisitor {
         return contents;
     }
 
-    Fingerprint documents() {
+    public Fingerprint documents() {
         return documents;
     }
 

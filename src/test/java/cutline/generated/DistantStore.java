@@ -1,5 +1,6 @@
 package cutline.generated;
 
+import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import cutline.store.ObjectStore;
 import java.time.Duration;
@@ -11,12 +12,19 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class DistantStore implements ObjectStore {
     private final ObjectStore store;
     private final Duration delay;
+    private final RateLimiter limit;
     private final AtomicLong requests = new AtomicLong();
     private final AtomicLong bytes = new AtomicLong();
 
     public DistantStore(ObjectStore store, Duration delay) {
+        this(store, delay, Double.POSITIVE_INFINITY);
+    }
+
+    /** Reads beyond {@code readsPerSecond} wait their turn. */
+    public DistantStore(ObjectStore store, Duration delay, double readsPerSecond) {
         this.store = store;
         this.delay = delay;
+        this.limit = RateLimiter.create(readsPerSecond);
     }
 
     public long requests() {
@@ -45,9 +53,15 @@ public final class DistantStore implements ObjectStore {
     }
 
     @Override
-    public List<Listed> list(String prefix, int limit) {
+    public List<Listed> list(String prefix, int most) {
         travel();
-        return store.list(prefix, limit);
+        return store.list(prefix, most);
+    }
+
+    @Override
+    public List<Listed> listAfter(String prefix, String key, int most) {
+        travel();
+        return store.listAfter(prefix, key, most);
     }
 
     @Override
@@ -62,6 +76,7 @@ public final class DistantStore implements ObjectStore {
 
     private void travel() {
         requests.incrementAndGet();
+        limit.acquire();
         Uninterruptibles.sleepUninterruptibly(delay);
     }
 

@@ -10,6 +10,7 @@ import cutline.fold.Folded;
 import cutline.lab.generated.GeneratedStore;
 import cutline.lab.generated.StoreShape;
 import cutline.past.ClusterAt;
+import cutline.past.CollectionAt;
 import cutline.past.DocumentPiece;
 import cutline.past.DocumentPieces;
 import cutline.past.DocumentPieces.Options;
@@ -59,9 +60,12 @@ public final class ReadBenchmark {
 
     /** Gives every piece to one of the budget's threads. */
     public static Fingerprint foldInPieces(ClusterAt cluster, Options options) {
+        return foldInPieces(cluster, cluster.collections(), options);
+    }
+
+    static Fingerprint foldInPieces(ClusterAt cluster, List<CollectionAt> collections, Options options) {
         int threads = options.budget().processors();
-        try (DocumentPieces pieces =
-                new DocumentPieces(cluster, GeneratedStore.GROUP.shard(), cluster.collections(), options)) {
+        try (DocumentPieces pieces = new DocumentPieces(cluster, GeneratedStore.GROUP.shard(), collections, options)) {
             return sum(Parallel.map(threads, Collections.nCopies(threads, pieces), ReadBenchmark::foldSome));
         }
     }

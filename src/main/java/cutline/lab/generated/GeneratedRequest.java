@@ -14,7 +14,11 @@ public final class GeneratedRequest {
 
     /** Beyond its own three, the indexes are on pairs of fields. */
     public static CollectionRequest shipments(int indexCount) {
-        CatalogEntry entry = GeneratedStore.COLLECTION;
+        return of(GeneratedStore.COLLECTION, indexCount);
+    }
+
+    /** The same for a copy of that collection. */
+    public static CollectionRequest of(CatalogEntry entry, int indexCount) {
         List<BsonDocument> indexes = new ArrayList<>(entry.indexes());
         for (int step = 1; step < FIELDS.size(); step++) {
             for (int first = 0; first < FIELDS.size(); first++) {

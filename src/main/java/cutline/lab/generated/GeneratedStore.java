@@ -10,6 +10,7 @@ import cutline.archive.Layers;
 import cutline.archive.LogState;
 import cutline.archive.Manifest;
 import cutline.archive.Outcome;
+import cutline.base.Budget;
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
@@ -21,6 +22,7 @@ import cutline.fold.CatalogEntry;
 import cutline.lab.load.ShipmentDocuments;
 import cutline.lab.load.Tollmere;
 import cutline.run.Key;
+import cutline.run.RunBytes;
 import cutline.run.RunRef;
 import cutline.run.RunWriter;
 import cutline.run.Version;
@@ -40,6 +42,7 @@ import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonString;
+import org.bson.BsonValue;
 
 /**
  * One replica set's base and hourly layers, of one collection of the load generator's shipments. Half the updates go to
@@ -64,7 +67,7 @@ public final class GeneratedStore {
     private static final long SCATTER = 2_147_483_659L;
     private static final int ROUTE_STOPS = 5;
     private static final int STRIPES = 85;
-    private static final int THREADS = 8;
+    private static final int THREADS = Math.max(8, Budget.ofProcess().threads(256 << 20));
     private static final List<String> STATUSES = List.of("booked", "collected", "in transit", "at depot", "delivered");
 
     private final StoreShape shape;
@@ -82,10 +85,10 @@ public final class GeneratedStore {
 
     /** Draws the traffic, and stores nothing yet. */
     public GeneratedStore(StoreShape shape) {
-        this(shape, _ -> {});
+        this(shape, endOf(shape), _ -> {});
     }
 
-    private GeneratedStore(StoreShape shape, Consumer<List<Write>> onHour) {
+    private GeneratedStore(StoreShape shape, ClusterTime until, Consumer<List<Write>> onHour) {
         this.shape = shape;
         Tollmere usual = Tollmere.of(shape.seed(), shape.documents()).with(shape.ids());
         this.data = shape.smallDocuments() ? usual.withShipmentBytes(400) : usual;
@@ -97,7 +100,10 @@ public final class GeneratedStore {
         for (int hour = 0; hour < shape.layers(); hour++) {
             List<Write> layer = new ArrayList<>();
             for (int i = 0; i < writes; i++) {
-                layer.add(draw(random, ClusterTime.of(START.seconds() + 1 + hour * 3600L + i * 3600L / writes, i + 1)));
+                ClusterTime time = ClusterTime.of(START.seconds() + 1 + hour * 3600L + i * 3600L / writes, i + 1);
+                if (!time.isAfter(until)) {
+                    layer.add(draw(random, time));
+                }
             }
             onHour.accept(layer);
         }
@@ -117,8 +123,12 @@ public final class GeneratedStore {
         return count;
     }
 
+    public BsonValue id(int number) {
+        return data.shipmentId(number);
+    }
+
     public Key key(int number) {
-        return Key.of(COLLECTION.uuid(), SortKey.of(data.shipmentId(number)));
+        return Key.of(COLLECTION.uuid(), SortKey.of(id(number)));
     }
 
     /** Of those of these documents that exist at the {@link #end}, in any order. */
@@ -134,18 +144,30 @@ public final class GeneratedStore {
         return expected(IntStream.range(0, count));
     }
 
+    /** The documents that existed at {@code time} and have been written to since, as they were then. */
+    public Fingerprint changedSince(ClusterTime time) {
+        GeneratedStore then = new GeneratedStore(shape, time, _ -> {});
+        return then.expected(IntStream.range(0, then.count)
+                .filter(number -> then.generations[number] != generations[number]
+                        || then.revisions[number] != revisions[number]));
+    }
+
     /** Fills an empty store, which every reading command can then open. */
     public void writeTo(ObjectStore store) {
+        writeTo(store, StoreLayout.plain(store));
+    }
+
+    public void writeTo(ObjectStore store, StoreLayout layout) {
         Archive archive = new Archive(store);
         archive.ledger().register(GROUP);
-        Base base = writeBase(store);
+        Base base = writeBase(layout);
         // Drawn again, as keeping millions of writes would slow a benchmark's collector.
         List<List<Write>> hours = new ArrayList<>();
-        GeneratedStore same = new GeneratedStore(shape, hours::add);
+        GeneratedStore same = new GeneratedStore(shape, end(), hours::add);
         List<Layer> layers = Parallel.map(
                 THREADS,
                 IntStream.range(0, hours.size()).boxed().toList(),
-                hour -> same.writeLayer(store, hour, hours.get(hour)));
+                hour -> same.writeLayer(layout, hour, hours.get(hour)));
         ChainWriter<LogState, RunRef> log = archive.log(GROUP.id()).takeOver(1, "log");
         log.commit(log.state().with(new Epoch(1, START, end(), List.of(), null), null, 0), List.of(), List.of());
         long nextLink = archive.log(GROUP.id()).tail().index() + 1;
@@ -180,12 +202,15 @@ public final class GeneratedStore {
     }
 
     private int hotOrRecent(SplittableRandom random) {
+        if (shape.mix() == StoreShape.Mix.SCATTERED) {
+            return random.nextInt(count);
+        }
         return random.nextBoolean()
                 ? (int) (ShipmentDocuments.zipf(random, shape.documents()) * SCATTER % shape.documents())
                 : count - 1 - ShipmentDocuments.zipf(random, count);
     }
 
-    private Base writeBase(ObjectStore store) {
+    private Base writeBase(StoreLayout layout) {
         Numbered[] all = IntStream.range(0, shape.documents())
                 .parallel()
                 .mapToObj(number -> new Numbered(key(number), number))
@@ -198,15 +223,16 @@ public final class GeneratedStore {
         List<List<Numbered>> chunks = Lists.partition(
                 Arrays.asList(all),
                 shape.base() == StoreShape.Base.STRIPED ? Math.ceilDiv(all.length, STRIPES) : runBytes / documentBytes);
-        List<RunRef> runs = new ArrayList<>(put(
-                store,
-                "catalog",
-                Stream.of(new Version(COLLECTION.key(), START, 0, Kind.IMAGE, COLLECTION.toBytes()))));
+        RunBytes catalog = RunWriter.write(layout.collections().stream()
+                .map(entry -> new Version(entry.key(), START, 0, Kind.IMAGE, entry.toBytes()))
+                .sorted()
+                .toList());
+        List<RunRef> runs = Lists.newArrayList(catalog.storedAs().apply(layout.put("catalog-0", catalog.bytes())));
         Parallel.map(
                         THREADS,
                         chunks,
                         chunk -> put(
-                                store,
+                                layout,
                                 "base" + chunk.getFirst().number(),
                                 chunk.stream().map(this::image),
                                 runBytes))
@@ -216,41 +242,34 @@ public final class GeneratedStore {
                 1,
                 START,
                 START,
-                list(store, "base", runs),
+                list(layout, "base", runs),
                 RunRef.rawBytes(runs),
                 RunRef.storedBytes(runs));
     }
 
-    private Layer writeLayer(ObjectStore store, int hour, List<Write> writes) {
-        List<RunRef> runs = put(store, "hour" + hour, writes.stream().map(this::logged));
+    private Layer writeLayer(StoreLayout layout, int hour, List<Write> writes) {
+        List<RunRef> runs = put(layout, "hour" + hour, writes.stream().map(this::logged), shape.runBytes());
         return new Layer(
                 2,
                 writes.getFirst().time(),
                 writes.getLast().time(),
-                list(store, "hour" + hour, runs),
+                list(layout, "hour" + hour, runs),
                 RunRef.rawBytes(runs),
                 RunRef.storedBytes(runs),
-                writes.stream().filter(write -> write.kind() == Kind.DELETE).count(),
+                writes.stream().filter(write -> write.kind() == Kind.DELETE).count()
+                        * layout.collections().size(),
                 false);
     }
 
-    private List<RunRef> put(ObjectStore store, String name, Stream<Version> versions) {
-        return put(store, name, versions, shape.runBytes());
-    }
-
-    private static List<RunRef> put(ObjectStore store, String name, Stream<Version> versions, int runBytes) {
+    private static List<RunRef> put(StoreLayout layout, String name, Stream<Version> versions, int runBytes) {
         List<RunRef> runs = new ArrayList<>();
-        RunWriter.cut(versions.sorted().iterator(), runBytes).forEachRemaining(run -> {
-            runs.add(run.storedAs().apply("generated/" + name + "-" + runs.size()));
-            store.putIfAbsent(runs.getLast().object(), run.bytes());
-        });
+        RunWriter.cut(versions.sorted().iterator(), runBytes)
+                .forEachRemaining(run -> runs.addAll(layout.putDocuments(name + "-" + runs.size(), run)));
         return runs;
     }
 
-    private static String list(ObjectStore store, String name, List<RunRef> runs) {
-        String manifest = "generated/" + name + "-manifest";
-        store.putIfAbsent(manifest, Manifest.encode(runs));
-        return manifest;
+    private static String list(StoreLayout layout, String name, List<RunRef> runs) {
+        return layout.put(name + "-manifest", Manifest.encode(runs));
     }
 
     private Version image(Numbered each) {

@@ -29,6 +29,8 @@ public record StoreShape(
     /** Percentages of the writes. The rest are deletes. */
     public enum Mix {
         UPDATES(82, 10, 3),
+        /** No document is written to more often than another, which is the worst case for a rewind. */
+        SCATTERED(82, 10, 3),
         WHOLE_DOCUMENTS(20, 37, 38);
 
         final int updates;
@@ -44,7 +46,7 @@ public record StoreShape(
 
     /**
      * From text such as {@code 4000000-68-random-copied}: documents, layers, then any of {@code random}, {@code copied} or {@code striped},
-     * {@code small} (210 bytes, not 980), {@code whole} and {@code tiny} (runs of 1 MB, not 32).
+     * {@code small} (210 bytes, not 980), {@code whole} or {@code scattered}, and {@code tiny} (runs of 1 MB, not 32).
      */
     public static StoreShape parse(String text) {
         List<String> words = Arrays.asList(text.split("-", -1));
@@ -55,7 +57,9 @@ public record StoreShape(
                 words.contains("random") ? Tollmere.Ids.RANDOM : Tollmere.Ids.ORDERED,
                 words.contains("copied") ? Base.COPIED : words.contains("striped") ? Base.STRIPED : Base.COMPACTED,
                 words.contains("small"),
-                words.contains("whole") ? Mix.WHOLE_DOCUMENTS : Mix.UPDATES,
+                words.contains("whole")
+                        ? Mix.WHOLE_DOCUMENTS
+                        : words.contains("scattered") ? Mix.SCATTERED : Mix.UPDATES,
                 words.contains("tiny") ? 1 << 20 : 32 << 20);
     }
 }

@@ -7,19 +7,26 @@ import cutline.restore.plan.Planned;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Which of the target's shards get the files of each collection. It looks up a database's primary shard only once. */
 public final class FilePlacement {
     private final DesiredState desired;
-    private final Hosts hosts;
+    private final Function<String, Optional<String>> primaryShards;
     private final Map<String, String> homes = new ConcurrentHashMap<>();
 
     public FilePlacement(DesiredState desired, Hosts hosts) {
+        this(desired, hosts::primaryShard);
+    }
+
+    /** {@code primaryShards} answers for the databases that the target has. */
+    public FilePlacement(DesiredState desired, Function<String, Optional<String>> primaryShards) {
         this.desired = desired;
-        this.hosts = hosts;
+        this.primaryShards = primaryShards;
     }
 
     /** What {@code shard} must build of {@code written}. */
@@ -40,7 +47,8 @@ public final class FilePlacement {
     }
 
     private String homeOf(String db) {
-        return hosts.primaryShard(db)
+        return primaryShards
+                .apply(db)
                 .orElse(Objects.requireNonNull(desired.primaryShards().get(db)));
     }
 }

@@ -11,7 +11,6 @@ import cutline.control.LiveAgents;
 import cutline.diff.ClusterAtHorizon;
 import cutline.diff.CollectionPair;
 import cutline.filebuild.CollectionRequest;
-import cutline.restore.fence.Hosts;
 import cutline.restore.files.FileChoice;
 import cutline.restore.files.FilePlacement;
 import cutline.restore.files.FilesReadiness;
@@ -54,15 +53,16 @@ public final class Preview {
             ArchiveView source,
             DesiredState desired,
             Request request,
-            Hosts hosts,
+            Supplier<LiveCatalog> live,
+            FilePlacement placement,
             LiveAgents agents,
             Supplier<List<String>> dataMembers,
             Supplier<ClusterAtHorizon> present) {
         this.desired = desired;
         this.request = request;
-        this.live = source.store().ahead(() -> LiveCatalog.read(hosts, desired.scope()::touches));
+        this.live = source.store().ahead(live);
         this.sizes = source.store().ahead(() -> new Sizes(desired));
-        this.placement = new FilePlacement(desired, hosts);
+        this.placement = placement;
         this.agents = agents;
         this.dataMembers = dataMembers;
         this.present = present;
