@@ -1,5 +1,7 @@
 package cutline.diff;
 
+import java.util.function.Predicate;
+
 import java.util.Collection;
 import java.util.List;
 import java.util.UUID;
@@ -15,6 +17,15 @@ public record Damage(long documents, List<UUID> collections, List<UUID> unfit) {
     /** The count of documents may then be too high, but a survey that finds anything unfit is repeated. */
     public Damage withUnfit(Collection<UUID> more) {
         return total(List.of(this, new Damage(0, List.of(), List.copyOf(more))));
+    }
+
+    public Damage withDocuments(long count) {
+        return new Damage(count, collections, unfit);
+    }
+
+    /** The count stays, so it may be too high. */
+    public Damage in(Predicate<UUID> wanted) {
+        return new Damage(documents, collections.stream().filter(wanted).toList(), unfit.stream().filter(wanted).toList());
     }
 
     public static Damage total(List<Damage> shards) {

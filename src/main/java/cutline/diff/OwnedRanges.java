@@ -25,6 +25,16 @@ record OwnedRanges(
         return new OwnedRanges(collection, donors, owner(collection.now(), shard), owner(collection.then(), shard));
     }
 
+    /** Whether any of it may have been on {@code other} since the time restored, if only on its way. */
+    boolean mayHaveComeFrom(String other) {
+        Sharding then = collection.then().sharding();
+        Sharding now = collection.now().sharding();
+        return then == null
+                || now == null
+                || donors.stream().anyMatch(donor -> donor.shard().equals(other))
+                || now.chunks().mayHaveLostChunks(other, then.chunks());
+    }
+
     private static Predicate<byte[]> owner(CollectionAt collection, String shard) {
         Sharding sharding = collection.sharding();
         if (sharding == null) {

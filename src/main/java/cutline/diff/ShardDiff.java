@@ -1,5 +1,11 @@
 package cutline.diff;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Queue;
+import java.util.stream.Stream;
+
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Multiset;
@@ -13,6 +19,7 @@ import cutline.base.ClusterTime;
 import cutline.base.InFlight;
 import cutline.fold.CatalogEdit;
 import cutline.past.ClusterAt;
+import cutline.past.CollectionAt.Part;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
@@ -52,6 +59,7 @@ public final class ShardDiff implements AutoCloseable {
     private final Repairs repairs = new Repairs();
     private final Multiset<UUID> wrong = ConcurrentHashMultiset.create();
     private final LongAdder wrongBytes = new LongAdder();
+    private final LongAdder wrongDocuments = new LongAdder();
     private final Set<UUID> unfit = ConcurrentHashMap.newKeySet();
     private volatile boolean foundLargeDocuments;
 
@@ -88,10 +96,7 @@ public final class ShardDiff implements AutoCloseable {
             if (earlier != null) {
                 readOwnLog(carried, earlier.horizon(), changes);
             }
-            readOwnLog(fresh, past.time(), changes);
-            fresh.stream()
-                    .filter(uuid -> !share(uuid).donors().isEmpty())
-                    .forEach(uuid -> readOtherLogs(uuid, changes));
+            readAllLogs(fresh, changes);
             try (Cursor<KeyChange> sorted = changes.take()) {
                 judge(
                         sorted,
@@ -100,14 +105,77 @@ public final class ShardDiff implements AutoCloseable {
         }
     }
 
+    /**
+     * In place of {@link #run}: what its own log after {@code after} says may be wrong, with nothing looked up. It misses the
+     * documents that changed only on other shards, and ids that two shards had.
+     */
+    public Damage estimate(ClusterTime after) {
+        try (KeyChanges changes = new KeyChanges()) {
+            readOwnLog(shares.keySet(), after, changes);
+            try (Cursor<KeyChange> sorted = changes.take()) {
+                sorted.forEachRemaining(change -> wrong.add(change.key().collection()));
+            }
+        }
+        return damage(uuid -> wrong.contains(uuid) || !share(uuid).donors().isEmpty());
+    }
+
+    /** Whether {@link #runAsRead} can be used, which holds too many documents at once for them to be large. */
+    public boolean hasOnlySmallDocuments() {
+        return !LargeDocuments.areIn(present.logRuns(shard, past.time()).all())
+                && shares.entrySet().stream()
+                        .noneMatch(share -> Stream.concat(Stream.of(shard), share.getValue().donors().stream().map(Part::shard))
+                                .anyMatch(source -> past.group(source).hasLargeDocuments(KeyRange.of(share.getKey()))));
+    }
+
+    /**
+     * In place of {@link #run} with no earlier survey: yields what is wrong in key order, and looks further keys up meanwhile.
+     * The survey is whole once the cursor has ended.
+     */
+    public Cursor<Repair> runAsRead() {
+        KeyChanges changes = new KeyChanges();
+        Cursor<KeyChange> sorted;
+        try (changes) {
+            readAllLogs(shares.keySet(), changes);
+            sorted = changes.take();
+        }
+        Queue<SpilledRepair> ready = new ArrayDeque<>();
+        InFlight<List<SpilledRepair>> lookups = new InFlight<>(
+                LOOKUPS_AT_ONCE,
+                found -> found.stream().filter(SpilledRepair::wrong).sorted(Comparator.comparing(SpilledRepair::key)).forEach(ready::add));
+        Batcher<KeyChange> batches = new Batcher<>(LOOKUP_KEYS, LOOKUP_BYTES, batch -> {
+            List<SpilledRepair> found = new ArrayList<>();
+            lookups.add(() -> lookUp(batch, found::add), found);
+        });
+        return Cursor.until(
+                () -> {
+                    while (ready.isEmpty() && sorted.hasNext()) {
+                        KeyChange change = sorted.next();
+                        batches.add(change.key(), change, change.body().length);
+                    }
+                    if (ready.isEmpty()) {
+                        batches.flush();
+                        lookups.drain();
+                    }
+                    return ready.isEmpty() ? null : ready.remove().open(bodyFile);
+                },
+                () -> {
+                    lookups.close();
+                    sorted.close();
+                });
+    }
+
     public ClusterTime horizon() {
         return present.horizon();
     }
 
     public Damage damage() {
+        return damage(wrong::contains);
+    }
+
+    private Damage damage(Predicate<UUID> documentsDiffer) {
         List<UUID> damaged = shares.keySet().stream()
                 .filter(uuid -> !unfit.contains(uuid))
-                .filter(uuid -> wrong.contains(uuid) || indexesDiffer.test(collection(uuid)))
+                .filter(uuid -> documentsDiffer.test(uuid) || indexesDiffer.test(collection(uuid)))
                 .toList();
         return new Damage(damaged.stream().mapToLong(wrong::count).sum(), damaged, List.copyOf(unfit));
     }
@@ -116,8 +184,18 @@ public final class ShardDiff implements AutoCloseable {
         return wrongBytes.sum();
     }
 
+    /** So far. */
+    public long wrongDocuments() {
+        return wrongDocuments.sum();
+    }
+
     public boolean foundLargeDocuments() {
         return foundLargeDocuments;
+    }
+
+    /** Whether the shard owns any of this collection. */
+    public boolean covers(UUID collection) {
+        return shares.containsKey(collection);
     }
 
     public CollectionPair collection(UUID uuid) {
@@ -153,6 +231,13 @@ public final class ShardDiff implements AutoCloseable {
         return !moves.containsKey(shard) && !moves.containsValue(shard);
     }
 
+    private void readAllLogs(Set<UUID> collections, KeyChanges changes) {
+        readOwnLog(collections, past.time(), changes);
+        collections.stream()
+                .filter(uuid -> !share(uuid).donors().isEmpty())
+                .forEach(uuid -> readOtherLogs(uuid, changes));
+    }
+
     private void readOwnLog(Set<UUID> collections, ClusterTime after, KeyChanges changes) {
         if (collections.isEmpty()) {
             return;
@@ -185,7 +270,7 @@ public final class ShardDiff implements AutoCloseable {
     /** A document that did not arrive with its range was removed on the donor, or on any shard that had it between. */
     private void readOtherLogs(UUID collection, KeyChanges changes) {
         for (Group group : present.cluster().groups()) {
-            if (!group.shard().equals(shard)) {
+            if (!group.shard().equals(shard) && share(collection).mayHaveComeFrom(group.shard())) {
                 RunSet runs = present.logRuns(group.shard(), past.time());
                 if (wasExcluded(runs, collection)) {
                     unfit.add(collection);
@@ -213,8 +298,8 @@ public final class ShardDiff implements AutoCloseable {
         try (InFlight<Boolean> lookups = new InFlight<>(LOOKUPS_AT_ONCE, _ -> {})) {
             // Another thread would wait for ever for the turn that this one has.
             Consumer<List<KeyChange>> lookUp = LargeDocuments.hasTurn()
-                    ? this::earlierLookup
-                    : batch -> lookups.add(() -> earlierLookup(batch), true);
+                    ? batch -> lookUp(batch, _ -> {})
+                    : batch -> lookups.add(() -> lookUp(batch, _ -> {}), true);
             Batcher<KeyChange> unknown = new Batcher<>(LOOKUP_KEYS, LOOKUP_BYTES, lookUp);
             changes.forEachRemaining(change -> {
                 while (known.hasNext() && known.peek().key().compareTo(change.key()) < 0) {
@@ -240,10 +325,14 @@ public final class ShardDiff implements AutoCloseable {
         return earlier.needing(now.remedy());
     }
 
-    private void earlierLookup(List<KeyChange> batch) {
+    private void lookUp(List<KeyChange> batch, Consumer<SpilledRepair> also) {
         UUID uuid = batch.getFirst().key().collection();
         EarlierLookup earlierLookup =
-                new EarlierLookup(past, share(uuid), batch, repair -> note(SpilledRepair.of(repair, bodyFile)));
+                new EarlierLookup(past, share(uuid), batch, repair -> {
+                    SpilledRepair spilled = SpilledRepair.of(repair, bodyFile);
+                    note(spilled);
+                    also.accept(spilled);
+                });
         inTurnIf(earlierLookup.meetsLargeDocuments(shard), () -> {
             if (!earlierLookup.run(shard)) {
                 unfit.add(uuid);
@@ -260,6 +349,7 @@ public final class ShardDiff implements AutoCloseable {
         repairs.add(repair);
         if (repair.wrong()) {
             wrong.add(repair.key().collection());
+            wrongDocuments.increment();
             wrongBytes.add(repair.body().length());
             if (repair.body().length() > LargeDocuments.BYTES) {
                 foundLargeDocuments = true;

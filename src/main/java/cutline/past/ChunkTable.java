@@ -1,5 +1,7 @@
 package cutline.past;
 
+import java.util.Collections;
+
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import cutline.bson.Field;
@@ -32,20 +34,22 @@ public final class ChunkTable extends AbstractList<Chunk> implements RandomAcces
     private final byte[][] starts;
 
     private final String[] shards;
-    private final long version;
 
-    private ChunkTable(byte[][] bounds, byte[][] starts, String[] shards, long version) {
+    /** The highest {@code lastmod} of each shard's chunks. */
+    private final Map<String, Long> versions;
+
+    private ChunkTable(byte[][] bounds, byte[][] starts, String[] shards, Map<String, Long> versions) {
         this.bounds = bounds;
         this.starts = starts;
         this.shards = shards;
-        this.version = version;
+        this.versions = versions;
     }
 
     /** Collects one collection's documents of {@code config.chunks}, in any order. */
     public static final class Builder {
         private final List<Row> rows = new ArrayList<>();
         private final Map<String, String> names = new HashMap<>();
-        private long version;
+        private final Map<String, Long> versions = new HashMap<>();
 
         private record Row(byte[] start, byte[] min, byte[] max, String shard) {}
 
@@ -56,7 +60,7 @@ public final class ChunkTable extends AbstractList<Chunk> implements RandomAcces
                     min.copy(),
                     chunk.require("max").document().copy(),
                     names.computeIfAbsent(chunk.require("shard").string(), String::intern)));
-            version = Math.max(version, chunk.require("lastmod").longValue());
+            versions.merge(rows.getLast().shard(), chunk.require("lastmod").longValue(), Math::max);
         }
 
         /** Empty unless they cover every key once, as a hole would lose documents in silence. */
@@ -75,7 +79,7 @@ public final class ChunkTable extends AbstractList<Chunk> implements RandomAcces
                     bounds,
                     rows.stream().map(Row::start).toArray(byte[][]::new),
                     rows.stream().map(Row::shard).toArray(String[]::new),
-                    version));
+                    Map.copyOf(versions)));
         }
 
         private static boolean meet(Row first, Row next) {
@@ -108,7 +112,12 @@ public final class ChunkTable extends AbstractList<Chunk> implements RandomAcces
 
     /** The highest {@code lastmod}. Every split, merge and move raises it. */
     public long version() {
-        return version;
+        return Collections.max(versions.values());
+    }
+
+    /** A move raises the version of one of the chunks that the donor keeps, so that routers notice. Not for a {@link #placed} table. */
+    public boolean mayHaveLostChunks(String shard, ChunkTable earlier) {
+        return versions.getOrDefault(shard, Long.MAX_VALUE) > earlier.version();
     }
 
     /** Those that own any chunk, in the order of their first. */
@@ -147,7 +156,7 @@ public final class ChunkTable extends AbstractList<Chunk> implements RandomAcces
                 Arrays.stream(firsts).mapToObj(i -> bounds[i]).toArray(byte[][]::new),
                 Arrays.stream(firsts, 0, count).mapToObj(i -> starts[i]).toArray(byte[][]::new),
                 Arrays.stream(firsts, 0, count).mapToObj(i -> moved[i]).toArray(String[]::new),
-                version);
+                versions);
     }
 
     /** For each shard, the others that own any of its keys in {@code later}. Splits and merges make no difference. */

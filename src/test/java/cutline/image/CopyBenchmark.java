@@ -8,7 +8,7 @@ import com.mongodb.WriteConcern;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
 import cutline.base.Parallel;
-import cutline.lab.load.Documents;
+import cutline.lab.load.ShipmentDocuments;
 import cutline.lab.load.Tollmere;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalCluster;
@@ -115,7 +115,7 @@ public final class CopyBenchmark {
         Parallel.forEach(
                 WRITERS,
                 Lists.partition(numbers, BATCH),
-                batch -> shipments.insertMany(Lists.transform(batch, number -> Documents.shipment(data, number))));
+                batch -> shipments.insertMany(Lists.transform(batch, number -> ShipmentDocuments.shipment(data, number))));
         member.admin(new Document("fsync", 1));
     }
 

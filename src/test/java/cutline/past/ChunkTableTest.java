@@ -1,5 +1,7 @@
 package cutline.past;
 
+import java.util.stream.Stream;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultimap;
@@ -56,6 +58,17 @@ class ChunkTableTest {
             chunks.add(chunks.getFirst());
             assertThat(table(chunks)).isEmpty();
         }
+    }
+
+    @Test
+    void onlyAShardWhoseVersionHasNotRisenIsKnownToHaveKeptItsChunks() {
+        List<BsonDocument> chunks = chunks("a,a,a,a,b,b,b,b,c,c,c,c".split(",", -1), new Random(1));
+        ChunkTable then = table(chunks).orElseThrow();
+        chunks.getLast().put("lastmod", new BsonTimestamp(2, 0));
+        ChunkTable now = table(chunks).orElseThrow();
+
+        assertThat(Stream.of("a", "b", "c", "owns nothing").filter(shard -> now.mayHaveLostChunks(shard, then)))
+                .containsExactly("c", "owns nothing");
     }
 
     private static String[] owners(Random random) {

@@ -1,5 +1,11 @@
 package cutline.restore.preview;
 
+import java.util.Collections;
+import com.google.common.collect.ConcurrentHashMultiset;
+import cutline.run.LargeDocuments;
+import com.google.common.collect.Lists;
+import cutline.base.Parallel;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import cutline.archive.RunSet;
@@ -22,10 +28,10 @@ import java.util.UUID;
 record ChangeCount(Multiset<UUID> documents, long logBytes, ClusterTime newest) {
     private static final long SAMPLE_BYTES = 32 << 20;
     private static final int SAMPLED_PIECES = 64;
+    private static final int PIECES_AT_ONCE = 8;
 
     static ChangeCount of(ClusterAtHorizon present, String shard, Set<UUID> collections, ClusterTime since) {
-        Multiset<UUID> documents = HashMultiset.create();
-        ClusterTime newest = since;
+        Multiset<UUID> documents = ConcurrentHashMultiset.create();
         RunSet runs = present.logRuns(shard, since);
         KeyRange all = KeyRange.spanning(collections);
         long logBytes = present.reader().estimateBytes(runs.in(all), all);
@@ -33,17 +39,21 @@ record ChangeCount(Multiset<UUID> documents, long logBytes, ClusterTime newest) 
                 ? List.of(all)
                 : all.cutAt(present.reader().splitPoints(runs.in(all), all, SAMPLE_BYTES / SAMPLED_PIECES));
         int step = Math.ceilDiv(pieces.size(), SAMPLED_PIECES);
-        for (int piece = step / 2; piece < pieces.size(); piece += step) {
-            try (Cursor<Version> versions = present.changes(runs, pieces.get(piece), since)
+        List<KeyRange> sample = Lists.transform(Lists.partition(pieces, step), some -> some.get(some.size() / 2));
+        int atOnce = LargeDocuments.areIn(runs.in(all)) ? 1 : PIECES_AT_ONCE;
+        List<ClusterTime> newest = Parallel.map(atOnce, sample, piece -> {
+            ClusterTime latest = since;
+            try (Cursor<Version> versions = present.changes(runs, piece, since)
                     .filter(version -> collections.contains(version.key().collection()))) {
                 for (Key previous = null; versions.hasNext(); ) {
                     Version version = versions.next();
                     documents.add(version.key().collection(), version.key().equals(previous) ? 0 : step);
-                    newest = newest.max(version.time());
+                    latest = latest.max(version.time());
                     previous = version.key();
                 }
             }
-        }
-        return new ChangeCount(documents, logBytes, newest);
+            return latest;
+        });
+        return new ChangeCount(documents, logBytes, Collections.max(newest));
     }
 }

@@ -1,5 +1,8 @@
 package cutline.restore.preview;
 
+import com.google.common.collect.SetMultimap;
+import java.util.stream.Stream;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import cutline.control.AgentInfo;
@@ -95,12 +98,17 @@ final class ForecastBuilder {
     void rewind(CollectionPair collection, Map<String, ChangeCount> changes) {
         Amount total = Amount.NONE;
         Set<String> details = new LinkedHashSet<>();
+        SetMultimap<String, String> moves = collection.then().movesTo(collection.now());
         for (Part part : collection.now().parts()) {
-            long documents = Objects.requireNonNull(changes.get(part.shard()))
-                    .documents()
-                    .count(part.uuid());
-            Amount amount = sizes.ofDocuments(part, documents);
-            workload.rewrite(part.shard(), amount, sizes.of(part));
+            // A shard that has gained ranges looks its donors' changes up too, in their history as well as its own.
+            List<Part> sources = Stream.concat(
+                            Stream.of(part),
+                            collection.then().parts().stream().filter(donor -> moves.containsEntry(donor.shard(), part.shard())))
+                    .toList();
+            long keys = sources.stream().mapToLong(source -> changed(changes, source)).sum();
+            sources.forEach(source -> workload.lookUp(part.shard(), keys, sizes.of(source)));
+            Amount amount = sizes.ofDocuments(part, changed(changes, part));
+            workload.rewrite(part.shard(), amount);
             total = total.plus(amount);
             details.addAll(indexWork(IndexChanges.of(collection, part.shard()), part));
         }
@@ -117,6 +125,11 @@ final class ForecastBuilder {
             Name name = collection.wantedName().visible();
             lines.add(new Line(name, Action.REWIND, total.documents(), total.bytes(), String.join(", ", details)));
         }
+    }
+
+    private static long changed(Map<String, ChangeCount> changes, Part part) {
+        ChangeCount count = changes.get(part.shard());
+        return count == null ? 0 : count.documents().count(part.uuid());
     }
 
     void requireTemporaryDisk(LiveAgents agents) {
@@ -140,6 +153,7 @@ final class ForecastBuilder {
         addViews();
         addScripts();
         lines.sort(Comparator.comparing(Line::name));
+        workload.placeLookups(desired.scope().whole());
         Duration blocked = desired.scope().whole() || contended ? workload.live() : null;
         return new Forecast(method, "", lines, untouched, restarted, workload.diskBytes(), workload.total(), blocked);
     }

@@ -1,5 +1,7 @@
 package cutline.restore.preview;
 
+import cutline.restore.rewind.RewindPlanner;
+
 import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.control.AgentInfo;
@@ -10,10 +12,10 @@ import java.util.Map;
 
 /** Adds up each shard's work. Shards work side by side, so the busiest one sets the time. */
 final class Workload {
-    // For one shard, fitted to the runs in docs/rewind.md. The choice of route depends only on the ratios.
-    private static final double LOADED_BYTES_PER_SECOND = 100e6;
-    private static final double REWRITTEN_BYTES_PER_SECOND = 28e6;
-    private static final double WRITTEN_BYTES_PER_SECOND = 600e6;
+    // For one shard, fitted to the runs in docs/performance.md, and between them where they differ. The choice of route depends only on the ratios.
+    private static final double LOADED_BYTES_PER_SECOND = 85e6;
+    private static final double REWRITTEN_BYTES_PER_SECOND = 22e6;
+    private static final double WRITTEN_BYTES_PER_SECOND = 850e6;
     private static final double INDEXED_BYTES_PER_SECOND = 300e6;
     private static final double DECODED_BYTES_PER_SECOND = 300e6;
     /** Looking a document up decodes its whole block. */
@@ -39,6 +41,8 @@ final class Workload {
 
     private final Map<String, Double> secondsBeside = new HashMap<>();
     private final Map<String, Double> secondsLive = new HashMap<>();
+    private final Map<String, Double> secondsLookingUp = new HashMap<>();
+    private final Map<String, Long> rewrittenDocuments = new HashMap<>();
     private final Map<String, Long> stagedBytes = new HashMap<>();
     private final Map<String, Long> rewrittenBytes = new HashMap<>();
     private double secondsStaging;
@@ -65,9 +69,24 @@ final class Workload {
         secondsBeside.merge(shard, bytes / DECODED_BYTES_PER_SECOND, Double::sum);
     }
 
-    void rewrite(String shard, Amount amount, Amount among) {
-        decode(shard, Math.min(amount.documents() * BLOCK_BYTES, among.bytes()));
+    void lookUp(String shard, long keys, Amount among) {
+        secondsLookingUp.merge(shard, Math.min(keys * BLOCK_BYTES, among.bytes()) / DECODED_BYTES_PER_SECOND, Double::sum);
+    }
+
+    /** After every {@link #lookUp} and {@link #rewrite}. */
+    void placeLookups(boolean wholeCluster) {
+        secondsLookingUp.forEach((shard, seconds) -> {
+            if (wholeCluster && rewrittenDocuments.getOrDefault(shard, 0L) >= RewindPlanner.MANY_KEYS) {
+                secondsLive.merge(shard, seconds, Math::max);
+            } else {
+                secondsBeside.merge(shard, seconds, Double::sum);
+            }
+        });
+    }
+
+    void rewrite(String shard, Amount amount) {
         if (amount.documents() > 0) {
+            rewrittenDocuments.merge(shard, amount.documents(), Long::sum);
             rewrittenBytes.merge(shard, amount.bytes(), Long::sum);
             secondsLive.merge(shard, SECONDS_TO_VISIT + weight(amount) / REWRITTEN_BYTES_PER_SECOND, Double::sum);
         }

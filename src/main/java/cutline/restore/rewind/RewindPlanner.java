@@ -23,6 +23,9 @@ import org.bson.BsonDocument;
 
 /** Tells from the two catalogs which collections can be rewound where they are, and why the others are loaded anew. */
 public final class RewindPlanner {
+    /** From here on a shard of a whole rewind looks keys up while it rewrites. Doing it first would take 20 s or more. */
+    public static final int MANY_KEYS = 250_000;
+
     private final DesiredState desired;
     private final boolean keepTtlPaused;
     private final boolean shardsChanged;

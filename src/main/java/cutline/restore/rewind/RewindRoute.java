@@ -78,7 +78,7 @@ public final class RewindRoute implements Route {
         Duration start = job.context().clock().uptime();
         rounds(dispatcher).surveyAndStage(1, this::startTime);
         rehearseIndexes(dispatcher, 1);
-        if (dispatcher.hasStarted(Task.SURVEY.in(2))
+        if (dispatcher.hasStarted(Task.survey(2).name())
                 || job.context().clock().since(start).compareTo(SHORT_ROUND) > 0) {
             rounds(dispatcher).surveyAndStage(2, job.target()::now);
         }
@@ -117,7 +117,7 @@ public final class RewindRoute implements Route {
         int last = rounds(dispatcher).current();
         if (renamed(dispatcher).isEmpty()
                 && IntStream.rangeClosed(Task.FIRST_BLOCKED_ROUND + 1, last)
-                        .mapToObj(Task.FILL::in)
+                        .mapToObj(round -> Task.fill(round).name())
                         .noneMatch(dispatcher::hasStarted)) {
             return Optional.empty();
         }

@@ -1,5 +1,10 @@
 package cutline.restore.rewind;
 
+import java.util.function.Consumer;
+import cutline.run.Cursor;
+import cutline.diff.Damage;
+import java.util.Objects;
+
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import cutline.base.Clock;
@@ -42,6 +47,7 @@ final class Rewriter {
     private final RestoreContext job;
     private final TaskRun taskRun;
     private final ShardDiff survey;
+    private final long documents;
     private final Endpoint group;
     private final Clock clock;
     private final Transactions transactions;
@@ -55,6 +61,7 @@ final class Rewriter {
     private Duration lastSaved;
     private final long visitsNeeded;
     private long visits;
+    private boolean surveyed;
 
     /** In this order. A unique value may have changed hands between any two batches, so its holders are all replaced or deleted first. */
     public enum Pass {
@@ -69,7 +76,11 @@ final class Rewriter {
         }
     }
 
-    Rewriter(RestoreContext job, TaskRun taskRun, ShardDiff survey, TransactionFence fence, List<UUID> collections) {
+    /** @param estimate if there is one, {@code survey} has not run yet, and the first pass runs it */
+    Rewriter(RestoreContext job, TaskRun taskRun, ShardDiff survey, @Nullable Damage estimate, TransactionFence fence, List<UUID> collections) {
+        Damage damage = Objects.requireNonNullElseGet(estimate, survey::damage);
+        this.surveyed = estimate == null;
+        this.documents = damage.documents();
         this.job = job;
         this.taskRun = taskRun;
         this.survey = survey;
@@ -81,13 +92,13 @@ final class Rewriter {
         this.reloads = new Reloads(taskRun);
         this.commands = job.hosts().fence();
         this.collections = collections;
-        this.damaged = survey.damage().collections().stream()
+        this.damaged = damage.collections().stream()
                 .filter(Set.copyOf(collections)::contains)
                 .collect(Collectors.toMap(Function.identity(), survey::collection));
         this.hasRivals = Set.copyOf(
                 Maps.filterValues(damaged, CollectionPair::hasRivalValues).keySet());
         this.lastSaved = clock.uptime();
-        this.visitsNeeded = survey.damage().documents() * (hasRivals.isEmpty() ? 1 : 2);
+        this.visitsNeeded = documents * (hasRivals.isEmpty() ? 1 : 2);
     }
 
     void run() {
@@ -111,7 +122,7 @@ final class Rewriter {
             // Clearing again, once documents are back, would remove them.
             taskRun.save(new Position(Pass.PUT, null));
         }
-        visits = visitsNeeded - survey.damage().documents();
+        visits = visitsNeeded - documents;
         run(Pass.PUT, from);
     }
 
@@ -121,7 +132,7 @@ final class Rewriter {
                     BATCH_DOCUMENTS,
                     BATCH_BYTES,
                     batch -> inFlight.add(admit(pass, batch), batch.getLast().key()));
-            survey.visitWrong(repair -> {
+            visitWrong(repair -> {
                 reportProgress();
                 Repair due = from.covers(pass, repair.key()) ? null : dueIn(pass, repair);
                 if (due != null) {
@@ -133,10 +144,24 @@ final class Rewriter {
         }
     }
 
+    private void visitWrong(Consumer<Repair> visitor) {
+        if (surveyed) {
+            survey.visitWrong(visitor);
+            return;
+        }
+        try (Cursor<Repair> found = job.heldLease().waiting(survey::runAsRead)) {
+            while (job.heldLease().waiting(found::hasNext)) {
+                visitor.accept(found.next());
+            }
+        }
+        surveyed = true;
+    }
+
     /** By documents and not by their bytes: deleting one takes about as long as replacing one. */
     private void reportProgress() {
         double done = Math.min(1, (double) ++visits / visitsNeeded);
-        job.heldLease().report((long) (done * survey.wrongBytes()), survey.wrongBytes());
+        long bytes = Math.round((double) survey.wrongBytes() * documents / survey.wrongDocuments());
+        job.heldLease().report((long) (done * bytes), bytes);
     }
 
     /** Under a collation, deleting an unwanted id in the second pass could remove a wanted one that equals it. */

@@ -30,6 +30,7 @@ import java.util.stream.IntStream;
 /**
  * The leader's loop over live data: rewrite what the last survey found, and survey again, until nothing is wrong. A
  * collection that turns out on the way not to be rewindable is loaded, so that the rewind can always go forward.
+ * {@link RoundState} lists the transitions.
  */
 record Rounds(
         RestoreContext job,
@@ -37,57 +38,74 @@ record Rounds(
         TaskArguments taskArguments,
         HorizonCache horizons,
         Stagings stagings) {
-    private static final int LAST_ROUND = Task.FIRST_BLOCKED_ROUND + 5;
-
-    private static final String LOAD_AFTER = "load after round ";
     private static final long LONGEST_WATCH_SECONDS = 30;
     private static final Duration LOOK_EVERY = Duration.ofMillis(250);
 
     void run() {
-        for (int round = current(); ; round++) {
-            // The plan has done the first of these rounds' staging. A survey from before a load is out of date.
-            if (round > Task.FIRST_BLOCKED_ROUND && surveyAndStage(round, job.target()::now)) {
-                continue;
+        int round = current();
+        RoundState state = RoundState.startOf(round);
+        while (!state.isFinal()) {
+            state = step(state, round);
+            round += state == RoundState.SURVEYING ? 1 : 0;
+        }
+        if (state == RoundState.FAILED) {
+            throw new PastTheBlock(damage(round).documents() + " documents still differ after every round of rewriting");
+        }
+    }
+
+    private RoundState step(RoundState state, int round) {
+        return switch (state) {
+            case SURVEYING -> surveyAndStage(round, job.target()::now) ? RoundState.SURVEYING : RoundState.JUDGING;
+            case JUDGING -> facts(round).verdict();
+            case QUIETING -> quietenOrLoad(round) ? RoundState.REWRITING : RoundState.SURVEYING;
+            case REWRITING -> {
+                taskArguments.fix(Task.rewrite(round).name(), () -> rewriteOrder(round));
+                dispatcher.run(Task.rewrite(round).name());
+                yield RoundState.SURVEYING;
             }
-            if (taskArguments.find(LOAD_AFTER + round).isPresent()) {
-                continue;
-            }
-            Order rewrite = new Order(horizon(round), stagings.keptAfter(round));
-            Damage damage = damage(round);
-            boolean rewritten = firstRewrittenBefore(round).isPresent();
-            if (rewritten && damage.collections().isEmpty()) {
-                if (job.request().scope().whole() || !hasClientIndexBuild(rewrite)) {
-                    return;
+            case CONFIRMING -> {
+                if (job.request().scope().whole() || !hasClientIndexBuild(rewriteOrder(round))) {
+                    yield RoundState.PROVED;
                 }
                 abortIndexBuilds(round);
-                continue;
+                yield RoundState.SURVEYING;
             }
-            if (round >= LAST_ROUND) {
-                if (rewritten && isStillWrittenTo(damage, round)) {
-                    return;
-                }
-                throw new PastTheBlock(damage.documents() + " documents still differ after every round of rewriting");
-            }
-            if (dispatcher.hasStarted(Task.REWRITE.in(round)) || quietenOrLoad(round, rewrite, damage, rewritten)) {
-                taskArguments.fix(Task.REWRITE.in(round), () -> rewrite);
-                dispatcher.run(Task.REWRITE.in(round));
-            }
-        }
+            case WATCHING -> isStillWrittenTo(damage(round), round) ? RoundState.OUTRUN : RoundState.FAILED;
+            case PROVED, OUTRUN, FAILED -> state;
+        };
+    }
+
+    private RoundState.Facts facts(int round) {
+        return new RoundState.Facts(
+                round,
+                taskArguments.find(loadAfter(round)).isPresent(),
+                firstRewrittenBefore(round).isPresent(),
+                !damage(round).collections().isEmpty(),
+                dispatcher.hasStarted(Task.rewrite(round).name()));
+    }
+
+    private Order rewriteOrder(int round) {
+        return new Order(horizon(round), stagings.keptAfter(round));
+    }
+
+    /** Names the collections that the round after this one must load. It is an order, but no task. */
+    private static String loadAfter(int round) {
+        return "load after round " + round;
     }
 
     /** Surveys what can be kept at a new horizon, and stages whatever else is not staged yet. True if there was any. */
     boolean surveyAndStage(int round, Supplier<ClusterTime> horizon) {
         Set<UUID> open = new HashSet<>(stagings.keptAfter(round - 1));
-        Order survey = taskArguments.fix(Task.SURVEY.in(round), () -> new Order(horizon.get(), List.copyOf(open)));
+        Order survey = taskArguments.fix(Task.survey(round).name(), () -> new Order(horizon.get(), List.copyOf(open)));
         // The leader looks first, so that the shards need not read each other's catalogs.
         horizons.kept(survey).forEach(collection -> open.remove(collection.uuid()));
-        dispatcher.run(Task.SURVEY.in(round));
+        dispatcher.run(Task.survey(round).name());
         open.addAll(damage(round).unfit());
-        taskArguments.find(LOAD_AFTER + (round - 1)).ifPresent(more -> open.addAll(more.collections()));
+        taskArguments.find(loadAfter(round - 1)).ifPresent(more -> open.addAll(more.collections()));
         if (open.isEmpty()) {
             return false;
         }
-        taskArguments.fix(Task.FILL.in(round), () -> new Order(survey.horizon(), List.copyOf(open)));
+        taskArguments.fix(Task.fill(round).name(), () -> new Order(survey.horizon(), List.copyOf(open)));
         stagings.discardEarlierCopies(round, dispatcher);
         stagings.in(round).orElseThrow().build(dispatcher);
         return true;
@@ -100,7 +118,7 @@ record Rounds(
                 .flatMap(staging -> staging.collections().stream())
                 .map(collection -> collection.source().uuid())
                 .toList();
-        taskArguments.fix(LOAD_AFTER + round, () -> new Order(horizon(round), staged));
+        taskArguments.fix(loadAfter(round), () -> new Order(horizon(round), staged));
         run();
     }
 
@@ -123,25 +141,25 @@ record Rounds(
     }
 
     ClusterTime horizon(int round) {
-        return taskArguments.require(Task.SURVEY.in(round)).horizon();
+        return taskArguments.require(Task.survey(round).name()).horizon();
     }
 
     /** The latest round, once writes are blocked. */
     int current() {
         int round = Task.FIRST_BLOCKED_ROUND;
-        while (dispatcher.hasStarted(Task.SURVEY.in(round + 1))) {
+        while (dispatcher.hasStarted(Task.survey(round + 1).name())) {
             round++;
         }
         return round;
     }
 
     private Damage damage(int round) {
-        return Damage.total(dispatcher.saved(Task.SURVEY.in(round), Damage.class));
+        return Damage.total(dispatcher.saved(Task.survey(round).name(), Damage.class));
     }
 
     private OptionalInt firstRewrittenBefore(int round) {
         return IntStream.range(0, round)
-                .filter(earlier -> dispatcher.hasStarted(Task.REWRITE.in(earlier)))
+                .filter(earlier -> dispatcher.hasStarted(Task.rewrite(earlier).name()))
                 .findFirst();
     }
 
@@ -173,7 +191,7 @@ record Rounds(
 
     /** The write block does that. The next round drops any that was finished first. */
     private void abortIndexBuilds(int round) {
-        if (round >= LAST_ROUND) {
+        if (round >= RoundState.LAST_ROUND) {
             throw new PastTheBlock("an index was being built after every round of rewriting");
         }
         job.heldLease()
@@ -182,8 +200,10 @@ record Rounds(
     }
 
     /** If the server refuses to hold the damaged collections still, the next round loads them. */
-    private boolean quietenOrLoad(int round, Order order, Damage damage, boolean rewritten) {
-        if (rewritten) {
+    private boolean quietenOrLoad(int round) {
+        Order order = rewriteOrder(round);
+        Damage damage = damage(round);
+        if (firstRewrittenBefore(round).isPresent()) {
             job.heldLease()
                     .post(damage.documents() + " documents changed during the rewind; going round again, with user"
                             + " writes blocked");
@@ -194,7 +214,7 @@ record Rounds(
         } catch (Rejected rejected) {
             // Once they are loaded, the refusal can only be about an undamaged collection.
             List<UUID> loaded = damage.collections().isEmpty() ? order.collections() : damage.collections();
-            taskArguments.fix(LOAD_AFTER + round, () -> new Order(order.horizon(), loaded));
+            taskArguments.fix(loadAfter(round), () -> new Order(order.horizon(), loaded));
             job.heldLease()
                     .post("loading " + Units.count(loaded.size(), "collection") + " instead: " + rejected.getMessage());
             return false;

@@ -1,5 +1,12 @@
 package cutline.restore.rewind;
 
+import cutline.base.ClusterTime;
+import cutline.diff.Damage;
+import java.util.List;
+import java.util.Optional;
+import cutline.run.RunRef;
+import cutline.base.Units;
+
 import com.google.common.collect.Sets;
 import cutline.diff.BodyFile;
 import cutline.diff.ShardDiff;
@@ -21,6 +28,9 @@ final class ShardWork implements AutoCloseable {
     private final HorizonCache horizons;
     private final BodyFile bodyFile = new BodyFile();
     private @Nullable ShardDiff latest;
+    private @Nullable Estimate deferred;
+
+    private record Estimate(ClusterTime horizon, Damage damage) {}
 
     ShardWork(RestoreContext job, TaskArguments taskArguments, HorizonCache horizons) {
         this.job = job;
@@ -29,15 +39,15 @@ final class ShardWork implements AutoCloseable {
     }
 
     void run(TaskRun taskRun) {
-        Task task = Task.kindOf(taskRun.task());
-        if (task != Task.FILL && !job.desired().placement().targets().contains(job.shard())) {
+        Task task = Task.named(taskRun.task());
+        if (task.kind() != Task.Kind.FILL && !job.desired().placement().targets().contains(job.shard())) {
             return;
         }
         Order order = taskArguments.require(taskRun.task());
-        switch (task) {
+        switch (task.kind()) {
             case FILL -> new Staging(job, taskRun.task(), horizons.planned(order)).fill(taskRun);
-            case SURVEY -> taskRun.save(survey(order).damage().withUnfit(givenUp(taskRun, order)));
-            case REWRITE -> rewrite(taskRun, order);
+            case SURVEY -> taskRun.save(estimateIfLarge(task, order).orElseGet(() -> survey(order).damage()).withUnfit(givenUp(taskRun, order)));
+            case REWRITE -> rewrite(taskRun, task, order);
         }
     }
 
@@ -54,24 +64,57 @@ final class ShardWork implements AutoCloseable {
     }
 
     /** The seal is set even if nothing is wrong here, to shut out the workers of a restore that failed. */
-    private void rewrite(TaskRun taskRun, Order order) {
+    private void rewrite(TaskRun taskRun, Task task, Order order) {
         Endpoint group = new Endpoint(job.context().place().primary(), job.heldLease()::progressed);
         TransactionFence fence =
                 new TransactionFence(group, order.horizon(), job.heldLease().token());
         fence.seal();
-        ShardDiff survey = latest != null && latest.horizon().equals(order.horizon()) ? latest : survey(order);
-        new Rewriter(job, taskRun, survey, fence, order.collections()).run();
+        Optional<Damage> estimate = estimateIfLarge(task, order);
+        if (estimate.isEmpty()) {
+            ShardDiff survey = latest != null && latest.horizon().equals(order.horizon()) ? latest : survey(order);
+            new Rewriter(job, taskRun, survey, null, fence, order.collections()).run();
+            return;
+        }
+        job.heldLease().post("looking up " + Units.count(estimate.get().documents(), "document") + " of " + job.shard() + " while rewriting them");
+        ShardDiff survey = diff(order);
+        latest = survey;
+        new Rewriter(job, taskRun, survey, estimate.get(), fence, order.collections()).run();
+        TaskRun reported = taskRun.forTask(Task.survey(task.round()).name());
+        reported.saved(Damage.class).ifPresent(damage -> reported.save(damage.withDocuments(survey.damage().documents())));
+    }
+
+    /**
+     * Clients would add to a large rewind nearly as fast as it looks keys up, and their writes are thrown away. So it only counts
+     * until they are blocked, and looks up while it rewrites. The next round's survey finds whatever the count has missed.
+     */
+    private Optional<Damage> estimateIfLarge(Task task, Order order) {
+        if (latest != null || task.round() > Task.FIRST_BLOCKED_ROUND || !job.request().scope().whole()) {
+            return Optional.empty();
+        }
+        if (deferred == null || !deferred.horizon().equals(order.horizon())) {
+            job.heldLease().note("comparing with the log");
+            deferred = job.heldLease().waiting(() -> Optional.ofNullable(estimate(order))).orElse(null);
+        }
+        return Optional.ofNullable(deferred).map(Estimate::damage);
+    }
+
+    private @Nullable Estimate estimate(Order order) {
+        ClusterTime since = job.desired().past().time();
+        long logged = horizons.present(order.horizon()).logRuns(job.shard(), since).all().stream().mapToLong(RunRef::versions).sum();
+        try (ShardDiff diff = diff(order)) {
+            if (logged < RewindPlanner.MANY_KEYS || !diff.hasOnlySmallDocuments()) {
+                return null;
+            }
+            Damage damage = deferred == null
+                    ? diff.estimate(since)
+                    : Damage.total(List.of(deferred.damage(), diff.estimate(deferred.horizon())));
+            return damage.documents() < RewindPlanner.MANY_KEYS ? null : new Estimate(order.horizon(), damage.in(diff::covers));
+        }
     }
 
     private ShardDiff survey(Order order) {
         job.heldLease().note("comparing with the log");
-        ShardDiff survey = new ShardDiff(
-                job.desired().past(),
-                horizons.present(order.horizon()),
-                job.shard(),
-                horizons.kept(order),
-                collection -> !IndexChanges.of(collection, job.shard()).isEmpty(),
-                bodyFile);
+        ShardDiff survey = diff(order);
         try (ShardDiff earlier = latest) {
             latest = survey;
             return job.heldLease().waiting(() -> {
@@ -79,5 +122,15 @@ final class ShardWork implements AutoCloseable {
                 return survey;
             });
         }
+    }
+
+    private ShardDiff diff(Order order) {
+        return new ShardDiff(
+                job.desired().past(),
+                horizons.present(order.horizon()),
+                job.shard(),
+                horizons.kept(order),
+                collection -> !IndexChanges.of(collection, job.shard()).isEmpty(),
+                bodyFile);
     }
 }

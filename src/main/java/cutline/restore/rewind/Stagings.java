@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 /** Which collections each round of a rewind has given up on, and loads instead. */
 record Stagings(RestoreContext job, TaskArguments taskArguments, HorizonCache horizons) {
     Optional<Staging> in(int round) {
-        String task = Task.FILL.in(round);
+        String task = Task.fill(round).name();
         return taskArguments.find(task).map(order -> new Staging(job, task, horizons.planned(order)));
     }
 
@@ -42,7 +42,7 @@ record Stagings(RestoreContext job, TaskArguments taskArguments, HorizonCache ho
 
     /** Drops the copies that earlier rounds made of what {@code round} stages. */
     void discardEarlierCopies(int round, TaskDispatcher dispatcher) {
-        if (!dispatcher.hasStarted(Task.FILL.in(round)) && haveBeenRedone(round)) {
+        if (!dispatcher.hasStarted(Task.fill(round).name()) && haveBeenRedone(round)) {
             Set<Name> copies = in(round).orElseThrow().collections().stream()
                     .map(collection -> collection.staging(job.operation()).visible())
                     .collect(Collectors.toSet());

@@ -1,21 +1,42 @@
 package cutline.restore.rewind;
 
 import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import static com.google.common.base.Preconditions.checkArgument;
 
-/** What a rewind's leader asks of the groups. A task's name is its kind and then its round. */
-enum Task {
-    SURVEY,
-    FILL,
-    REWRITE;
-
+/** What a rewind's leader asks of the groups in one round. The restore's rows know it only by its {@link #name}. */
+record Task(Kind kind, int round) {
     /** The rounds before this one run while clients still write. */
     static final int FIRST_BLOCKED_ROUND = 3;
 
-    static Task kindOf(String name) {
-        return valueOf(name.substring(0, name.indexOf(' ')).toUpperCase(Locale.ROOT));
+    private static final Pattern NAME = Pattern.compile("([a-z]+) \\(round (\\d+)\\)");
+
+    enum Kind {
+        SURVEY,
+        FILL,
+        REWRITE
     }
 
-    String in(int round) {
-        return name().toLowerCase(Locale.ROOT) + " (round " + round + ")";
+    static Task survey(int round) {
+        return new Task(Kind.SURVEY, round);
+    }
+
+    static Task fill(int round) {
+        return new Task(Kind.FILL, round);
+    }
+
+    static Task rewrite(int round) {
+        return new Task(Kind.REWRITE, round);
+    }
+
+    static Task named(String name) {
+        Matcher parts = NAME.matcher(name);
+        checkArgument(parts.matches(), "no rewind has a task called '%s'", name);
+        return new Task(Kind.valueOf(parts.group(1).toUpperCase(Locale.ROOT)), Integer.parseInt(parts.group(2)));
+    }
+
+    String name() {
+        return kind.name().toLowerCase(Locale.ROOT) + " (round " + round + ")";
     }
 }

@@ -1,0 +1,38 @@
+package cutline.restore.preview;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** The forecasts for one shard of 750 GB, beside what docs/performance.md has measured. */
+class WorkloadTest {
+    private static final Amount SHARD = new Amount(750_000_000, 750_000_000_000L);
+
+    @Test
+    void tenMinutesAreRewoundADayIsWrittenAsFilesAndALoadComesLast() {
+        Workload files = new Workload();
+        files.write("s", SHARD, 0);
+        files.restart("s", 3);
+        Workload load = new Workload();
+        load.load("s", SHARD);
+
+        assertThat(rewind(2_250_000, true).total()).isBetween(Duration.ofMinutes(3), Duration.ofMinutes(6));
+        assertThat(files.total()).isBetween(Duration.ofMinutes(20), Duration.ofMinutes(40));
+        assertThat(load.total()).isBetween(Duration.ofHours(4), Duration.ofHours(6));
+        assertThat(rewind(324_000_000, true).total()).isGreaterThan(files.total());
+    }
+
+    @Test
+    void onlyAWholeRewindLooksKeysUpWhileItRewrites() {
+        assertThat(rewind(2_250_000, true).live()).isGreaterThan(rewind(2_250_000, false).live());
+        assertThat(rewind(2_250_000, true).total()).isLessThan(rewind(2_250_000, false).total());
+    }
+
+    private static Workload rewind(long documents, boolean whole) {
+        Workload workload = new Workload();
+        workload.lookUp("s", documents, SHARD);
+        workload.rewrite("s", new Amount(documents, 1000 * documents));
+        workload.placeLookups(whole);
+        return workload;
+    }
+}
