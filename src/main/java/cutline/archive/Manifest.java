@@ -6,6 +6,8 @@ import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import cutline.base.Damaged;
 import cutline.base.Refused;
+import cutline.bson.Field;
+import cutline.bson.RawDocument;
 import cutline.chain.StoredForm;
 import cutline.run.Key;
 import cutline.run.LongKeys;
@@ -16,6 +18,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import org.bson.RawBsonDocument;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +33,8 @@ public final class Manifest {
 
     private static final StoredForm<Table> TABLE = StoredForm.of(Table.class);
     private static final StoredForm<Runs> RUNS = StoredForm.of(Runs.class);
+
+    private static final StoredForm<RawBsonDocument> RAW = StoredForm.raw();
 
     private final ObjectStore store;
     private final String key;
@@ -108,13 +114,31 @@ public final class Manifest {
     }
 
     public List<RunRef> listedOn(Page page) {
+        return read(RUNS, page).runs();
+    }
+
+    /**
+     * Only the keys of what is {@linkplain #listedOn listed}, at a fraction of the cost. Empty if any of it {@linkplain
+     * RunRef#isUnread is no run}.
+     */
+    public Optional<List<String>> objectsOn(Page page) {
+        List<String> objects = new ArrayList<>();
+        for (Field listed : RawDocument.of(read(RAW, page)).require("runs").document()) {
+            if (listed.document().require("versions").longValue() == 0) {
+                return Optional.empty();
+            }
+            objects.add(listed.document().require("object").string());
+        }
+        return Optional.of(objects);
+    }
+
+    private <T> T read(StoredForm<T> form, Page page) {
         long offset = head.firstPageOffset() + page.offset();
         try {
-            return decode(RUNS, head.bytes(), offset, page.length()).runs();
+            return decode(form, head.bytes(), offset, page.length());
         } catch (Damaged | MissingObject | Refused doubtful) {
             // The page may have come with the head, whose own checksum does not cover it.
-            return store.reread(() -> decode(RUNS, new byte[0], offset, page.length()))
-                    .runs();
+            return store.reread(() -> decode(form, new byte[0], offset, page.length()));
         }
     }
 

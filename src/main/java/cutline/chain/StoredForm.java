@@ -13,7 +13,9 @@ import java.util.Arrays;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 import org.bson.BSONException;
+import org.bson.RawBsonDocument;
 import org.bson.codecs.Codec;
+import org.bson.codecs.RawBsonDocumentCodec;
 import org.bson.codecs.configuration.CodecConfigurationException;
 
 /** How a record is kept in the store: magic, format version, length, zstd-compressed BSON, checksum. */
@@ -33,6 +35,11 @@ public final class StoredForm<T> {
 
     public static <T extends Record> StoredForm<T> of(Class<T> type) {
         return new StoredForm<>(Records.codec(type));
+    }
+
+    /** For a reader that wants little of a large record. */
+    public static StoredForm<RawBsonDocument> raw() {
+        return new StoredForm<>(new RawBsonDocumentCodec());
     }
 
     static <T> StoredForm<T> ofGeneric(Class<?> type, Type... arguments) {

@@ -1,10 +1,9 @@
 package cutline.diff;
 
-import java.util.function.Predicate;
-
 import java.util.Collection;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Predicate;
 
 /**
  * What one shard's survey found.
@@ -25,7 +24,10 @@ public record Damage(long documents, List<UUID> collections, List<UUID> unfit) {
 
     /** The count stays, so it may be too high. */
     public Damage in(Predicate<UUID> wanted) {
-        return new Damage(documents, collections.stream().filter(wanted).toList(), unfit.stream().filter(wanted).toList());
+        return new Damage(
+                documents,
+                collections.stream().filter(wanted).toList(),
+                unfit.stream().filter(wanted).toList());
     }
 
     public static Damage total(List<Damage> shards) {

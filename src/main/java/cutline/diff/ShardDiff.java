@@ -1,11 +1,5 @@
 package cutline.diff;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.Queue;
-import java.util.stream.Stream;
-
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Multiset;
@@ -25,10 +19,14 @@ import cutline.run.Key;
 import cutline.run.KeyRange;
 import cutline.run.LargeDocuments;
 import cutline.run.Version;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -36,6 +34,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -123,7 +122,9 @@ public final class ShardDiff implements AutoCloseable {
     public boolean hasOnlySmallDocuments() {
         return !LargeDocuments.areIn(present.logRuns(shard, past.time()).all())
                 && shares.entrySet().stream()
-                        .noneMatch(share -> Stream.concat(Stream.of(shard), share.getValue().donors().stream().map(Part::shard))
+                        .noneMatch(share -> Stream.concat(
+                                        Stream.of(shard),
+                                        share.getValue().donors().stream().map(Part::shard))
                                 .anyMatch(source -> past.group(source).hasLargeDocuments(KeyRange.of(share.getKey()))));
     }
 
@@ -141,7 +142,10 @@ public final class ShardDiff implements AutoCloseable {
         Queue<SpilledRepair> ready = new ArrayDeque<>();
         InFlight<List<SpilledRepair>> lookups = new InFlight<>(
                 LOOKUPS_AT_ONCE,
-                found -> found.stream().filter(SpilledRepair::wrong).sorted(Comparator.comparing(SpilledRepair::key)).forEach(ready::add));
+                found -> found.stream()
+                        .filter(SpilledRepair::wrong)
+                        .sorted(Comparator.comparing(SpilledRepair::key))
+                        .forEach(ready::add));
         Batcher<KeyChange> batches = new Batcher<>(LOOKUP_KEYS, LOOKUP_BYTES, batch -> {
             List<SpilledRepair> found = new ArrayList<>();
             lookups.add(() -> lookUp(batch, found::add), found);
@@ -327,12 +331,11 @@ public final class ShardDiff implements AutoCloseable {
 
     private void lookUp(List<KeyChange> batch, Consumer<SpilledRepair> also) {
         UUID uuid = batch.getFirst().key().collection();
-        EarlierLookup earlierLookup =
-                new EarlierLookup(past, share(uuid), batch, repair -> {
-                    SpilledRepair spilled = SpilledRepair.of(repair, bodyFile);
-                    note(spilled);
-                    also.accept(spilled);
-                });
+        EarlierLookup earlierLookup = new EarlierLookup(past, share(uuid), batch, repair -> {
+            SpilledRepair spilled = SpilledRepair.of(repair, bodyFile);
+            note(spilled);
+            also.accept(spilled);
+        });
         inTurnIf(earlierLookup.meetsLargeDocuments(shard), () -> {
             if (!earlierLookup.run(shard)) {
                 unfit.add(uuid);

@@ -1,7 +1,5 @@
 package cutline.past;
 
-import java.util.Collections;
-
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import cutline.bson.Field;
@@ -11,6 +9,7 @@ import cutline.past.CollectionAt.Chunk;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

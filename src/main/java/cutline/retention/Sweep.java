@@ -195,7 +195,14 @@ public final class Sweep {
 
     private void dropRuns(NumberedKeys objects, Manifest manifest) {
         for (List<Manifest.Page> some : Lists.partition(manifest.pages(), PAGES_AT_ONCE)) {
-            store.each(some, manifest::listedOn).forEach(runs -> runs.forEach(run -> dropRun(objects, run)));
+            List<Optional<List<String>>> named = store.each(some, manifest::objectsOn);
+            for (int page = 0; page < some.size(); page++) {
+                if (named.get(page).isPresent()) {
+                    named.get(page).orElseThrow().forEach(objects::remove);
+                } else {
+                    manifest.listedOn(some.get(page)).forEach(run -> dropRun(objects, run));
+                }
+            }
         }
     }
 

@@ -8,8 +8,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Delays each read of another store, and counts the reads. */
+/** Delays each read and write of another store, and counts the reads. */
 public final class DistantStore implements ObjectStore {
+    /** About what S3 takes on one connection. */
+    private static final int UPLOADED_BYTES_PER_MILLISECOND = 80_000;
+
     private final ObjectStore store;
     private final Duration delay;
     private final RateLimiter limit;
@@ -37,6 +40,9 @@ public final class DistantStore implements ObjectStore {
 
     @Override
     public boolean putIfAbsent(String key, byte[] value) {
+        if (delay.isPositive()) {
+            Uninterruptibles.sleepUninterruptibly(delay.plusMillis(value.length / UPLOADED_BYTES_PER_MILLISECOND));
+        }
         return store.putIfAbsent(key, value);
     }
 

@@ -18,8 +18,8 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A store that holds a generated collection any number of times, under as many names, for the space of one. Every run has a
@@ -29,26 +29,24 @@ public final class MultipliedStore implements ObjectStore, StoreLayout {
     /** Above any slot that the chain reserves. */
     private static final long FIRST_SLOT = 1_000_000;
 
-    private static final Stored GARBAGE = new Stored(new byte[1], null, null);
+    private static final int LARGEST_IN_MEMORY = 1 << 20;
+    private static final Stored GARBAGE = Stored.of(new byte[1]);
 
     private final ObjectStore templates;
     private final List<CatalogEntry> collections;
     private final NavigableMap<String, Stored> objects = new ConcurrentSkipListMap<>();
     private final AtomicLong nextSlot = new AtomicLong(FIRST_SLOT);
 
-    private record Stored(
-            byte @Nullable [] bytes,
-            @Nullable RunTemplate template,
-            @Nullable UUID collection) {
-        long size() {
-            return bytes == null ? template.storedBytes() : bytes.length;
+    /** {@code range} takes an offset and a length. */
+    private record Stored(long size, BiFunction<Long, Integer, byte[]> range) {
+        static Stored of(byte[] bytes) {
+            return new Stored(
+                    bytes.length,
+                    (offset, length) -> Arrays.copyOfRange(bytes, offset.intValue(), offset.intValue() + length));
         }
 
         byte[] read(long offset, long length) {
-            int end = (int) Math.min(size(), offset + length);
-            return bytes == null
-                    ? template.read(collection, offset, end - (int) offset)
-                    : Arrays.copyOfRange(bytes, (int) Math.min(offset, end), end);
+            return offset >= size ? new byte[0] : range.apply(offset, (int) Math.min(length, size - offset));
         }
     }
 
@@ -78,7 +76,7 @@ public final class MultipliedStore implements ObjectStore, StoreLayout {
 
     @Override
     public String put(String name, byte[] bytes) {
-        return store(new Stored(bytes, null, null));
+        return store(Stored.of(bytes));
     }
 
     @Override
@@ -86,13 +84,23 @@ public final class MultipliedStore implements ObjectStore, StoreLayout {
         List<UUID> uuids = Lists.transform(collections, CatalogEntry::uuid);
         RunTemplate template = new RunTemplate(templates, name, run, uuids);
         return uuids.stream()
-                .map(uuid -> template.ref(store(new Stored(null, template, uuid)), uuid))
+                .map(uuid -> template.ref(
+                        store(new Stored(
+                                template.storedBytes(), (offset, length) -> template.read(uuid, offset, length))),
+                        uuid))
                 .toList();
     }
 
     @Override
     public boolean putIfAbsent(String key, byte[] bytes) {
-        return objects.putIfAbsent(key, new Stored(bytes.clone(), null, null)) == null;
+        if (bytes.length <= LARGEST_IN_MEMORY) {
+            return objects.putIfAbsent(key, Stored.of(bytes.clone())) == null;
+        }
+        return templates.putIfAbsent(key, bytes)
+                && objects.putIfAbsent(
+                                key,
+                                new Stored(bytes.length, (offset, length) -> templates.getRange(key, offset, length)))
+                        == null;
     }
 
     @Override

@@ -8,12 +8,14 @@ import com.google.common.base.Suppliers;
 import com.google.common.io.MoreFiles;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
+import cutline.archive.Base;
 import cutline.base.Budget;
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
 import cutline.base.Units;
 import cutline.bson.Fingerprint;
 import cutline.bson.RawDocument;
+import cutline.compaction.ForcedBase;
 import cutline.control.LiveAgents;
 import cutline.diff.BodyFile;
 import cutline.diff.ClusterAtHorizon;
@@ -120,6 +122,7 @@ public final class ShardRehearsal {
             case "get" -> get();
             case "survey" -> survey();
             case "sweep" -> sweep();
+            case "base" -> base();
             case "fold" -> fold(count);
             case "build" -> build(count);
             default -> throw new IllegalArgumentException("no step is called " + step);
@@ -215,6 +218,16 @@ public final class ShardRehearsal {
             }
             assertThat(store.keys()).isEqualTo(needed);
             return String.format("%,d keys, of which %,d stay", before, needed);
+        };
+    }
+
+    /** It takes the space of all the copies. A later {@code fold} reads it, and so checks every byte. */
+    private Supplier<String> base() {
+        long expected = copies * ofOneCopy.get().bytes();
+        return () -> {
+            Base base = ForcedBase.write(new Archive(distant), GeneratedStore.GROUP, generated.end());
+            assertThat(base.rawBytes()).isGreaterThan(expected);
+            return Units.bytes(expected);
         };
     }
 

@@ -115,7 +115,8 @@ public final class CopyBenchmark {
         Parallel.forEach(
                 WRITERS,
                 Lists.partition(numbers, BATCH),
-                batch -> shipments.insertMany(Lists.transform(batch, number -> ShipmentDocuments.shipment(data, number))));
+                batch -> shipments.insertMany(
+                        Lists.transform(batch, number -> ShipmentDocuments.shipment(data, number))));
         member.admin(new Document("fsync", 1));
     }
 

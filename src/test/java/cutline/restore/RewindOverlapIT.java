@@ -1,21 +1,22 @@
 package cutline.restore;
 
-import cutline.lab.sandbox.Await;
-import org.junit.jupiter.api.BeforeAll;
-import cutline.lab.sandbox.Cli;
-import cutline.mongo.Cluster;
-import cutline.lab.sandbox.ClusterSpec;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.mongodb.ConnectionString;
 import cutline.control.Control;
-import org.bson.Document;
 import cutline.kit.Lab;
-import cutline.lab.sandbox.Node;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import cutline.restore.rewind.RewindPlanner;
-import cutline.lab.sandbox.Sandbox;
 import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.Cli;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Node;
+import cutline.lab.sandbox.Sandbox;
+import cutline.mongo.Cluster;
+import cutline.restore.rewind.RewindPlanner;
+import org.bson.Document;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** A rewind so large that it looks keys up while it rewrites. */
 final class RewindOverlapIT {
@@ -33,7 +34,8 @@ final class RewindOverlapIT {
 
     @BeforeAll
     static void start() {
-        sandbox = Rewinding.backedUp(LAB.sandbox(ClusterSpec.sharded(2).members(1).testCommands()));
+        sandbox =
+                Rewinding.backedUp(LAB.sandbox(ClusterSpec.sharded(2).members(1).testCommands()));
         sandbox.cluster().admin(new Document("balancerStop", 1));
         shop = Rewinding.in(sandbox, "shop");
         shop.shardByK("orders");
@@ -67,7 +69,9 @@ final class RewindOverlapIT {
         shop.update("seats", "{}", "[{$set: {seat: {$subtract: [%d, '$_id']}}}]".formatted(SEATS - 1));
         shop.update("orders", "{k: 0}", "{$set: {bad: 2}}");
         Node member = sandbox.cluster().shard(0).primary();
-        Control control = LAB.closing(Cluster.connect(new ConnectionString(sandbox.cluster().uri()))).control();
+        Control control = LAB.closing(
+                        Cluster.connect(new ConnectionString(sandbox.cluster().uri())))
+                .control();
         member.admin(Document.parse(SLOW_UPDATES.formatted("alwaysOn")));
 
         Cli.Running rewind = shop.start(seated);

@@ -1,20 +1,18 @@
 package cutline.restore.preview;
 
-import java.util.Collections;
 import com.google.common.collect.ConcurrentHashMultiset;
-import cutline.run.LargeDocuments;
 import com.google.common.collect.Lists;
-import cutline.base.Parallel;
-
-import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import cutline.archive.RunSet;
 import cutline.base.ClusterTime;
+import cutline.base.Parallel;
 import cutline.diff.ClusterAtHorizon;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
+import cutline.run.LargeDocuments;
 import cutline.run.Version;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;

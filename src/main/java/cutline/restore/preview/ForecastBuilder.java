@@ -1,10 +1,8 @@
 package cutline.restore.preview;
 
-import com.google.common.collect.SetMultimap;
-import java.util.stream.Stream;
-
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
 import cutline.control.AgentInfo;
 import cutline.control.LiveAgents;
 import cutline.diff.CollectionPair;
@@ -30,10 +28,10 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 
 /** Puts one route's {@link Forecast} together, a collection at a time. */
@@ -103,9 +101,12 @@ final class ForecastBuilder {
             // A shard that has gained ranges looks its donors' changes up too, in their history as well as its own.
             List<Part> sources = Stream.concat(
                             Stream.of(part),
-                            collection.then().parts().stream().filter(donor -> moves.containsEntry(donor.shard(), part.shard())))
+                            collection.then().parts().stream()
+                                    .filter(donor -> moves.containsEntry(donor.shard(), part.shard())))
                     .toList();
-            long keys = sources.stream().mapToLong(source -> changed(changes, source)).sum();
+            long keys = sources.stream()
+                    .mapToLong(source -> changed(changes, source))
+                    .sum();
             sources.forEach(source -> workload.lookUp(part.shard(), keys, sizes.of(source)));
             Amount amount = sizes.ofDocuments(part, changed(changes, part));
             workload.rewrite(part.shard(), amount);

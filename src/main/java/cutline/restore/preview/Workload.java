@@ -1,18 +1,18 @@
 package cutline.restore.preview;
 
-import cutline.restore.rewind.RewindPlanner;
-
 import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.control.AgentInfo;
 import cutline.control.LiveAgents;
+import cutline.restore.rewind.RewindPlanner;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 
 /** Adds up each shard's work. Shards work side by side, so the busiest one sets the time. */
 final class Workload {
-    // For one shard, fitted to the runs in docs/performance.md, and between them where they differ. The choice of route depends only on the ratios.
+    // For one shard, fitted to the runs in docs/performance.md, and between them where they differ. The choice of route
+    // depends only on the ratios.
     private static final double LOADED_BYTES_PER_SECOND = 85e6;
     private static final double REWRITTEN_BYTES_PER_SECOND = 22e6;
     private static final double WRITTEN_BYTES_PER_SECOND = 850e6;
@@ -70,7 +70,8 @@ final class Workload {
     }
 
     void lookUp(String shard, long keys, Amount among) {
-        secondsLookingUp.merge(shard, Math.min(keys * BLOCK_BYTES, among.bytes()) / DECODED_BYTES_PER_SECOND, Double::sum);
+        secondsLookingUp.merge(
+                shard, Math.min(keys * BLOCK_BYTES, among.bytes()) / DECODED_BYTES_PER_SECOND, Double::sum);
     }
 
     /** After every {@link #lookUp} and {@link #rewrite}. */

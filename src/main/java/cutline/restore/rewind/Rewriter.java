@@ -1,10 +1,5 @@
 package cutline.restore.rewind;
 
-import java.util.function.Consumer;
-import cutline.run.Cursor;
-import cutline.diff.Damage;
-import java.util.Objects;
-
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import cutline.base.Clock;
@@ -12,6 +7,7 @@ import cutline.base.InFlight;
 import cutline.base.Parallel;
 import cutline.diff.Batcher;
 import cutline.diff.CollectionPair;
+import cutline.diff.Damage;
 import cutline.diff.Repair;
 import cutline.diff.Repair.Remedy;
 import cutline.diff.ShardDiff;
@@ -23,15 +19,18 @@ import cutline.restore.route.RestoreContext;
 import cutline.restore.schema.IndexBuilds;
 import cutline.restore.schema.Indexes;
 import cutline.restore.staging.Throttle;
+import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.LargeDocuments;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -77,7 +76,13 @@ final class Rewriter {
     }
 
     /** @param estimate if there is one, {@code survey} has not run yet, and the first pass runs it */
-    Rewriter(RestoreContext job, TaskRun taskRun, ShardDiff survey, @Nullable Damage estimate, TransactionFence fence, List<UUID> collections) {
+    Rewriter(
+            RestoreContext job,
+            TaskRun taskRun,
+            ShardDiff survey,
+            @Nullable Damage estimate,
+            TransactionFence fence,
+            List<UUID> collections) {
         Damage damage = Objects.requireNonNullElseGet(estimate, survey::damage);
         this.surveyed = estimate == null;
         this.documents = damage.documents();

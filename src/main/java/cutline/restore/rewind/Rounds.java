@@ -49,7 +49,8 @@ record Rounds(
             round += state == RoundState.SURVEYING ? 1 : 0;
         }
         if (state == RoundState.FAILED) {
-            throw new PastTheBlock(damage(round).documents() + " documents still differ after every round of rewriting");
+            throw new PastTheBlock(
+                    damage(round).documents() + " documents still differ after every round of rewriting");
         }
     }
 

@@ -1,14 +1,10 @@
 package cutline.restore.rewind;
 
-import cutline.base.ClusterTime;
-import cutline.diff.Damage;
-import java.util.List;
-import java.util.Optional;
-import cutline.run.RunRef;
-import cutline.base.Units;
-
 import com.google.common.collect.Sets;
+import cutline.base.ClusterTime;
+import cutline.base.Units;
 import cutline.diff.BodyFile;
+import cutline.diff.Damage;
 import cutline.diff.ShardDiff;
 import cutline.mongo.Endpoint;
 import cutline.restore.fence.TransactionFence;
@@ -17,6 +13,9 @@ import cutline.restore.protocol.TaskArguments.Order;
 import cutline.restore.protocol.TaskRun;
 import cutline.restore.route.RestoreContext;
 import cutline.restore.staging.Staging;
+import cutline.run.RunRef;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -40,13 +39,17 @@ final class ShardWork implements AutoCloseable {
 
     void run(TaskRun taskRun) {
         Task task = Task.named(taskRun.task());
-        if (task.kind() != Task.Kind.FILL && !job.desired().placement().targets().contains(job.shard())) {
+        if (task.kind() != Task.Kind.FILL
+                && !job.desired().placement().targets().contains(job.shard())) {
             return;
         }
         Order order = taskArguments.require(taskRun.task());
         switch (task.kind()) {
             case FILL -> new Staging(job, taskRun.task(), horizons.planned(order)).fill(taskRun);
-            case SURVEY -> taskRun.save(estimateIfLarge(task, order).orElseGet(() -> survey(order).damage()).withUnfit(givenUp(taskRun, order)));
+            case SURVEY ->
+                taskRun.save(estimateIfLarge(task, order)
+                        .orElseGet(() -> survey(order).damage())
+                        .withUnfit(givenUp(taskRun, order)));
             case REWRITE -> rewrite(taskRun, task, order);
         }
     }
@@ -75,12 +78,16 @@ final class ShardWork implements AutoCloseable {
             new Rewriter(job, taskRun, survey, null, fence, order.collections()).run();
             return;
         }
-        job.heldLease().post("looking up " + Units.count(estimate.get().documents(), "document") + " of " + job.shard() + " while rewriting them");
+        job.heldLease()
+                .post("looking up " + Units.count(estimate.get().documents(), "document") + " of " + job.shard()
+                        + " while rewriting them");
         ShardDiff survey = diff(order);
         latest = survey;
         new Rewriter(job, taskRun, survey, estimate.get(), fence, order.collections()).run();
         TaskRun reported = taskRun.forTask(Task.survey(task.round()).name());
-        reported.saved(Damage.class).ifPresent(damage -> reported.save(damage.withDocuments(survey.damage().documents())));
+        reported.saved(Damage.class)
+                .ifPresent(damage ->
+                        reported.save(damage.withDocuments(survey.damage().documents())));
     }
 
     /**
@@ -88,19 +95,25 @@ final class ShardWork implements AutoCloseable {
      * until they are blocked, and looks up while it rewrites. The next round's survey finds whatever the count has missed.
      */
     private Optional<Damage> estimateIfLarge(Task task, Order order) {
-        if (latest != null || task.round() > Task.FIRST_BLOCKED_ROUND || !job.request().scope().whole()) {
+        if (latest != null
+                || task.round() > Task.FIRST_BLOCKED_ROUND
+                || !job.request().scope().whole()) {
             return Optional.empty();
         }
         if (deferred == null || !deferred.horizon().equals(order.horizon())) {
             job.heldLease().note("comparing with the log");
-            deferred = job.heldLease().waiting(() -> Optional.ofNullable(estimate(order))).orElse(null);
+            deferred = job.heldLease()
+                    .waiting(() -> Optional.ofNullable(estimate(order)))
+                    .orElse(null);
         }
         return Optional.ofNullable(deferred).map(Estimate::damage);
     }
 
     private @Nullable Estimate estimate(Order order) {
         ClusterTime since = job.desired().past().time();
-        long logged = horizons.present(order.horizon()).logRuns(job.shard(), since).all().stream().mapToLong(RunRef::versions).sum();
+        long logged = horizons.present(order.horizon()).logRuns(job.shard(), since).all().stream()
+                .mapToLong(RunRef::versions)
+                .sum();
         try (ShardDiff diff = diff(order)) {
             if (logged < RewindPlanner.MANY_KEYS || !diff.hasOnlySmallDocuments()) {
                 return null;
@@ -108,7 +121,9 @@ final class ShardWork implements AutoCloseable {
             Damage damage = deferred == null
                     ? diff.estimate(since)
                     : Damage.total(List.of(deferred.damage(), diff.estimate(deferred.horizon())));
-            return damage.documents() < RewindPlanner.MANY_KEYS ? null : new Estimate(order.horizon(), damage.in(diff::covers));
+            return damage.documents() < RewindPlanner.MANY_KEYS
+                    ? null
+                    : new Estimate(order.horizon(), damage.in(diff::covers));
         }
     }
 

@@ -1,9 +1,10 @@
 package cutline.restore.rewind;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import static com.google.common.base.Preconditions.checkArgument;
 
 /** What a rewind's leader asks of the groups in one round. The restore's rows know it only by its {@link #name}. */
 record Task(Kind kind, int round) {

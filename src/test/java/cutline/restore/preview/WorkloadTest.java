@@ -1,8 +1,9 @@
 package cutline.restore.preview;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** The forecasts for one shard of 750 GB, beside what docs/performance.md has measured. */
 class WorkloadTest {
@@ -24,8 +25,10 @@ class WorkloadTest {
 
     @Test
     void onlyAWholeRewindLooksKeysUpWhileItRewrites() {
-        assertThat(rewind(2_250_000, true).live()).isGreaterThan(rewind(2_250_000, false).live());
-        assertThat(rewind(2_250_000, true).total()).isLessThan(rewind(2_250_000, false).total());
+        assertThat(rewind(2_250_000, true).live())
+                .isGreaterThan(rewind(2_250_000, false).live());
+        assertThat(rewind(2_250_000, true).total())
+                .isLessThan(rewind(2_250_000, false).total());
     }
 
     private static Workload rewind(long documents, boolean whole) {

@@ -1,9 +1,10 @@
 package cutline.restore.rewind;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RoundStateTest {
     @ParameterizedTest
@@ -19,8 +20,10 @@ class RoundStateTest {
         "8, false, true, true, false, WATCHING",
         "8, false, false, false, false, FAILED"
     })
-    void aRoundIsJudgedByItsRows(int round, boolean load, boolean rewritten, boolean damaged, boolean begun, RoundState next) {
-        assertThat(new RoundState.Facts(round, load, rewritten, damaged, begun).verdict()).isEqualTo(next);
+    void aRoundIsJudgedByItsRows(
+            int round, boolean load, boolean rewritten, boolean damaged, boolean begun, RoundState next) {
+        assertThat(new RoundState.Facts(round, load, rewritten, damaged, begun).verdict())
+                .isEqualTo(next);
     }
 
     @Test
