@@ -56,11 +56,7 @@ public final class BuildMain {
         return peers == null
                 ? store
                 : SharedDownload.of(
-                        store,
-                        peers,
-                        Budget.ofProcess().memoryBytes() / HELD_FOR_PEERS_DIVISOR,
-                        SharedDownload.patienceFor(start.request().diskBytes()),
-                        new SystemClock());
+                        store, peers, Budget.ofProcess().memoryBytes() / HELD_FOR_PEERS_DIVISOR, new SystemClock());
     }
 
     /** Side by side, since each takes a good part of a small build's time. Any that fails here fails again where it is needed. */

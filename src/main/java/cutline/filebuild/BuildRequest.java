@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * before the staging collections exist.
  *
  * @param outline spares the build reading every group's catalog
- * @param diskBytes as {@link DiskNeed} estimates them, or 0 if unknown. Only speed depends on it
+ * @param diskBytes as {@link DiskNeed} estimates them, or 0 if unknown. It only sizes the build's JVM
  */
 public record BuildRequest(
         StoreAddress store,

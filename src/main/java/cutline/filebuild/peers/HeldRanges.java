@@ -22,9 +22,11 @@ import java.util.concurrent.TimeoutException;
  * <p>When they fill their memory, a build that is ahead waits for those that follow it. Otherwise builds would drift
  * apart, and never share again. That costs little, since a restore waits for its slowest member anyway. A build follows
  * for as long as it keeps asking for ranges that another asked for first, so one that is dead, or far behind, holds up
- * the others only until their patience ends.
+ * the others only for {@link #PATIENCE}.
  */
 final class HeldRanges implements RangeOwner {
+    static final Duration PATIENCE = Duration.ofSeconds(4);
+
     /** So that a waiter notices when patience ends. */
     private static final Duration LOOK_EVERY = Duration.ofMillis(50);
 
@@ -35,7 +37,6 @@ final class HeldRanges implements RangeOwner {
 
     private final ObjectStore store;
     private final long mostBytes;
-    private final Duration patience;
     private final Clock clock;
     private final Map<String, Follower> followers = new HashMap<>();
     /** When another last asked for a range that this build had asked for first. */
@@ -45,10 +46,9 @@ final class HeldRanges implements RangeOwner {
 
     private long heldBytes;
 
-    HeldRanges(ObjectStore store, List<String> builds, long mostBytes, Duration patience, Clock clock) {
+    HeldRanges(ObjectStore store, List<String> builds, long mostBytes, Clock clock) {
         this.store = store;
         this.mostBytes = mostBytes;
-        this.patience = patience;
         this.clock = clock;
         builds.forEach(build -> followers.put(build, new Follower(clock.uptime(), clock.uptime())));
         builds.forEach(build -> followedAt.put(build, clock.uptime()));
@@ -142,10 +142,10 @@ final class HeldRanges implements RangeOwner {
         Duration followed = followedAt.get(range.firstAsker);
         return follower != null
                 && followed != null
-                && clock.since(followed).compareTo(patience) < 0
+                && clock.since(followed).compareTo(PATIENCE) < 0
                 && range.bytes.isDone()
                 && range.notTakenBy.contains(build)
-                && clock.since(follower.askedAt).compareTo(patience) < 0
-                && follower.reached.minus(range.since).compareTo(patience) < 0;
+                && clock.since(follower.askedAt).compareTo(PATIENCE) < 0
+                && follower.reached.minus(range.since).compareTo(PATIENCE) < 0;
     }
 }

@@ -27,35 +27,28 @@ public final class SharedDownload implements ObjectStore {
     /** Smaller reads are few of the bytes, and something usually waits for each. */
     private static final int LEAST_SHARED_BYTES = 32 << 10;
 
-    /** For an owner that keeps answering, and never delivers, beyond what it may wait for a slower build. */
+    /** For an owner that keeps answering, and never delivers. */
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(30);
 
     /** A block that fails its checksum may have come from a peer, so what is read again comes from the store. */
     private static final Duration ALONE_AFTER_DAMAGE = Duration.ofSeconds(10);
 
-    private static final int LEAST_PATIENCE_SECONDS = 4;
-    private static final int MOST_PATIENCE_SECONDS = 60;
-    private static final long DISK_BYTES_A_SECOND_OF_PATIENCE = 1L << 30;
-
     private final ObjectStore store;
     private final String self;
-    private final Duration longestWait;
     private final Clock clock;
     private final List<RemoteOwner> peers = new ArrayList<>();
     private final Map<String, RangeOwner> owners = new HashMap<>();
     private final PeerServer server;
     private volatile Duration aloneUntil;
 
-    private SharedDownload(ObjectStore store, PeerGroup group, long memoryBytes, Duration patience, Clock clock)
-            throws IOException {
+    private SharedDownload(ObjectStore store, PeerGroup group, long memoryBytes, Clock clock) throws IOException {
         this.store = store;
         this.self = group.self();
-        this.longestWait = patience.plus(LONGEST_WAIT);
         this.clock = clock;
         this.aloneUntil = clock.uptime();
         List<String> builds = new ArrayList<>(group.others());
         builds.add(self);
-        HeldRanges own = new HeldRanges(store, builds, memoryBytes, patience, clock);
+        HeldRanges own = new HeldRanges(store, builds, memoryBytes, clock);
         PeerCipher cipher = new PeerCipher(group);
         this.server = new PeerServer(self, cipher, own);
         Thread.ofPlatform().daemon().start(cipher::warmUp);
@@ -71,22 +64,13 @@ public final class SharedDownload implements ObjectStore {
      *
      * @param memoryBytes for ranges that wait for a slower build
      */
-    public static ObjectStore of(ObjectStore store, PeerGroup group, long memoryBytes, Duration patience, Clock clock) {
+    public static ObjectStore of(ObjectStore store, PeerGroup group, long memoryBytes, Clock clock) {
         try {
-            return new SharedDownload(store, group, memoryBytes, patience, clock);
+            return new SharedDownload(store, group, memoryBytes, clock);
         } catch (IOException e) {
             LOG.warn("downloading alone, as this build cannot listen at {}: {}", group.self(), e.getMessage());
             return store;
         }
-    }
-
-    /**
-     * How long the others wait for a build that has fallen silent. One that they leave behind never catches up, and downloads
-     * all the rest for itself, so the more there is to build, the longer a wait is worth.
-     */
-    public static Duration patienceFor(long diskBytes) {
-        return Duration.ofSeconds(
-                Math.clamp(diskBytes / DISK_BYTES_A_SECOND_OF_PATIENCE, LEAST_PATIENCE_SECONDS, MOST_PATIENCE_SECONDS));
     }
 
     @Override
@@ -159,7 +143,7 @@ public final class SharedDownload implements ObjectStore {
     private Answer askPatiently(RangeOwner owner, StoredRange range) {
         Duration began = clock.uptime();
         Answer answer = owner.ask(self, range);
-        while (answer == Withheld.ASK_AGAIN && clock.since(began).compareTo(longestWait) < 0) {
+        while (answer == Withheld.ASK_AGAIN && clock.since(began).compareTo(LONGEST_WAIT) < 0) {
             answer = owner.ask(self, range);
         }
         if (answer == Withheld.ASK_AGAIN && owner instanceof RemoteOwner peer) {

@@ -17,7 +17,6 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.security.GeneralSecurityException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -28,7 +27,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class SharedDownloadTest {
-    private static final Duration PATIENCE = SharedDownload.patienceFor(0);
     private static final int RANGE = 64 << 10;
     private static final int RANGES = 90;
     private static final byte[] SECRET = {1, 2, 3};
@@ -130,7 +128,7 @@ class SharedDownloadTest {
 
     @Test
     void aBuildThatIsAheadWaitsForOneThatFollowsButNotForEver() {
-        HeldRanges held = new HeldRanges(store, List.of("fast", "slow"), 2L * RANGE, PATIENCE, clock);
+        HeldRanges held = new HeldRanges(store, List.of("fast", "slow"), 2L * RANGE, clock);
         take(held, "fast", 0);
         take(held, "fast", 1);
         assertThat(held.ask("fast", range(2))).isEqualTo(Withheld.ASK_AGAIN);
@@ -140,15 +138,15 @@ class SharedDownloadTest {
         take(held, "fast", 2);
         assertThat(held.ask("fast", range(3))).isEqualTo(Withheld.ASK_AGAIN);
 
-        clock.sleep(PATIENCE);
+        clock.sleep(HeldRanges.PATIENCE);
         IntStream.range(3, 9).forEach(next -> take(held, "fast", next));
         assertThat(store.bytesRead()).isEqualTo(9L * RANGE);
     }
 
     @Test
     void aBuildThatIsFarBehindDoesNotCrowdOutThoseThatShare() {
-        HeldRanges held = new HeldRanges(store, List.of("first", "second", "behind"), 2L * RANGE, PATIENCE, clock);
-        clock.sleep(PATIENCE);
+        HeldRanges held = new HeldRanges(store, List.of("first", "second", "behind"), 2L * RANGE, clock);
+        clock.sleep(HeldRanges.PATIENCE);
 
         for (int next = 0; next < 20; next++) {
             take(held, "behind", next);
@@ -157,17 +155,6 @@ class SharedDownloadTest {
         }
 
         assertThat(store.bytesRead()).isEqualTo(40L * RANGE);
-    }
-
-    @Test
-    void aLargeBuildIsAwaitedThroughAPauseThatWouldLoseASmallOne() {
-        Duration patience = SharedDownload.patienceFor(500L << 30);
-        HeldRanges held = new HeldRanges(store, List.of("fast", "slow"), RANGE, patience, clock);
-        take(held, "fast", 0);
-        clock.sleep(PATIENCE.multipliedBy(5));
-        assertThat(held.ask("fast", range(1))).isEqualTo(Withheld.ASK_AGAIN);
-        clock.sleep(patience);
-        take(held, "fast", 1);
     }
 
     private static void take(HeldRanges held, String asker, int number) {
@@ -186,8 +173,7 @@ class SharedDownloadTest {
         String self = addresses.get(number);
         List<String> others =
                 addresses.stream().filter(other -> !other.equals(self)).toList();
-        started.add(SharedDownload.of(
-                store, PeerGroup.of(self, others, secret, "restore"), object.length, PATIENCE, clock));
+        started.add(SharedDownload.of(store, PeerGroup.of(self, others, secret, "restore"), object.length, clock));
         return started.getLast();
     }
 
