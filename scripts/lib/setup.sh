@@ -57,6 +57,11 @@ need_libfaketime() {
   [[ -d $root/.tools/libfaketime/lib/faketime ]] || install_tool libfaketime libfaketime libfaketime
 }
 
+# One test needs a bucket with versioning and Object Lock.
+need_minio() {
+  [[ -x $root/.tools/minio-server/bin/minio ]] || install_tool minio-server MinIO minio-server
+}
+
 maven() {
   need_java
   need_program mvn maven

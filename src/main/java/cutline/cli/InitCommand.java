@@ -181,7 +181,8 @@ final class InitCommand implements Runnable {
                 if (!rules.equals(oldRules) && !rules.equals(BackupRules.NONE)) {
                     LiveAgents.of(control).requireSupport(BackupRules.FEATURE);
                 }
-                Settings settings = changed(old, store);
+                Settings settings =
+                        changed(old, store, history.ledger().lastDone().isPresent());
                 RetentionChange retention = retentionChange(settings, old, history, now);
                 KeepChange keeping = new KeepChange(oldKept, !isEmpty, policy, now);
                 confirm(retention, keeping);
@@ -303,15 +304,15 @@ final class InitCommand implements Runnable {
         }
     }
 
-    /** A new schedule counts from now, so that it owes no backup for the past. */
-    private Settings changed(Optional<Settings> saved, StoreAddress store) {
+    /** A new schedule counts from now, so that it owes no backup for the past. In a copy of the store, the log goes on at once. */
+    private Settings changed(Optional<Settings> saved, StoreAddress store, boolean hasBackup) {
         Settings old = saved.orElse(new Settings(store, Schedule.HOURLY, USUAL_RETENTION, false, null));
         String cron = schedule == null ? old.schedule() : cron(schedule);
         return new Settings(
                 store,
                 cron,
                 old.retain(),
-                old.keepLog() && isSameFolder(old.store(), store),
+                old.keepLog() && (hasBackup || isSameFolder(old.store(), store)),
                 Objects.equals(cron, old.schedule()) ? old.lastTick() : null,
                 old.shortening());
     }

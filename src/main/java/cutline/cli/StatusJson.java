@@ -7,6 +7,7 @@ import cutline.archive.Span;
 import cutline.backup.BackupFinisher;
 import cutline.cli.output.Json;
 import cutline.control.AgentInfo;
+import cutline.control.CopyReport;
 import cutline.control.FailedAttempts;
 import cutline.control.Holder;
 import cutline.control.Lease;
@@ -43,6 +44,7 @@ final class StatusJson {
                 "backups", backups(status.stored()),
                 "settings", SavedSettings.of(status).map(SavedSettings::json).orElse(null),
                 "storedBytes", status.stored().error() == null ? status.stored().bytes() : null,
+                "copies", status.copies().stream().map(copy -> copy(copy, status)).toList(),
                 "encrypted", (status.settings() == null || status.stored().error() != null) ? null : status.stored().encrypted(),
                 "at", status.at().truncatedTo(ChronoUnit.SECONDS));
         // spotless:on
@@ -79,6 +81,16 @@ final class StatusJson {
                         .isEmpty())
                 .map(StatusJson::backup);
         return Stream.concat(kept, others).toList();
+    }
+
+    private static BsonDocument copy(CopyReport copy, Status status) {
+        // spotless:off
+        return Json.object(
+                "store", copy.to(),
+                "endpoint", copy.to().endpoint(),
+                "through", copy.through(),
+                "lagSeconds", copy.lag(status.at()).toSeconds());
+        // spotless:on
     }
 
     private static BsonDocument operation(Running running, Instant now) {

@@ -92,6 +92,7 @@ final class StatusScreen {
         if (status.settings() != null && status.stored().error() == null) {
             summary.row("Encrypted", status.stored().encrypted() ? "yes" : "no");
         }
+        status.copies().forEach(copy -> summary.row("Copy", copy.to() + " " + copy.describeLag(status.at())));
         List<Finding> findings = attention.findings();
         return (findings.isEmpty() ? "Nothing needs attention.\n" : lines(findings)) + "\n" + summary + "\n";
     }

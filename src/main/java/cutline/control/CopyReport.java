@@ -1,6 +1,7 @@
 package cutline.control;
 
 import cutline.base.ClusterTime;
+import cutline.base.Units;
 import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.time.Instant;
@@ -11,8 +12,8 @@ import java.time.Instant;
  * @param through the newest time that can be restored from it; {@link ClusterTime#MIN} if there is none
  */
 public record CopyReport(StoreAddress to, ClusterTime through) {
-    public boolean isRestorable() {
-        return through.isAfter(ClusterTime.MIN);
+    public String describeLag(Instant now) {
+        return through.isAfter(ClusterTime.MIN) ? "trails by " + Units.span(lag(now)) : "has nothing to restore";
     }
 
     /** How much would be lost if only the copy were left. */

@@ -4,6 +4,7 @@ import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.Base;
 import cutline.archive.GroupView;
+import cutline.archive.KeptList;
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
@@ -15,16 +16,17 @@ import java.util.stream.Stream;
  * A store at one moment. No record changed while its chains were read, so the ledger has every dirty span that the logs
  * reach, and every image that the layers need.
  */
-record StoreState(ArchiveView view, RecordFolders records) {
+record StoreState(ArchiveView view, RecordFolders records, KeptList kept) {
     private static final int MOST_READS = 50;
 
     static StoreState of(Archive archive) {
         RecordFolders before = RecordFolders.of(archive.store());
         for (int reads = 0; reads < MOST_READS; reads++) {
             ArchiveView view = archive.view();
+            KeptList kept = view.kept();
             RecordFolders after = RecordFolders.of(archive.store());
             if (after.equals(before)) {
-                return new StoreState(view, after);
+                return new StoreState(view, after, kept);
             }
             before = after;
         }
@@ -33,7 +35,7 @@ record StoreState(ArchiveView view, RecordFolders records) {
 
     /** Every manifest that the group's bases, layers and drafts name. */
     List<String> manifests(GroupView group) {
-        Stream<Base> keptBases = Stream.of();
+        Stream<Base> keptBases = kept.backups().stream().flatMap(backup -> backup.baseOf(group.group()).stream());
         return Stream.concat(
                         Stream.concat(group.storedBases().stream(), keptBases).map(Base::manifest),
                         group.layers().manifests().stream())

@@ -9,6 +9,7 @@ import cutline.archive.Span;
 import cutline.base.ClusterTime;
 import cutline.base.Units;
 import cutline.control.AgentInfo;
+import cutline.control.CopyReport;
 import cutline.control.DirtyMark;
 import cutline.control.Result;
 import java.time.Duration;
@@ -26,6 +27,9 @@ public final class Attention {
 
     private static final Duration SLOW_CUT = Duration.ofSeconds(3);
 
+    /** A nightly copy never trails by as much. */
+    private static final Duration STALE_COPY = Duration.ofHours(25);
+
     private final Status status;
     private final List<Finding> findings = new ArrayList<>();
 
@@ -41,6 +45,7 @@ public final class Attention {
         findings.addAll(new AgentFindings(status.groups()).findings());
         checkPastGaps();
         checkExpiry();
+        checkCopies();
         checkTags();
         checkVersion();
         findings.addAll(status.checks().findings(status));
@@ -98,6 +103,16 @@ public final class Attention {
             findings.add(warning(
                     "TTL expiry is paused on " + some(status.expiryPaused()) + ", since a restore.",
                     "Run 'cutline resume-ttl' when their documents may expire."));
+        }
+    }
+
+    private void checkCopies() {
+        for (CopyReport copy : status.copies()) {
+            if (copy.lag(status.at()).compareTo(STALE_COPY) > 0) {
+                findings.add(warning(
+                        "The copy in " + copy.to() + " " + copy.describeLag(status.at()) + ".",
+                        "Run 'cutline copy', and see why it stopped. 'cutline copy --untrack' gives it up."));
+            }
         }
     }
 

@@ -119,6 +119,9 @@ public final class Metrics {
         if (state.member() != null) {
             addOplog(state.context(), storedThrough);
         }
+        if (state.inContact() && state.context().group().leads()) {
+            addCopies(state.context());
+        }
     }
 
     private void addPart(Lease part) {
@@ -260,6 +263,20 @@ public final class Metrics {
                 "oplog_headroom_seconds",
                 "How long until the member drops an entry that is not stored.",
                 oplog.headroom(time).toSeconds()));
+    }
+
+    private void addCopies(AgentContext context) {
+        try {
+            context.control().copies().list().stream()
+                    .map(row -> row.value().lag(row.readAt()))
+                    .max(Comparator.naturalOrder())
+                    .ifPresent(lag -> gauge(
+                            "copy_lag_seconds",
+                            "How far the furthest behind of the store's copies trails.",
+                            lag.toSeconds()));
+        } catch (MongoException configGroupIsDown) {
+            // Other metrics say so.
+        }
     }
 
     private void flag(String name, String help, boolean value) {

@@ -4,6 +4,7 @@ import cutline.archive.KeptList;
 import cutline.archive.Outcome;
 import cutline.archive.Span;
 import cutline.control.BackupRules;
+import cutline.control.CopyReport;
 import cutline.control.DirtyMark;
 import cutline.control.Result;
 import cutline.control.Settings;
@@ -30,7 +31,8 @@ public record Status(
         @Nullable DirtyMark dirty,
         @Nullable Result lastResult,
         Checks checks,
-        List<String> expiryPaused) {
+        List<String> expiryPaused,
+        List<CopyReport> copies) {
 
     /** The lists are oldest first, and {@code restorable} lacks what is {@link TooNew}. They are empty, {@code encrypted} means nothing, and {@code error} says why, if the store could not be read or is {@code foreign}: another cluster's. */
     public record Stored(

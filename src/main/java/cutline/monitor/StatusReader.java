@@ -91,7 +91,8 @@ public record StatusReader(Cluster cluster, Function<StoreAddress, Archive> arch
                                 leases.stream().map(Row::value).toList(),
                                 settings.orElseThrow().value()))
                         .orElse(Checks.NONE),
-                new TtlPauses(control).names());
+                new TtlPauses(control).names(),
+                control.copies().list().stream().map(Row::value).toList());
     }
 
     private Reading readStore(StoreAddress address) {

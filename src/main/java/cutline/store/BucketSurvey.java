@@ -8,14 +8,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.BucketVersioningStatus;
 import software.amazon.awssdk.services.s3.model.DefaultRetention;
-import software.amazon.awssdk.services.s3.model.DeleteObjectResponse;
+import software.amazon.awssdk.services.s3.model.DeleteObjectRequest;
 import software.amazon.awssdk.services.s3.model.ExpirationStatus;
 import software.amazon.awssdk.services.s3.model.LifecycleRule;
 import software.amazon.awssdk.services.s3.model.LifecycleRuleAndOperator;
@@ -29,6 +28,8 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 /** Asks a bucket for its {@link BucketProtection}, once. */
 final class BucketSurvey {
     private static final int DAYS_IN_A_YEAR = 366;
+
+    private static final String DELETE_VERSION = "s3:DeleteObjectVersion";
 
     private final S3Client client;
     private final StoreAddress address;
@@ -65,19 +66,17 @@ final class BucketSurvey {
                 List.copyOf(denied));
     }
 
-    /** It makes a delete marker, which no lock covers, and tries to remove that. */
-    boolean mayDeleteVersions() {
-        String key = address.root() + StoreCheck.FOLDER + UUID.randomUUID();
-        return ask(
-                        "s3:DeleteObject",
-                        () -> client.deleteObject(
-                                ask -> ask.bucket(address.bucket()).key(key)))
-                .map(DeleteObjectResponse::versionId)
-                .flatMap(marker -> ask(
-                        "s3:DeleteObjectVersion",
-                        () -> client.deleteObject(
-                                ask -> ask.bucket(address.bucket()).key(key).versionId(marker))))
-                .isPresent();
+    /** It deletes {@code trialKey}, and tries to remove the delete marker, which no lock covers. Only a refusal counts as no. */
+    boolean mayDeleteVersions(String trialKey) {
+        DeleteObjectRequest delete = DeleteObjectRequest.builder()
+                .bucket(address.bucket())
+                .key(address.root() + trialKey)
+                .build();
+        ask("s3:DeleteObject", () -> client.deleteObject(delete).versionId())
+                .flatMap(marker ->
+                        ask(DELETE_VERSION, () -> client.deleteObject(delete.copy(ask -> ask.versionId(marker)))))
+                .ifPresent(_ -> ask("s3:DeleteObject", () -> client.deleteObject(delete)));
+        return !denied.contains(DELETE_VERSION);
     }
 
     private Optional<DefaultRetention> lock() {

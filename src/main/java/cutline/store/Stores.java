@@ -1,6 +1,7 @@
 package cutline.store;
 
 import java.util.List;
+import java.util.UUID;
 import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
 
 /** Opens the store at an address, with the credentials and the key file of this process. */
@@ -34,7 +35,9 @@ public final class Stores {
     /** Whether this process's credentials could remove old versions from the store's bucket, which has versioning. */
     public static boolean mayDeleteVersions(StoreAddress address) {
         try (S3Store bucket = connect(address, StoreProfile.read(address.profile()))) {
-            return bucket.survey().mayDeleteVersions();
+            String key = StoreCheck.FOLDER + UUID.randomUUID();
+            bucket.putIfAbsent(key, new byte[0]);
+            return bucket.survey().mayDeleteVersions(key);
         }
     }
 

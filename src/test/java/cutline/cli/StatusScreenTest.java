@@ -27,6 +27,14 @@ class StatusScreenTest {
     }
 
     @Test
+    void aCopyIsShownAndNeedsAttentionOnceItHasMissedANight() {
+        assertThat(screen(cluster.withCopyBehind(24)))
+                .startsWith("Nothing needs attention.")
+                .anyMatch(line -> line.matches("Copy +s3://offsite/prod trails by 1d"));
+        assertThat(screen(cluster.withCopyBehind(26)).getFirst()).contains("!", "trails by 1d2h");
+    }
+
+    @Test
     void laggardsLeadWorstFirstAndTakeOneLine() {
         IntStream.range(0, 20).forEach(i -> cluster.lagging(i, 60 + i));
 

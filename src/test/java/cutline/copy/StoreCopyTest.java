@@ -7,6 +7,9 @@ import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.BadHistory;
 import cutline.archive.Base;
+import cutline.archive.Erasure;
+import cutline.archive.KeepPolicy;
+import cutline.archive.KeptBackup;
 import cutline.archive.Manifest;
 import cutline.archive.Span;
 import cutline.archive.Withdrawal;
@@ -20,11 +23,13 @@ import cutline.store.MemoryStore;
 import cutline.store.ObjectStore;
 import cutline.store.ObjectStore.Listed;
 import cutline.store.StoreUnavailable;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import org.bson.BsonDocument;
 import org.junit.jupiter.api.Test;
 
 class StoreCopyTest {
@@ -122,6 +127,31 @@ class StoreCopyTest {
         sourceStore.resetCounts();
         assertThat(run().objects()).isOne();
         assertThat(sourceStore.bytesRead()).isLessThan(15_000);
+    }
+
+    @Test
+    void keptBackupsAndErasuresGoAlong() {
+        KeepPolicy daily = new KeepPolicy(Duration.ofDays(30), Duration.ZERO, Duration.ZERO);
+        source.keptBackups().update(list -> list.withPolicy(daily, null));
+        fullBackup();
+        live(new Random(1), 28);
+        run();
+        ArchiveView view = copy.view();
+        assertThat(view.keptBelowFloor()).isNotEmpty().isEqualTo(source.view().keptBelowFloor());
+        for (KeptBackup kept : view.keptBelowFloor()) {
+            group.assertExact(copyStore, view.groupsAt(kept.time()).getFirst().sourcesAt(kept.time()));
+        }
+
+        Erasure erasure = new Erasure(
+                List.of("db.c"),
+                List.of(),
+                List.of(BsonDocument.parse("{_id: 1}")),
+                ClusterTime.MIN,
+                group.now(),
+                group.now().instant());
+        source.erasures().add(erasure);
+        run();
+        assertThat(copy.erasures().from(ClusterTime.MIN)).containsExactly(erasure);
     }
 
     @Test

@@ -10,6 +10,7 @@ import cutline.archive.Span;
 import cutline.base.ClusterTime;
 import cutline.control.AgentInfo;
 import cutline.control.BackupRules;
+import cutline.control.CopyReport;
 import cutline.control.DirtyMark;
 import cutline.control.Holder;
 import cutline.control.Operation;
@@ -40,6 +41,7 @@ public final class BigCluster {
     private Running running;
     private DirtyMark dirty;
     private Result lastResult;
+    private List<CopyReport> copies = List.of();
 
     public BigCluster() {
         IntStream.range(0, 48).forEach(i -> groups.add(group("shard" + i, 3, open(1, WEEK, 1 + i % 4))));
@@ -103,7 +105,13 @@ public final class BigCluster {
                 dirty,
                 lastResult,
                 Checks.NONE,
-                List.of());
+                List.of(),
+                copies);
+    }
+
+    public BigCluster withCopyBehind(int hours) {
+        copies = List.of(new CopyReport(new StoreAddress("offsite", "prod", null), ago(hours * HOUR)));
+        return this;
     }
 
     private BigCluster backingUp(ClusterTime cut) {

@@ -32,7 +32,7 @@ class PackageIT {
     Path home;
 
     @Test
-    void restoresFromAnEncryptedStoreByEitherRoute() throws IOException {
+    void restoresFromAnEncryptedStoreByEveryRoute() throws IOException {
         Path launcher = install();
         Sandbox sandbox = LAB.sandboxWithoutAgents(ClusterSpec.sharded(1).members(1));
         Map<String, String> environment = new HashMap<>(sandbox.environment());
@@ -48,8 +48,10 @@ class PackageIT {
                     member.uri(),
                     "--state-dir",
                     sandbox.stateFolder(member).toString());
-            Child agent = new Child(
-                    member.name(), command, environment, sandbox.logs().resolve("agent-" + member.name() + ".log"));
+            Map<String, String> own = new HashMap<>(environment);
+            own.put("CUTLINE_START_COMMAND", member.startCommand());
+            Child agent =
+                    new Child(member.name(), command, own, sandbox.logs().resolve("agent-" + member.name() + ".log"));
             LAB.<AutoCloseable>closing(agent::kill);
             agent.start();
         }
@@ -66,7 +68,7 @@ class PackageIT {
         cutline.json("lab", "capture", good);
         String backup = cutline.json("backup").getString("id");
 
-        for (String method : List.of("rewind", "load")) {
+        for (String method : List.of("rewind", "load", "files")) {
             cutline.json("lab", "load", "--size", "2MB", "--for", "1s");
             assertThat(cutline.run("lab", "compare", good).status()).isEqualTo(1);
             cutline.json("restore", "--backup", backup, "--method", method, "--yes");
@@ -82,10 +84,13 @@ class PackageIT {
         Path dist = home.resolve("dist");
         Path opt = Files.createDirectory(home.resolve("opt"));
         run(Checkout.root().resolve("scripts/package"), "--built", dist.toString());
+        run(Path.of("env"), "--chdir", dist.toString(), "sha256sum", "--check", "SHA256SUMS");
         Path archive = Iterables.getOnlyElement(Iterables.filter(
                 MoreFiles.listFiles(dist), file -> file.toString().endsWith(".tar.gz")));
         run(Path.of("tar"), "-xzf", archive.toString(), "-C", opt.toString());
         Path top = Iterables.getOnlyElement(MoreFiles.listFiles(opt));
+        assertThat(List.of("README.md", "CHANGELOG.md", "docs/runbooks.md", "journal/README.md"))
+                .allSatisfy(page -> assertThat(top.resolve(page)).isRegularFile());
         return Files.createSymbolicLink(home.resolve("cutline"), top.resolve("bin/cutline"));
     }
 
