@@ -168,8 +168,9 @@ class FilesInPlaceIT {
         Map<String, Document> lines = plan.getList("collections", Document.class).stream()
                 .collect(Collectors.toMap(line -> line.getString("name"), line -> line));
         assertThat(lines.get("shop.orders")).containsEntry("action", "write").containsEntry("documents", 5000);
-        assertThat(lines.get("shop.orders").getString("detail")).contains("the server builds words");
+        assertThat(lines.get("shop.orders").getString("detail")).contains("the server builds words", "which adds");
         assertThat(lines.get("shop.recent")).containsEntry("action", "load");
+        assertThat(lines.get("shop.recent").getString("detail")).contains("it is capped, which adds under 1s");
         assertThat(plan.getList("restarts", String.class))
                 .containsExactlyInAnyOrderElementsOf(
                         cluster.members().stream().map(Node::address).toList());

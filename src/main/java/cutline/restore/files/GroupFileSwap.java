@@ -215,12 +215,26 @@ public final class GroupFileSwap {
                 throw new Refused(member.describe());
             }
         }
-        members.stream()
+        reportProgress(members);
+        return members;
+    }
+
+    /** That of the slowest build, which the restore waits for. Its total is an estimate until it has finished. */
+    private void reportProgress(List<MemberState> members) {
+        List<MemberReport> reports = members.stream()
+                .filter(GroupFileSwap::isAwaited)
                 .map(MemberState::report)
                 .filter(report -> report.bytesTotal() > 0)
-                .max(Comparator.comparingLong(MemberReport::bytesDone))
-                .ifPresent(furthest -> heldLease.report(furthest.bytesDone(), furthest.bytesTotal()));
-        return members;
+                .toList();
+        reports.stream()
+                .filter(report -> report.stage() == Stage.CHECKING || report.stage() == Stage.BUILDING)
+                .min(Comparator.comparingLong(MemberReport::bytesDone))
+                .ifPresentOrElse(
+                        slowest -> heldLease.report(slowest.bytesDone(), slowest.bytesTotal()),
+                        () -> reports.stream()
+                                .mapToLong(MemberReport::bytesDone)
+                                .max()
+                                .ifPresent(built -> heldLease.report(built, built)));
     }
 
     /** Fails if too few members are left to make a majority. */

@@ -3,6 +3,7 @@ package cutline.restore.preview;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
+import cutline.base.Units;
 import cutline.control.AgentInfo;
 import cutline.control.LiveAgents;
 import cutline.diff.CollectionPair;
@@ -23,6 +24,7 @@ import cutline.restore.schema.LiveCatalog;
 import cutline.restore.schema.TtlRules;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -63,6 +65,11 @@ final class ForecastBuilder {
         lines.add(new Line(collection.name().visible(), Action.LOAD, total.documents(), total.bytes(), why));
     }
 
+    /** For a collection that a restore by files cannot write. */
+    void loadInstead(Planned collection, String why) {
+        load(collection, why + adding(Workload.costOfLoading(amountsByShard(collection))));
+    }
+
     /** {@code serverBuilt} has the reason for each index that is not written. */
     void write(Planned collection, Set<String> owners, Map<String, String> serverBuilt) {
         Amount total = Amount.NONE;
@@ -79,7 +86,20 @@ final class ForecastBuilder {
         String detail = serverBuilt.entrySet().stream()
                 .map(index -> "the server builds " + index.getKey() + " (" + index.getValue() + ")")
                 .collect(Collectors.joining(", "));
+        if (!serverBuilt.isEmpty()) {
+            detail += adding(Workload.costOfServerBuilds(amountsByShard(collection), serverBuilt.size()));
+        }
         lines.add(new Line(collection.name().visible(), Action.WRITE, total.documents(), total.bytes(), detail));
+    }
+
+    private Collection<Amount> amountsByShard(Planned collection) {
+        return collection.source().parts().stream()
+                .collect(Collectors.toMap(part -> desired.placement().targetOf(part.shard()), sizes::of, Amount::plus))
+                .values();
+    }
+
+    private static String adding(Duration cost) {
+        return ", which adds " + (cost.toSeconds() == 0 ? "under 1s" : "about " + Units.span(cost));
     }
 
     /** After every {@link #write}. */

@@ -176,7 +176,7 @@ public final class Preview {
             FileChoice choice = new FileChoice(collection);
             choice.whyLoaded(desired.past())
                     .ifPresentOrElse(
-                            why -> draft.load(collection, why),
+                            why -> draft.loadInstead(collection, why),
                             () -> draft.write(collection, placement.owners(collection), choice.serverBuilt()));
         }
         draft.restartMembers(agents);

@@ -6,6 +6,7 @@ import cutline.control.AgentInfo;
 import cutline.control.LiveAgents;
 import cutline.restore.rewind.RewindPlanner;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -58,6 +59,19 @@ final class Workload {
                 weight(amount) * (1 / WRITTEN_BYTES_PER_SECOND + serverBuiltIndexes / INDEXED_BYTES_PER_SECOND);
         secondsBeside.merge(shard, seconds, Double::sum);
         stagedBytes.merge(shard, amount.bytes(), Long::sum);
+    }
+
+    /** How much longer it takes to load these than to write them, given the amount of each shard. */
+    static Duration costOfLoading(Collection<Amount> amounts) {
+        return duration(heaviest(amounts) * (1 / LOADED_BYTES_PER_SECOND - 1 / WRITTEN_BYTES_PER_SECOND));
+    }
+
+    static Duration costOfServerBuilds(Collection<Amount> amounts, int indexes) {
+        return duration(heaviest(amounts) * indexes / INDEXED_BYTES_PER_SECOND);
+    }
+
+    private static double heaviest(Collection<Amount> amounts) {
+        return amounts.stream().mapToLong(Workload::weight).max().orElse(0);
     }
 
     /** What files cost on a shard whatever their size. */
