@@ -365,7 +365,10 @@ final class InitCommand implements Runnable {
             return startBackup(connected, result.all().rules(), "backup that copies what was excluded");
         }
         if (saved.schedule() == null) {
-            return "No backups are scheduled; 'cutline backup' takes one.";
+            return (result.all().rules().fullCopy() == null
+                            ? "No backups are scheduled"
+                            : "Only the full copies are scheduled")
+                    + "; 'cutline backup' takes one.";
         }
         if (schedule != null || saved.keepLog()) {
             return "The next backup starts at "

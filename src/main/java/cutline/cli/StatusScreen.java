@@ -112,7 +112,16 @@ final class StatusScreen {
                                 ? " (in cluster time)"
                                 : " (" + since(newest.to().instant()) + " ago)"));
         if (spans.size() > 1) {
-            summary.row("", Times.wholeSeconds(spans.get(1)) + (spans.size() > 2 ? ", and more in 'list'" : ""));
+            summary.row(
+                    "",
+                    Times.wholeSeconds(spans.get(1))
+                            + (status.stored()
+                                            .kept()
+                                            .writtenAt(spans.get(1).to())
+                                            .isPresent()
+                                    ? ", kept"
+                                    : "")
+                            + (spans.size() > 2 ? ", and more in 'list'" : ""));
         }
     }
 

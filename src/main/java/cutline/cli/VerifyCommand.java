@@ -22,6 +22,7 @@ import cutline.mongo.Cluster;
 import cutline.mongo.Server;
 import cutline.past.ClusterAt;
 import cutline.selfcheck.DamageSearch;
+import cutline.selfcheck.KeptBaseSearch;
 import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
 import cutline.store.StoreUnavailable;
@@ -151,6 +152,7 @@ final class VerifyCommand implements Callable<Integer> {
                         .collect(Collectors.toSet());
                 if (!objects.isEmpty()) {
                     new DamageSearch(own, group, new SystemClock()).among(objects);
+                    new KeptBaseSearch(own, group, new SystemClock()).among(objects);
                 }
             }
         });

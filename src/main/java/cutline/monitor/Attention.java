@@ -5,6 +5,8 @@ import static cutline.monitor.Finding.problem;
 import static cutline.monitor.Finding.warning;
 
 import com.google.common.collect.Comparators;
+import cutline.archive.KeptBackup;
+import cutline.archive.KeptList;
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
 import cutline.base.Units;
@@ -12,11 +14,13 @@ import cutline.control.AgentInfo;
 import cutline.control.CopyReport;
 import cutline.control.DirtyMark;
 import cutline.control.Result;
+import cutline.control.Settings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -29,6 +33,8 @@ public final class Attention {
 
     /** A nightly copy never trails by as much. */
     private static final Duration STALE_COPY = Duration.ofHours(25);
+
+    private static final Duration SLOWEST_KEPT_BASE = Duration.ofDays(2);
 
     private final Status status;
     private final List<Finding> findings = new ArrayList<>();
@@ -47,6 +53,7 @@ public final class Attention {
         checkExpiry();
         checkCopies();
         checkTags();
+        checkKept();
         checkVersion();
         findings.addAll(status.checks().findings(status));
         findings.sort(Comparator.comparing(Finding::level));
@@ -199,6 +206,30 @@ public final class Attention {
             findings.add(warning(
                     "No member with an agent has the tags " + status.rules().describeTags() + ", so any is copied.",
                     "Tag one in each group, or run 'cutline init --prefer-tag off'."));
+        }
+    }
+
+    private void checkKept() {
+        KeptList kept = status.stored().kept();
+        Duration allowed = Optional.ofNullable(status.settings())
+                .map(Settings::retain)
+                .orElse(Duration.ZERO)
+                .plus(SLOWEST_KEPT_BASE);
+        kept.unwritten().stream()
+                .filter(backup -> backup.time().instant().plus(allowed).isBefore(status.at()))
+                .findFirst()
+                .ifPresent(backup -> findings.add(warning(
+                        "Backup " + backup.id() + " is to be kept and is not written yet, so no later history expires.",
+                        "'cutline events compaction' says why.")));
+        List<String> withdrawn = kept.written().stream()
+                .filter(backup -> status.checks().withdrawn().stream()
+                        .anyMatch(each -> !each.isForDamage() && each.contains(backup.time())))
+                .map(KeptBackup::id)
+                .toList();
+        if (!withdrawn.isEmpty()) {
+            findings.add(warning(
+                    "Kept backups are withdrawn: " + some(withdrawn) + ".",
+                    "'cutline list' says why. 'cutline delete' removes one."));
         }
     }
 

@@ -73,7 +73,7 @@ public record DamageSearch(Archive archive, Group group, Clock clock) {
     }
 
     /** What is wrong with the objects that {@code reading} reads, if anything. */
-    private static Optional<String> problemWith(Runnable reading) {
+    static Optional<String> problemWith(Runnable reading) {
         try {
             reading.run();
             return Optional.empty();

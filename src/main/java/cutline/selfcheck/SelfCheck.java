@@ -106,6 +106,7 @@ public final class SelfCheck {
     private Duration listObjects() {
         Duration start = clock.uptime();
         damage.missing().forEach(this::announce);
+        new KeptBaseSearch(archive, context.group(), clock).missing().forEach(this::announce);
         if (context.group().leads() && !archive.withdrawals().read().isEmpty()) {
             archive.withdrawals().forgetExpired(archive.viewOnDemand());
         }
