@@ -101,6 +101,8 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | Entry | Question |
 |---|---|
 | [What the operator sees](what-the-operator-sees.md) | What should metrics, progress and times show, and at what cost? |
+| [Kept backups](kept-backups.md) | How does a backup outlive the log around it? |
+| [Excluded collections](excluded-collections.md) | How do renames and changes of the list never give half a collection? |
 | [Safe defaults](safe-defaults.md) | Which slips cost the history, or gave away documents? |
 | [Logins and TLS](security.md) | How do the URIs that work in `mongosh` work here? |
 | [The self-check](self-check.md) | How do agents find wrong history without false alarms? |

@@ -45,8 +45,10 @@ public final class Undos {
             throw new Refused(request.namespace() + " belongs to the server or to Cutline, so it cannot be undone");
         }
         if (archive.exclusions().read().contains(request.namespace())) {
- throw new Refused(request.namespace() + " is excluded from the backups, so the log cannot tell what has been written to it"); }
- control.dirtyMark().value(Rows.ONLY).ifPresent(mark -> {
+            throw new Refused(request.namespace()
+                    + " is excluded from the backups, so the log cannot tell what has been written to it");
+        }
+        control.dirtyMark().value(Rows.ONLY).ifPresent(mark -> {
             throw new Refused(
                     "restore " + mark.operation() + " has left the cluster in a mixed state; see 'cutline status'");
         });

@@ -79,7 +79,7 @@ class ExclusionIT {
         }
         assertRefused(cli.run("get", "shop.cache", "--id", "1", "--time", time));
         assertRefused(cli.run("history", "shop.cache", "--id", "1"));
-assertRefused(cli.run("find", "shop.cache", "--where", "{}"));
+        assertRefused(cli.run("find", "shop.cache", "--where", "{}"));
         assertRefused(cli.run("restore", "--yes", "--time", time, "--only", "shop.cache", "--as", "shop.old"));
         assertRefused(cli.run("restore", "--yes", "--time", time, "--only", "scratch"));
         assertThat(cli.json("export", "--out", LAB.newFolder().toString()))
@@ -150,8 +150,8 @@ assertRefused(cli.run("find", "shop.cache", "--where", "{}"));
 
         assertRefused(cli.run("restore", "--yes", "--time", during, "--only", "shop.orders"));
         assertRefused(cli.run("diff", "shop.orders", "--since", before));
-assertRefused(cli.run("undo", "shop.orders", "--since", before, "--until", during, "--yes"));
-assertThat(cli.run("changes", "--since", before).succeeded().out()).contains("was excluded from the backups");
+        assertRefused(cli.run("undo", "shop.orders", "--since", before, "--until", during, "--yes"));
+        assertThat(cli.run("changes", "--since", before).succeeded().out()).contains("was excluded from the backups");
         assertThat(cli.run("verify").succeeded().out()).doesNotContain("shop.orders");
         cli.json("restore", "--yes", "--time", before, "--only", "shop.orders", "--method", "rewind");
         assertThat(read("shop.orders")).isEqualTo(orders);
