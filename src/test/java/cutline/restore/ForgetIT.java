@@ -37,15 +37,19 @@ class ForgetIT {
 
     @BeforeAll
     static void forgetTwo() {
-        sandbox = Rewinding.backedUp(LAB.sandbox(ClusterSpec.sharded(2).members(1)));
+        sandbox = Rewinding.backedUp(LAB.sandbox(ClusterSpec.sharded(2).members(1).testCommands()));
         shop = Rewinding.in(sandbox, "shop");
         shop.run("{create: 'customers', collation: {locale: 'en', strength: 2}}");
         shop.admin("{shardCollection: 'shop.customers', key: {k: 1}, collation: {locale: 'simple'}}");
         shop.move("customers", 5, 100, 1, true);
         List<String> ids = List.of("'anna'", "1", "2", "3", "4", "'Anna'", "6", "7", "8", "9");
         shop.insert("customers", ids.size(), i -> "{_id: %s, k: %d}".formatted(ids.get(i), i));
+        shop.run("{create: 'recent', capped: true, size: 100000}");
+        shop.insert("recent", 3, i -> "{_id: %d}".formatted(i));
         withThem = shop.remember();
         shop.delete("customers", "{k: {$in: [0, 7]}}");
+        shop.delete("recent", "{_id: 1}");
+        forget("shop.recent", "--id", "1", "--yes").succeeded();
         recorded = sandbox.cli().json("forget", CUSTOMERS, "--id", "anna", "--id", "7", "--yes");
     }
 
@@ -107,12 +111,19 @@ class ForgetIT {
                 .contains("deleted again afterwards: 2 documents of shop.customers");
 
         assertErasedAgain("customers", "--method", "rewind", "--only", CUSTOMERS);
-        assertErasedAgain("customers", "--method", "load");
+        Cli.Running load;
+        // For longer than a leader goes on trying, so that the next one has to go by the saved proof.
+        try (Trap deleting = Trap.on(sandbox.cluster().shard(1).primary().client(), "applyOps")) {
+            load = shop.restoring().start(withThem);
+            deleting.awaitHits(15);
+        }
+        assertErasedAgain("customers", load.await().succeeded().json());
+        assertThat(shop.collection("recent").countDocuments()).isEqualTo(2);
         assertErasedAgain(
                 "copy",
                 ObjectArrays.concat(
                         shop.restoring().asSource(),
-                        new String[] {"--only", CUSTOMERS, "--as", "shop.copy"},
+                        new String[] {"--only", CUSTOMERS, "--as", "shop.copy", "--method", "files"},
                         String.class));
 
         shop.remember();
@@ -138,8 +149,10 @@ class ForgetIT {
     }
 
     private static void assertErasedAgain(String collection, String... options) {
-        Document result = sandbox.cli().json(Rewinding.restore(withThem, ObjectArrays.concat(options, "--yes")));
+        assertErasedAgain(collection, sandbox.cli().json(Rewinding.restore(withThem, ObjectArrays.concat(options, "--yes"))));
+    }
 
+    private static void assertErasedAgain(String collection, Document result) {
         assertThat(result.getString("reason")).contains("deleted again: 2 documents of shop." + collection);
         assertThat(shop.collection(collection)
                         .find()
