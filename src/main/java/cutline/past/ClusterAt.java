@@ -107,6 +107,15 @@ public final class ClusterAt {
                                 || new BsonString("off").equals(balancer.get("mode")));
     }
 
+    /** The names that had been given zone ranges, and were not sharded yet. */
+    public List<Name> zonedAheadOfSharding() {
+        return isSharded()
+                ? groups.routing().zonedAheadOfSharding().stream()
+                        .map(Name::parse)
+                        .toList()
+                : List.of();
+    }
+
     public List<ShardAt> shards() {
         return groups.shards();
     }

@@ -3,6 +3,7 @@ package cutline.past;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
+import cutline.bson.Fields;
 import cutline.bson.RawDocument;
 import cutline.fold.Folded;
 import cutline.past.CollectionAt.Zone;
@@ -10,6 +11,7 @@ import cutline.run.Cursor;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Supplier;
@@ -69,6 +71,16 @@ final class Routing {
                         tag.getDocument("min"),
                         tag.getDocument("max"),
                         tag.getString("tag").getValue()))
+                .toList();
+    }
+
+    /** The names that have zone ranges and no shard key. */
+    List<String> zonedAheadOfSharding() {
+        return zones.get().keySet().stream()
+                .filter(namespace -> Optional.ofNullable(collections().get(namespace))
+                        .map(tracked -> Fields.flag(tracked, "unsplittable", false))
+                        .orElse(true))
+                .sorted()
                 .toList();
     }
 

@@ -37,7 +37,8 @@ class ForgetIT {
 
     @BeforeAll
     static void forgetTwo() {
-        sandbox = Rewinding.backedUp(LAB.sandbox(ClusterSpec.sharded(2).members(1).testCommands()));
+        sandbox =
+                Rewinding.backedUp(LAB.sandbox(ClusterSpec.sharded(2).members(1).testCommands()));
         shop = Rewinding.in(sandbox, "shop");
         shop.run("{create: 'customers', collation: {locale: 'en', strength: 2}}");
         shop.admin("{shardCollection: 'shop.customers', key: {k: 1}, collation: {locale: 'simple'}}");
@@ -102,6 +103,10 @@ class ForgetIT {
         assertThat(List.of(got.err(), history.err(), single.err())).allMatch(text -> text.contains("was erased"));
         assertThat(export.get("documents", Number.class).intValue()).isEqualTo(8);
         assertThat(export.get("erased", Number.class).intValue()).isEqualTo(2);
+        assertThat(sandbox.cli()
+                        .json("find", CUSTOMERS, "--where", "{k: {$gte: 7}}", "--time", time(withThem))
+                        .getList("documents", Document.class))
+                .hasSize(2);
         sandbox.cli().json("get", CUSTOMERS, "--id", "Anna", "--time", time(withThem));
     }
 
@@ -149,7 +154,8 @@ class ForgetIT {
     }
 
     private static void assertErasedAgain(String collection, String... options) {
-        assertErasedAgain(collection, sandbox.cli().json(Rewinding.restore(withThem, ObjectArrays.concat(options, "--yes"))));
+        assertErasedAgain(
+                collection, sandbox.cli().json(Rewinding.restore(withThem, ObjectArrays.concat(options, "--yes"))));
     }
 
     private static void assertErasedAgain(String collection, Document result) {

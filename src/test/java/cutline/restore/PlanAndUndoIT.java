@@ -68,11 +68,14 @@ final class PlanAndUndoIT {
         db.admin("{addShardToZone: 'shard0', zone: 'EU'}");
         db.shardByK("orders");
         db.admin("{updateZoneKeyRange: 'zoned.orders', min: {k: 0}, max: {k: 10}, zone: 'EU'}");
+        db.admin("{updateZoneKeyRange: 'zoned.planned', min: {k: 0}, max: {k: 10}, zone: 'EU'}");
         Snapshot good = db.remember();
         db.run("{drop: 'orders'}");
+        db.admin("{updateZoneKeyRange: 'zoned.planned', min: {k: 0}, max: {k: 10}, zone: null}");
         db.admin("{removeShardFromZone: 'shard0', zone: 'EU'}");
 
-        assertThat(plan(good, "--only=zoned")).contains("Shards added to zones: shard0 to EU.");
+        assertThat(plan(good, "--only=zoned"))
+                .contains("Shards added to zones: shard0 to EU.", "Not restored: the zone ranges of zoned.planned");
     }
 
     @Test

@@ -19,6 +19,7 @@ import cutline.past.Name;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Request;
+import cutline.restore.plan.Scope;
 import cutline.restore.schema.AccountTables;
 import cutline.restore.schema.LiveCatalog;
 import cutline.restore.schema.ZoneLayout;
@@ -79,7 +80,12 @@ public final class SideEffects {
                 .flatMap(collection -> collection.source().unevenIndexes().stream()
                         .map(index -> "what only some shards had of the index " + index + " of "
                                 + collection.name().visible()));
-        return Stream.concat(Omissions.around(request.time(), source).stream(), indexes)
+        Scope scope = request.scope();
+        Stream<String> zones = desired.past().zonedAheadOfSharding().stream()
+                .filter(name -> !name.inStaging())
+                .filter(name -> scope.whole() || scope.only().stream().anyMatch(only -> Scope.matches(only, name)))
+                .map(name -> "the zone ranges of " + name.visible() + ", which was not sharded");
+        return Stream.concat(Omissions.around(request.time(), source).stream(), Stream.concat(indexes, zones))
                 .toList();
     }
 
