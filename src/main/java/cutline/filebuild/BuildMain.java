@@ -45,9 +45,16 @@ public final class BuildMain {
                         REPORT_EVERY.toMillis(),
                         TimeUnit.MILLISECONDS);
         ObjectStore store = openStore(start);
-        FileBuild.Means means = FileBuild.Means.of(start.settings().compressor(), Budget.ofProcess());
+        FileBuild.Means means = FileBuild.Means.of(start.settings().compressor(), budget(start));
         new FileBuild(start.request(), store, Path.of(start.folder()), means, meter).run();
         end(new Report(meter.progress(), End.DONE, ""));
+    }
+
+    /** What is held for peers is there twice while it is sealed and sent. */
+    private static Budget budget(Start start) {
+        Budget all = Budget.ofProcess();
+        long forPeers = start.settings().peers() == null ? 0 : 2 * all.memoryBytes() / HELD_FOR_PEERS_DIVISOR;
+        return new Budget(all.memoryBytes() - forPeers, all.processors());
     }
 
     private static ObjectStore openStore(Start start) {

@@ -10,6 +10,7 @@ import cutline.restore.files.member.MemberDisk.Locked;
 import cutline.restore.files.member.MemberServer.CollectionStats;
 import cutline.wiredtiger.swap.StoredCollection;
 import cutline.wiredtiger.swap.StoredIndex;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -57,8 +58,9 @@ record FileSwapChecks(FileSwapPlan plan, BuiltFiles files) {
 
     /** For a member whose tripwire has no ballast. */
     Verdict verify(MemberServer server) {
+        Iterator<Optional<CollectionStats>> found = server.collectionStats(plan.collections()).iterator();
         for (Destination collection : plan.collections()) {
-            Optional<CollectionStats> collectionStats = server.collectionStats(collection);
+            Optional<CollectionStats> collectionStats = found.next();
             if (collectionStats.isEmpty()) {
                 return new Gone();
             }

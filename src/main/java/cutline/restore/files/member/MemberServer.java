@@ -3,6 +3,7 @@ package cutline.restore.files.member;
 import cutline.base.ClusterTime;
 import cutline.restore.files.FileSwapPlan.Destination;
 import cutline.wiredtiger.swap.StoredCollection;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
 
@@ -41,6 +42,11 @@ public interface MemberServer {
 
     /** Empty unless it has a collection of that name and UUID. */
     Optional<CollectionStats> collectionStats(Destination collection);
+
+    /** In their order. */
+    default List<Optional<CollectionStats>> collectionStats(List<Destination> collections) {
+        return collections.stream().map(this::collectionStats).toList();
+    }
 
     /**
      * Asks it to shut down, and returns at once. The result is its reason for refusing. With none, it may stop now, later

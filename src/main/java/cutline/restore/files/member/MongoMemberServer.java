@@ -25,6 +25,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import cutline.base.Parallel;
 import org.bson.BsonArray;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
@@ -38,6 +40,11 @@ public final class MongoMemberServer implements MemberServer {
     private static final Logger LOG = LoggerFactory.getLogger(MongoMemberServer.class);
     private static final Duration PROBE = Duration.ofSeconds(2);
     private static final Duration COMMIT_LIMIT = Duration.ofSeconds(5);
+    private static final int COLLECTIONS_AT_ONCE = 8;
+    private static final String STORAGE_STATS = "{$collStats: {storageStats: {}}}";
+    /** The rest is tens of kilobytes for each table. */
+    private static final String ONLY_COUNTS = "{$project: {storageStats: {count: 1, size: 1, 'timeseries.bucketCount': 1}}}";
+
     private static final String STEP_DOWN = "{replSetStepDown: 30, secondaryCatchUpPeriodSecs: 10}";
     private static final String SHUT_DOWN = "{shutdown: 1, timeoutSecs: 0}";
 
@@ -76,7 +83,7 @@ public final class MongoMemberServer implements MemberServer {
     }
 
     static BsonDocument storageStats(Server server, String db, String collection) {
-        return aggregate(server, new Name(db, collection), "{$collStats: {storageStats: {}}}")
+        return aggregate(server, new Name(db, collection), STORAGE_STATS)
                 .orElseThrow()
                 .getDocument("storageStats");
     }
@@ -112,10 +119,15 @@ public final class MongoMemberServer implements MemberServer {
     }
 
     @Override
+    public List<Optional<CollectionStats>> collectionStats(List<Destination> collections) {
+        return Parallel.map(COLLECTIONS_AT_ONCE, collections, this::collectionStats);
+    }
+
+    @Override
     public Optional<CollectionStats> collectionStats(Destination collection) {
         Name name = collection.name();
         try {
-            BsonDocument stats = storageStats(member.server(), name.db(), name.collection());
+            BsonDocument stats = aggregate(member.server(), name, STORAGE_STATS, ONLY_COUNTS).orElseThrow().getDocument("storageStats");
             BsonDocument counted = stats.getDocument("timeseries", stats);
             long documents = counted.getNumber(counted.containsKey("bucketCount") ? "bucketCount" : "count")
                     .longValue();
@@ -211,9 +223,9 @@ public final class MongoMemberServer implements MemberServer {
                 .getObjectId("processId");
     }
 
-    private static Optional<BsonDocument> aggregate(Server server, Name name, String stage) {
+    private static Optional<BsonDocument> aggregate(Server server, Name name, String... stages) {
         BsonDocument command = new BsonDocument("aggregate", new BsonString(name.collection()))
-                .append("pipeline", new BsonArray(List.of(BsonDocument.parse(stage))))
+                .append("pipeline", new BsonArray(Stream.of(stages).map(BsonDocument::parse).toList()))
                 .append("cursor", new BsonDocument());
         try (RawCursor cursor = server.open(name.db(), command)) {
             return cursor.batchInPlace().stream().findFirst().map(RawDocument::decode);
