@@ -19,6 +19,7 @@ import cutline.restore.files.member.MemberServer.TripwireDocument;
 import cutline.sim.ReplicatedData.Entry;
 import cutline.sim.ReplicatedData.Kind;
 import cutline.store.StoreAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -58,7 +59,7 @@ record SimFilesJob(World world, SimProcess process, String id) implements Job, S
         return onPrimary(primary -> new Membership(
                 world.files.members.stream()
                         .map(member -> new DataMember(
-                                member.host, true, false, member.equals(primary), member.answers(), true))
+                                member.host, true, false, member.equals(primary), member.answers(), true, Duration.ZERO))
                         .toList(),
                 FakeReplicaSet.MAJORITY));
     }

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.bson.BsonDateTime;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;
 
@@ -69,18 +70,27 @@ final class GroupMembers {
         }
         List<DataMember> members = MemberSettings.of(primary, PROBE).stream()
                 .filter(member -> !member.arbiter())
-                .map(member -> describe(member, states.getOrDefault(member.host(), new BsonDocument())))
+                .map(member -> describe(member, states.getOrDefault(member.host(), new BsonDocument()), status))
                 .toList();
         return new Membership(members, status.getNumber("writeMajorityCount").intValue());
     }
 
-    private DataMember describe(MemberSettings member, BsonDocument state) {
+    private DataMember describe(MemberSettings member, BsonDocument state, BsonDocument status) {
         return new DataMember(
                 member.host(),
                 member.votes(),
                 member.delaySeconds() > 0,
                 state.isString("stateStr") && Fields.text(state, "stateStr").equals("PRIMARY"),
                 Fields.flag(state, "health", false),
-                hasAgent.contains(member.host()));
+                hasAgent.contains(member.host()),
+                downFor(state, status));
+    }
+
+    /** Both dates are of the primary's clock. One that has never heard from the member gives 1970. */
+    private static Duration downFor(BsonDocument state, BsonDocument status) {
+        long heard = state.getDateTime("lastHeartbeatRecv", new BsonDateTime(0)).getValue();
+        return heard == 0 || Fields.flag(state, "health", false)
+                ? Duration.ZERO
+                : Duration.ofMillis(Math.max(0, status.getDateTime("date").getValue() - heard));
     }
 }

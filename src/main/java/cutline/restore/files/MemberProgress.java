@@ -17,7 +17,7 @@ final class MemberProgress {
 
     /**
      * @param silence since its report last changed, or it was last given something to do
-     * @param absence for how much of that silence it or its agent has been down
+     * @param absence for how long it or its agent has been down, with no news
      */
     record MemberState(DataMember member, MemberReport report, Duration silence, Duration absence) {
         String host() {
@@ -73,7 +73,10 @@ final class MemberProgress {
     private MemberState stateOf(DataMember member, MemberReport report) {
         List<Object> progress = List.of(report.stage(), report.bytesDone(), report.steps(), report.round());
         Seen last = seen.get(member.host());
-        if (last == null || !last.progress().equals(progress)) {
+        if (last == null && (report.stage() == Stage.CHECKING || report.stage() == Stage.BUILDING)) {
+            // One that was lost during the build is not waited for afresh by each task and each holder.
+            last = new Seen(progress, clock.uptime(), clock.uptime().minus(member.downFor()));
+        } else if (last == null || !last.progress().equals(progress)) {
             last = new Seen(progress, clock.uptime(), clock.uptime());
         } else if (member.hasAgent() && (member.up() || report.stage() == Stage.RESTARTING)) {
             last = new Seen(progress, last.at(), clock.uptime());

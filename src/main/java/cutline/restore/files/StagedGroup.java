@@ -1,6 +1,7 @@
 package cutline.restore.files;
 
 import cutline.filebuild.BuiltFiles;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -14,8 +15,9 @@ public interface StagedGroup {
     /**
      * @param up the primary can reach it
      * @param hasAgent its agent is running
+     * @param downFor since the primary last heard from it; zero if it is up, or if that is not known
      */
-    record DataMember(String host, boolean votes, boolean delayed, boolean primary, boolean up, boolean hasAgent) {}
+    record DataMember(String host, boolean votes, boolean delayed, boolean primary, boolean up, boolean hasAgent, Duration downFor) {}
 
     enum Arming {
         ARMED,
