@@ -95,6 +95,8 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [History across the restore](history-across-files.md) | How does the store learn of documents that are in no oplog? |
 | [Sharing the download](shared-download.md) | Should a group share the download, or the build? |
 | [On separate machines](files-on-separate-machines.md) | What broke under power loss, and how fast was the whole restore? |
+| [Recovery time](recovery-time.md) | Where did the whole restore's time and memory go? |
+| [Copying a member's files](copy-and-replay.md) | Is the usual physical restore faster? No |
 
 ## For the operator
 

@@ -59,7 +59,13 @@ record SimFilesJob(World world, SimProcess process, String id) implements Job, S
         return onPrimary(primary -> new Membership(
                 world.files.members.stream()
                         .map(member -> new DataMember(
-                                member.host, true, false, member.equals(primary), member.answers(), true, Duration.ZERO))
+                                member.host,
+                                true,
+                                false,
+                                member.equals(primary),
+                                member.answers(),
+                                true,
+                                Duration.ZERO))
                         .toList(),
                 FakeReplicaSet.MAJORITY));
     }

@@ -17,7 +17,14 @@ public interface StagedGroup {
      * @param hasAgent its agent is running
      * @param downFor since the primary last heard from it; zero if it is up, or if that is not known
      */
-    record DataMember(String host, boolean votes, boolean delayed, boolean primary, boolean up, boolean hasAgent, Duration downFor) {}
+    record DataMember(
+            String host,
+            boolean votes,
+            boolean delayed,
+            boolean primary,
+            boolean up,
+            boolean hasAgent,
+            Duration downFor) {}
 
     enum Arming {
         ARMED,

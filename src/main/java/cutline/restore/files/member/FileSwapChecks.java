@@ -58,7 +58,8 @@ record FileSwapChecks(FileSwapPlan plan, BuiltFiles files) {
 
     /** For a member whose tripwire has no ballast. */
     Verdict verify(MemberServer server) {
-        Iterator<Optional<CollectionStats>> found = server.collectionStats(plan.collections()).iterator();
+        Iterator<Optional<CollectionStats>> found =
+                server.collectionStats(plan.collections()).iterator();
         for (Destination collection : plan.collections()) {
             Optional<CollectionStats> collectionStats = found.next();
             if (collectionStats.isEmpty()) {

@@ -5,6 +5,7 @@ import com.google.common.net.HostAndPort;
 import com.mongodb.MongoCommandException;
 import com.mongodb.MongoException;
 import com.mongodb.ServerAddress;
+import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.bson.RawDocument;
 import cutline.mongo.ErrorCodes;
@@ -26,7 +27,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import cutline.base.Parallel;
 import org.bson.BsonArray;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
@@ -43,7 +43,8 @@ public final class MongoMemberServer implements MemberServer {
     private static final int COLLECTIONS_AT_ONCE = 8;
     private static final String STORAGE_STATS = "{$collStats: {storageStats: {}}}";
     /** The rest is tens of kilobytes for each table. */
-    private static final String ONLY_COUNTS = "{$project: {storageStats: {count: 1, size: 1, 'timeseries.bucketCount': 1}}}";
+    private static final String ONLY_COUNTS =
+            "{$project: {storageStats: {count: 1, size: 1, 'timeseries.bucketCount': 1}}}";
 
     private static final String STEP_DOWN = "{replSetStepDown: 30, secondaryCatchUpPeriodSecs: 10}";
     private static final String SHUT_DOWN = "{shutdown: 1, timeoutSecs: 0}";
@@ -127,7 +128,9 @@ public final class MongoMemberServer implements MemberServer {
     public Optional<CollectionStats> collectionStats(Destination collection) {
         Name name = collection.name();
         try {
-            BsonDocument stats = aggregate(member.server(), name, STORAGE_STATS, ONLY_COUNTS).orElseThrow().getDocument("storageStats");
+            BsonDocument stats = aggregate(member.server(), name, STORAGE_STATS, ONLY_COUNTS)
+                    .orElseThrow()
+                    .getDocument("storageStats");
             BsonDocument counted = stats.getDocument("timeseries", stats);
             long documents = counted.getNumber(counted.containsKey("bucketCount") ? "bucketCount" : "count")
                     .longValue();
@@ -225,7 +228,9 @@ public final class MongoMemberServer implements MemberServer {
 
     private static Optional<BsonDocument> aggregate(Server server, Name name, String... stages) {
         BsonDocument command = new BsonDocument("aggregate", new BsonString(name.collection()))
-                .append("pipeline", new BsonArray(Stream.of(stages).map(BsonDocument::parse).toList()))
+                .append(
+                        "pipeline",
+                        new BsonArray(Stream.of(stages).map(BsonDocument::parse).toList()))
                 .append("cursor", new BsonDocument());
         try (RawCursor cursor = server.open(name.db(), command)) {
             return cursor.batchInPlace().stream().findFirst().map(RawDocument::decode);
