@@ -150,7 +150,7 @@ class LockedBucketIT {
         cli.json("verify", "--from", STORE + "-2", "--endpoint", minio.endpoint());
         cli.json("init", "--store", STORE + "-2");
         sandbox.agents().forEach(Child::start);
-        cli.json(concat(earlier, "restore", "--time", time, "--yes", "--wait-for-lock", "2min"));
+        cli.json(concat(earlier, "restore", "--method", "files", "--time", time, "--yes", "--wait-for-lock", "2min"));
         assertThat(judge.compare(good)).isEmpty();
 
         sandbox.cluster().client().getDatabase(Tollmere.DATABASE).drop();

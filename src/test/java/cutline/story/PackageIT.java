@@ -2,6 +2,7 @@ package cutline.story;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import cutline.kit.MarkdownLinks;
 import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import cutline.kit.Lab;
@@ -91,6 +92,7 @@ class PackageIT {
         Path top = Iterables.getOnlyElement(MoreFiles.listFiles(opt));
         assertThat(List.of("README.md", "CHANGELOG.md", "docs/runbooks.md", "journal/README.md"))
                 .allSatisfy(page -> assertThat(top.resolve(page)).isRegularFile());
+        assertThat(MarkdownLinks.brokenUnder(top)).isEmpty();
         return Files.createSymbolicLink(home.resolve("cutline"), top.resolve("bin/cutline"));
     }
 
