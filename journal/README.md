@@ -53,6 +53,8 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [Compaction at full size](compaction-at-size.md) | What do the sweep and a new base need at 750 GB a shard? |
 | [Damaged objects](damaged-objects.md) | What may one bad reply or object cost? |
 | [The S3 client and the directory server](store-client-and-server.md) | Why a lean client, and a server of our own? |
+| [A second store](second-store.md) | In what order can a live store be copied, so that the copy is always restorable? |
+| [Two stores in one process, and a wiped one](other-stores.md) | Where do another store's credentials and key come from, and how is a wipe undone? |
 | [Encryption](encryption.md) | How is the store encrypted without losing ranged reads? |
 
 ## Every restore

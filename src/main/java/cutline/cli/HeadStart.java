@@ -7,7 +7,8 @@ import java.util.Set;
 /** Gets the slow-starting libraries ready on other threads, while a command reads its arguments and connects. */
 final class HeadStart {
     private static final Set<String> STORE_READERS = Set.of(
-            "status", "list", "get", "history", "changes", "diff", "find", "export", "verify", "restore", "doctor");
+            "status", "list", "get", "history", "changes", "diff", "find", "export", "verify", "restore", "doctor",
+            "copy");
 
     private HeadStart() {}
 

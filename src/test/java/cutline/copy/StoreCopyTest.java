@@ -39,8 +39,8 @@ class StoreCopyTest {
     private final WatchedCopy copyStore = new WatchedCopy();
     private final Archive source = new Archive(sourceStore);
     private final Archive copy = new Archive(copyStore);
-    private final ModelGroup group = new ModelGroup(source, ModelGroup.PLAIN, new Random(1), 40);
-    private final Compactor compactor = new Compactor(source, ModelGroup.PLAIN, 1, 8_000);
+    private final ModelGroup group = new ModelGroup(source, ModelGroup.PLAIN, new Random(1), 200);
+    private final Compactor compactor = new Compactor(source, ModelGroup.PLAIN, 1, 40_000);
     private final List<String> warnings = new ArrayList<>();
     /** Times in a dirty span or withdrawn, from before the source's log reached them. */
     private final List<ClusterTime> neverOffered = new ArrayList<>();
@@ -96,6 +96,20 @@ class StoreCopyTest {
 
         assertThat(slots(copyStore)).isEqualTo(slots(sourceStore));
         assertExactAndReaches(newest(source));
+    }
+
+    @Test
+    void anImageThatCompactionHasReplacedStaysListedUntilItsHeirIsThere() {
+        Base overlapping = group.copy("first", 40);
+        group.done("first", overlapping);
+        run();
+        ClusterTime had = newest(copy);
+        group.advance(STEP_SECONDS, 10);
+        compactor.settle();
+        assertThat(source.ledger().read().backups().getFirst().bases()).isEmpty();
+
+        copyStore.afterChange = _ -> assertExactAndReaches(had);
+        run();
     }
 
     @Test

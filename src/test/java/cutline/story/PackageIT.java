@@ -2,10 +2,10 @@ package cutline.story;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import cutline.kit.MarkdownLinks;
 import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import cutline.kit.Lab;
+import cutline.kit.MarkdownLinks;
 import cutline.lab.sandbox.Checkout;
 import cutline.lab.sandbox.Child;
 import cutline.lab.sandbox.Cli;
