@@ -48,6 +48,7 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [Long ids](long-ids.md) | What does metadata keep of an id of several megabytes? |
 | [One moving front](moving-front.md) | How is a deep log read from a distant store near the hardware's limit? |
 | [One record](one-record.md) | How does `get` answer quickly from a week of layers? |
+| [Finding damage](finding-damage.md) | How are a span's writes read, charted and filtered? |
 | [Compaction](compaction.md) | When is a new base written, and how is garbage found? |
 | [Erasure](erasure.md) | How does a document leave a history that never changes? |
 | [Compaction at full size](compaction-at-size.md) | What do the sweep and a new base need at 750 GB a shard? |

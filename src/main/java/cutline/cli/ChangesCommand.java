@@ -4,7 +4,7 @@ import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.Span;
 import cutline.base.Refused;
-import cutline.base.Units;
+import cutline.cli.output.Columns;
 import cutline.cli.output.Output;
 import cutline.cli.output.ProgressLine;
 import cutline.filter.FieldPath;
@@ -90,11 +90,12 @@ final class ChangesCommand implements Runnable {
 
     /** A mistyped name must not pass for a collection that nobody wrote to. */
     private void requireFound(ArchiveView view, ChangeReport report) {
-        if (scope != null && report.timeSeries().contains(scope)) {
-            throw new Refused(scope + " is a time series, whose log has buckets and not measurements; leave out"
-                    + " --field and --bad");
+        if (scope != null && report.leftOut().containsKey(scope)) {
+            throw new Refused(scope + " " + report.leftOut().get(scope));
         }
-        boolean quiet = report.collections().isEmpty() && report.schemaChanges().isEmpty();
+        boolean quiet = report.collections().isEmpty()
+                && report.schemaChanges().isEmpty()
+                && report.leftOut().isEmpty();
         if (scope != null
                 && quiet
                 && !TypedName.namesAt(
@@ -110,9 +111,7 @@ final class ChangesCommand implements Runnable {
             output.note("Not counted: the store has no log from " + gap.from().instant() + " to "
                     + gap.to().instant() + ".");
         }
-        if (!report.timeSeries().isEmpty()) {
-            output.note(
-                    "Not searched, as the log has a time series' buckets: " + Units.some(report.timeSeries()) + ".");
-        }
+        report.leftOut()
+                .forEach((name, why) -> output.note("Not counted: " + Columns.printable(name) + " " + why + "."));
     }
 }

@@ -22,14 +22,16 @@ final class ChangesJson {
             json.putAll(Json.object(Json.label(kind), report.count(kind)));
         }
         json.putAll(Json.object(
-                "chart", axis(report.axis()),
+                "chart",
+                axis(report.axis()),
                 "collections",
-                        report.collections().stream()
-                                .map(ChangesJson::withFields)
-                                .toList(),
+                report.collections().stream().map(ChangesJson::withFields).toList(),
                 "events",
-                        report.schemaChanges().stream().map(ChangesJson::event).toList(),
-                "unknown", StatusJson.spans(report.unknown())));
+                report.schemaChanges().stream().map(ChangesJson::event).toList(),
+                "unknown",
+                StatusJson.spans(report.unknown()),
+                "leftOut",
+                report.leftOut().keySet()));
         return json;
     }
 

@@ -180,8 +180,19 @@ final class ChangesScreen {
         changes.reversed().stream()
                 .filter(change -> change.kind() == SchemaChanges.Kind.DROPPED)
                 .findFirst()
-                .ifPresent(drop -> line("To bring the last one dropped back: cutline restore --only %s --time %s"
-                        .formatted(quoted(drop.namespace()), drop.lastGoodTime())));
+                .ifPresent(drop -> line("To bring the last one dropped back: " + restoreOf(drop)));
+    }
+
+    /** A plain restore would replace a collection that has taken the name since. */
+    private String restoreOf(Change drop) {
+        boolean taken = report.schemaChanges().stream()
+                .anyMatch(change -> change.namespace().equals(drop.namespace())
+                        && change.time().isAfter(drop.time()));
+        return "cutline restore --only %s --time %s%s"
+                .formatted(
+                        quoted(drop.namespace()),
+                        drop.lastGoodTime(),
+                        taken ? " --as " + quoted(drop.namespace() + "_before") : "");
     }
 
     private void addConclusion() {

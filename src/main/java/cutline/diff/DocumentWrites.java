@@ -1,6 +1,7 @@
 package cutline.diff;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.PeekingIterator;
@@ -8,6 +9,7 @@ import cutline.archive.Span;
 import cutline.base.Budget;
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
+import cutline.bson.RawDocument;
 import cutline.diff.GroupLog.CatalogChange;
 import cutline.fold.Fold;
 import cutline.fold.Folded;
@@ -25,6 +27,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * The writes to one collection over a span, by {@code _id} across its shards. Only what the owning shard held counts, never
@@ -34,12 +37,24 @@ import java.util.function.Function;
  * {@code after} the document at the end. Threads may share this, and each cursor keeps to a small share of the memory.
  */
 public final class DocumentWrites {
-    private static final long PIECE_BYTES = 8 << 20;
+    /** A small diff brings its whole document into the sort, so pieces are small. */
+    private static final long LEAST_PIECE_BYTES = 1 << 20;
+
+    private static final long MOST_PIECE_BYTES = 32 << 20;
+
+    /** But a piece reads a whole block of each run that it overlaps, however little it needs of it. */
+    private static final long PIECE_BYTES_A_RUN = 64 << 10;
+
     private static final long SORT_BYTES = Budget.shareOfProcess(32);
     private static final int SHARDS_AT_ONCE = Math.clamp(Budget.ofProcess().memoryBytes() >> 27, 2, 8);
     private static final int LOOKUP_BYTES = 4 << 20;
     private static final int KEY_OVERHEAD_BYTES = 100;
     private static final byte[] NO_BODY = {};
+
+    /** The times of marks, so that a shard which chooses a document sorts before those that do not. */
+    private static final ClusterTime CHOSEN = ClusterTime.MIN;
+
+    private static final ClusterTime NOT_CHOSEN = CHOSEN.next();
 
     private final ClusterLog log;
     private final Span span;
@@ -87,7 +102,9 @@ public final class DocumentWrites {
 
     /** Cuts {@code range} into pieces of a few MB of log, in order. A later view of the store may cut elsewhere. */
     public List<KeyRange> pieces(KeyRange range) {
-        return range.cutAt(log.reader().splitPoints(runs(range), range, PIECE_BYTES));
+        List<RunRef> runs = runs(range);
+        long bytes = Math.clamp(RunRef.overlap(runs) * PIECE_BYTES_A_RUN, LEAST_PIECE_BYTES, MOST_PIECE_BYTES);
+        return range.cutAt(log.reader().splitPoints(runs, range, bytes));
     }
 
     /** About how much of {@code range} is in the runs that hold a shard's log of the span. */
@@ -108,63 +125,100 @@ public final class DocumentWrites {
 
     /** Every write, also after {@code loggedBy}, to the documents in {@code range} that any shard's log names up to then. */
     public Cursor<Write> read(KeyRange range, ClusterTime loggedBy) {
-        return Cursor.concat(pieces(range), piece -> read(group -> group.versions(piece), loggedBy));
+        return Cursor.concat(
+                pieces(range),
+                piece -> read(
+                        group -> group.versions(piece),
+                        version -> !version.time().isAfter(loggedBy)));
+    }
+
+    /**
+     * Every write to the documents in {@code range} that were inserted or replaced, or had an update of one of these top-level
+     * {@code fields}. The others need not be looked up, which is most of the work.
+     */
+    public Cursor<Write> readTouching(KeyRange range, Set<String> fields) {
+        return Cursor.concat(
+                pieces(range), piece -> read(group -> group.versions(piece), version -> mayWrite(version, fields)));
     }
 
     /** Every write to these documents. */
     public Cursor<Write> read(List<Key> sortedKeys) {
-        return read(group -> group.versions(sortedKeys), span.to());
+        return read(group -> group.versions(sortedKeys), _ -> true);
     }
 
     /**
      * Sorts every shard's logged versions together with the copies that they start from. Reading 48 shards as one stream
      * would instead hold 96 sets of buffers.
      */
-    private Cursor<Write> read(Function<GroupLog, Cursor<Version>> logged, ClusterTime loggedBy) {
+    private Cursor<Write> read(Function<GroupLog, Cursor<Version>> logged, Predicate<Version> choosesDocument) {
         try (Sorter versions = new Sorter(SORT_BYTES);
-                Sorter firsts = new Sorter(SORT_BYTES / 2)) {
+                Sorter holders = new Sorter(SORT_BYTES / 2)) {
             Parallel.forEach(SHARDS_AT_ONCE, shards, shard -> {
                 try (Cursor<Version> own = logged.apply(log.group(shard))) {
-                    collect(shard, own, versions, firsts);
+                    collect(
+                            shard,
+                            Iterators.peekingIterator(own.filter(this::isInSpan)),
+                            choosesDocument,
+                            versions,
+                            holders);
                 }
             });
-            try (Cursor<Version> sorted = firsts.sorted()) {
-                addCopies(Iterators.peekingIterator(sorted), loggedBy, versions);
+            try (Cursor<Version> sorted = holders.sorted()) {
+                addCopies(Iterators.peekingIterator(sorted), versions);
             }
             Fold fold = new Fold(span.from(), span.to(), _ -> collection.namespace());
             return new OwnerReplay(versions.sorted(), shards, drops, owners, fold);
         }
     }
 
-    /** {@code firsts} gets the key and time of each document's first version, with the shard's number as its ordinal. */
-    private void collect(String shard, Cursor<Version> own, Sorter versions, Sorter firsts) {
+    /** {@code holders} gets a mark for each document, with the shard's number as its ordinal. */
+    private void collect(
+            String shard,
+            PeekingIterator<Version> own,
+            Predicate<Version> choosesDocument,
+            Sorter versions,
+            Sorter holders) {
         int number = shards.indexOf(shard);
-        Key previous = null;
         while (own.hasNext()) {
-            Version version = own.next();
-            if (version.time().isAfter(span.from()) && !version.time().isAfter(span.to())) {
+            Key key = own.peek().key();
+            boolean chosen = false;
+            while (own.hasNext() && own.peek().key().equals(key)) {
+                Version version = own.next();
+                chosen = chosen || choosesDocument.test(version);
                 add(versions, OwnerReplay.onShard(version, number));
-                if (!version.key().equals(previous)) {
-                    add(firsts, new Version(version.key(), version.time(), number, Kind.DELETE, NO_BODY));
-                }
-                previous = version.key();
             }
+            add(holders, new Version(key, chosen ? CHOSEN : NOT_CHOSEN, number, Kind.DELETE, NO_BODY));
         }
     }
 
+    private boolean isInSpan(Version version) {
+        return version.time().isAfter(span.from()) && !version.time().isAfter(span.to());
+    }
+
+    private static boolean mayWrite(Version version, Set<String> fields) {
+        if (version.kind() != Kind.DIFF) {
+            return version.kind() != Kind.DELETE;
+        }
+        return Iterables.any(
+                RawDocument.of(version.body()),
+                section -> section.name().startsWith("s")
+                        ? fields.contains(section.name().substring(1))
+                        : Iterables.any(section.document(), field -> fields.contains(field.name())));
+    }
+
     /** A range can take a document to or from a shard whose log of the span does not name it, so that one is asked too. */
-    private void addCopies(PeekingIterator<Version> firsts, ClusterTime loggedBy, Sorter versions) {
-        while (firsts.hasNext()) {
+    private void addCopies(PeekingIterator<Version> marks, Sorter versions) {
+        while (marks.hasNext()) {
             ListMultimap<String, Key> wanted = ArrayListMultimap.create();
-            for (long bytes = 0; firsts.hasNext() && bytes < LOOKUP_BYTES; ) {
-                Version first = firsts.peek();
+            for (long bytes = 0; marks.hasNext() && bytes < LOOKUP_BYTES; ) {
+                Version first = marks.peek();
                 Set<String> holders = new HashSet<>();
-                while (firsts.hasNext() && firsts.peek().key().equals(first.key())) {
-                    String shard = shards.get((int) firsts.next().ordinal());
+                while (marks.hasNext() && marks.peek().key().equals(first.key())) {
+                    String shard = shards.get((int) marks.next().ordinal());
                     holders.add(shard);
                     holders.addAll(owners.partnersOf(shard));
                 }
-                if (!first.time().isAfter(loggedBy)) {
+                if (first.time().equals(CHOSEN)) {
                     add(versions, OwnerReplay.opening(first.key()));
                     holders.forEach(shard -> wanted.put(shard, first.key()));
                     bytes += first.key().bytes().length + KEY_OVERHEAD_BYTES;

@@ -14,7 +14,7 @@ import cutline.run.KeyRange;
 import cutline.run.Version;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Reads the {@link WriteSummary summaries} of a span, from where every group's log has them. */
@@ -24,6 +24,9 @@ public final class Summaries {
 
     private final ClusterLog log;
     private final Span span;
+
+    /** With the name that applications knew the collection by. */
+    public record Named(String namespace, WriteSummary summary) {}
 
     public Summaries(ClusterLog log) {
         this.log = log;
@@ -35,27 +38,29 @@ public final class Summaries {
         return span;
     }
 
-    /** Gives those of the {@code wanted} namespaces to {@code out}, from several threads and in no order. */
-    public void read(Predicate<String> wanted, BiConsumer<String, WriteSummary> out) {
+    /** Gives {@code visitor} each group's summaries of the {@code wanted} namespaces, on several threads at once. */
+    public void read(Predicate<String> wanted, Consumer<Cursor<Named>> visitor) {
         if (span.from().isBefore(span.to())) {
-            Parallel.forEach(GROUPS_AT_ONCE, log.groups(), group -> read(group, wanted, out));
+            Parallel.forEach(GROUPS_AT_ONCE, log.groups(), group -> {
+                try (Cursor<Named> summaries = read(group, wanted)) {
+                    visitor.accept(summaries);
+                }
+            });
         }
     }
 
-    private void read(GroupLog group, Predicate<String> wanted, BiConsumer<String, WriteSummary> out) {
+    private Cursor<Named> read(GroupLog group, Predicate<String> wanted) {
         // A summary has the time of its first write, which may be before the span.
         RunSet runs = group.runsAfter(ClusterTime.of(span.from().seconds(), 0).previous());
         KeyRange range =
                 WriteSummary.range(span.from().next().seconds(), span.to().seconds());
-        try (Cursor<Version> stored = log.reader().scan(runs.in(range), range)) {
-            while (stored.hasNext()) {
-                Version totals = stored.next();
-                Optional<String> name = group.nameOf(WriteSummary.collectionOf(totals), totals.time());
-                if (name.filter(wanted).isPresent()) {
-                    inSpan(totals, runs).ifPresent(summary -> out.accept(name.orElseThrow(), summary));
-                }
-            }
-        }
+        return log.reader()
+                .scan(runs.in(range), range)
+                .map(totals -> group.nameOf(WriteSummary.collectionOf(totals), totals.time())
+                        .filter(wanted)
+                        .flatMap(name -> inSpan(totals, runs).map(summary -> new Named(name, summary))))
+                .filter(Optional::isPresent)
+                .map(Optional::orElseThrow);
     }
 
     private Optional<WriteSummary> inSpan(Version totals, RunSet runs) {

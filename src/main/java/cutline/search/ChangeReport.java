@@ -12,7 +12,7 @@ import java.util.Map;
  * @param span from the first stored time that was asked for, which is excluded, through the last
  * @param collections those that have a matching write, the busiest first
  * @param unknown times that were asked for, and whose writes are not counted
- * @param timeSeries those that were not searched for a field or for damage, as the log has their buckets
+ * @param leftOut the collections that could not be searched, each with the rest of a sentence that says why
  */
 public record ChangeReport(
         Span span,
@@ -20,7 +20,7 @@ public record ChangeReport(
         List<Map.Entry<String, Activity>> collections,
         List<SchemaChanges.Change> schemaChanges,
         List<Span> unknown,
-        List<String> timeSeries) {
+        Map<String, String> leftOut) {
     public Tally writes() {
         return collections.stream().map(each -> each.getValue().total()).reduce(Tally.NONE, Tally::plus);
     }

@@ -13,6 +13,7 @@ import cutline.diff.CollectionHistory.Generation;
 import cutline.diff.DocumentWrites;
 import cutline.diff.SchemaChanges;
 import cutline.diff.Summaries;
+import cutline.diff.Summaries.Named;
 import cutline.diff.Write;
 import cutline.filter.FieldPath;
 import cutline.mongo.FilterJudge;
@@ -26,12 +27,15 @@ import cutline.run.RunReader;
 import cutline.search.Activity.Kind;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +52,7 @@ public final class ChangeSearch {
     private final List<Span> parts;
     private final TimeAxis axis;
     private final Map<String, Activity> activities = new ConcurrentHashMap<>();
-    private final Set<String> timeSeries = ConcurrentHashMap.newKeySet();
+    private final Map<String, String> leftOut = new ConcurrentHashMap<>();
     private final List<Span> unknown = new ArrayList<>();
 
     /**
@@ -92,9 +96,10 @@ public final class ChangeSearch {
         List<SchemaChanges.Change> schemaChanges = new ArrayList<>();
         for (Span part : parts) {
             ClusterLog log = ClusterLog.of(view, reader, part);
+            noteLeftOut(log);
             count(log);
             if (scans.isPresent()) {
-                schemaChanges.addAll(SchemaChanges.in(log, question.wanted()));
+                schemaChanges.addAll(SchemaChanges.in(log, this::isWanted));
             }
         }
         unknown.sort(Comparator.comparing(Span::from));
@@ -109,26 +114,24 @@ public final class ChangeSearch {
                         .toList(),
                 schemaChanges,
                 unknown,
-                timeSeries.stream().sorted().toList());
+                new TreeMap<>(leftOut));
     }
 
     private void count(ClusterLog log) {
-        if (question.bad() != null || question.field() != null) {
-            noteTimeSeries(log);
-        }
         Summaries summaries = new Summaries(log);
         Span unsummarised = new Span(log.span().from(), summaries.span().from());
         boolean hasOlderLog = unsummarised.from().isBefore(unsummarised.to());
         FieldPath field = question.field();
         if (question.bad() != null) {
             Set<String> written = ConcurrentHashMap.newKeySet();
-            summaries.read(this::isWanted, (name, _) -> written.add(name));
+            summaries.read(this::isWanted, own -> own.forEachRemaining(each -> written.add(each.namespace())));
             written.addAll(hasOlderLog ? touched(log.limitedTo(unsummarised)) : Set.of());
             written.forEach(name -> scan(log, name));
             return;
         }
         if (field == null) {
-            summaries.read(this::isWanted, (name, summary) -> activity(name).add(summary));
+            sum(summaries, (each, activity) -> activity.add(each.summary()))
+                    .forEach((name, activity) -> activity(name).addAll(activity));
         } else {
             countField(log, summaries, field);
         }
@@ -140,45 +143,67 @@ public final class ChangeSearch {
         }
     }
 
-    private void noteTimeSeries(ClusterLog log) {
+    /** Each group counts for itself, so that its thread waits for no other. */
+    private Map<String, Activity> sum(Summaries summaries, BiConsumer<Named, Activity> count) {
+        Map<String, Activity> total = new ConcurrentHashMap<>();
+        summaries.read(this::isWanted, ofGroup -> {
+            Map<String, Activity> own = new HashMap<>();
+            ofGroup.forEachRemaining(
+                    each -> count.accept(each, own.computeIfAbsent(each.namespace(), _ -> new Activity(axis))));
+            own.forEach((name, activity) ->
+                    total.computeIfAbsent(name, _ -> new Activity(axis)).addAll(activity));
+        });
+        return total;
+    }
+
+    private void noteLeftOut(ClusterLog log) {
+        boolean needsDocuments = question.bad() != null || question.field() != null;
         Parallel.forEach(
                 log.groups().size(),
                 log.groups(),
-                group -> group.collections()
-                        .filter(entry -> new Name(entry.db(), entry.name()).holdsBuckets()
-                                && !Namespaces.isStaging(entry.name()))
-                        .map(entry -> Withdrawal.visible(entry.namespace()))
-                        .filter(question.wanted())
-                        .forEach(timeSeries::add));
+                group -> group.collections().forEach(entry -> {
+                    Name name = new Name(entry.db(), entry.name());
+                    String visible = name.visible().toString();
+                    if (!name.ordinary() || !question.wanted().test(visible)) {
+                        return;
+                    }
+                    if (entry.isExcluded()) {
+                        leftOut.put(visible, "was excluded from the backups");
+                    } else if (needsDocuments && name.holdsBuckets()) {
+                        leftOut.putIfAbsent(visible, "is a time series, whose log has buckets and not measurements");
+                    }
+                }));
     }
 
     private boolean isWanted(String namespace) {
-        return question.wanted().test(namespace) && !timeSeries.contains(namespace);
+        return question.wanted().test(namespace) && !leftOut.containsKey(namespace);
     }
 
     /** A write that sets what holds the field, or replaces the document, may or may not have changed it. */
     private void countField(ClusterLog log, Summaries summaries, FieldPath field) {
-        List<String> sure = List.of(field.toString(), field + ".");
+        String path = field.toString();
+        List<String> sure = List.of(path, path + ".");
         List<String> unsure = Stream.concat(
                         field.ancestors().stream(), Stream.of(WriteSummary.REPLACEMENT, WriteSummary.UNLISTED))
                 .toList();
-        Map<String, Activity> counted = new ConcurrentHashMap<>();
         Map<String, Tally> doubts = new ConcurrentHashMap<>();
-        summaries.read(this::isWanted, (name, summary) -> {
-            Tally tally = summary.total(sure);
-            Activity activity = counted.computeIfAbsent(name, _ -> new Activity(axis));
+        Map<String, Activity> counted = sum(summaries, (each, activity) -> {
+            Tally tally = each.summary().total(sure);
             if (tally.count() > 0) {
                 activity.add(Kind.UPDATES, tally);
-                activity.addField(field.toString(), tally);
+                activity.addField(path, tally);
             }
-            doubts.merge(name, summary.total(unsure), Tally::plus);
+            Tally doubt = each.summary().total(unsure);
+            if (doubt.count() > 0) {
+                doubts.merge(each.namespace(), doubt, Tally::plus);
+            }
         });
         counted.forEach((name, activity) -> {
-            Tally doubt = doubts.getOrDefault(name, Tally.NONE);
-            Tally possible = doubt.plus(activity.total());
-            if (doubt.count() == 0) {
+            Tally doubt = doubts.get(name);
+            if (doubt == null) {
                 activity(name).addAll(activity);
             } else {
+                Tally possible = doubt.plus(activity.total());
                 scan(log.limitedTo(new Span(possible.first().previous(), possible.last())), name);
             }
         });
@@ -211,8 +236,11 @@ public final class ChangeSearch {
 
     private void scan(DocumentWrites writes, Activity whole) {
         Where bad = question.bad();
+        FieldPath field = question.field();
         FilterJudge judge = bad == null ? null : bad.judgeFor(writes.collection());
-        scans.orElseThrow().writes(writes, requireNonNullElse(bad, Where.EVERYTHING), piece -> {
+        Optional<Set<String>> fields =
+                bad != null ? bad.fields() : FieldPath.topLevel(field == null ? List.of() : List.of(field));
+        scans.orElseThrow().writes(writes, requireNonNullElse(bad, Where.EVERYTHING), fields, piece -> {
             Activity activity = new Activity(axis);
             if (judge == null) {
                 piece.forEachRemaining(write -> add(write, activity));

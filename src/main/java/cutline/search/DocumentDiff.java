@@ -136,7 +136,7 @@ public final class DocumentDiff implements AutoCloseable {
     private void compareByLog(DocumentWrites writes) {
         FilterJudge judge = where.judgeFor(writes.collection());
         ErasedDocuments gone = erasedIn(writes.collection(), writes.span());
-        scans.writes(writes, where, piece -> compare(piece, judge, gone::contains));
+        scans.writes(writes, where, FieldPath.topLevel(fields), piece -> compare(piece, judge, gone::contains));
     }
 
     /** Each document of the first time is taken as deleted, and each of the second as inserted. */

@@ -155,7 +155,7 @@ public final class DocumentSearch implements AutoCloseable {
                 writes.collection(),
                 writes.span().from(),
                 writes.span().to());
-        scans.writes(writes, where, piece -> {
+        scans.writes(writes, where, Optional.empty(), piece -> {
             JudgedBatch<Write> batch = new JudgedBatch<>(judge, (write, matched, matches) -> {
                 if (matched && !matches) {
                     add(write.key(), write.time().previous(), requireNonNull(write.before()), gone);

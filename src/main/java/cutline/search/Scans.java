@@ -16,6 +16,7 @@ import cutline.run.Key;
 import cutline.run.KeyRange;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -44,8 +45,11 @@ public final class Scans {
         this.progress = progress;
     }
 
-    /** Gives {@code visitor} cursors that together have every write to a document that {@code where} can match. */
-    void writes(DocumentWrites writes, Where where, Consumer<Cursor<Write>> visitor) {
+    /**
+     * Gives {@code visitor} cursors that together have every write to a document that {@code where} can match. With top-level
+     * {@code fields}, they may lack the documents that were only deleted, or updated elsewhere.
+     */
+    void writes(DocumentWrites writes, Where where, Optional<Set<String>> fields, Consumer<Cursor<Write>> visitor) {
         CollectionAt collection = writes.collection();
         Optional<List<Key>> keys = where.keys(collection);
         if (keys.isPresent()) {
@@ -62,7 +66,9 @@ public final class Scans {
                 pieces,
                 _ -> total / pieces.size(),
                 writes.hasLargeDocuments(range),
-                piece -> visit(writes.read(piece), visitor));
+                piece -> visit(
+                        fields.map(some -> writes.readTouching(piece, some)).orElseGet(() -> writes.read(piece)),
+                        visitor));
     }
 
     /**

@@ -255,7 +255,7 @@ class SearchIT {
         List<Seen> damage = history.seen().stream()
                 .filter(each -> isFree(each.now()) && !isFree(each.was()) && ids.add(each.id()))
                 .toList();
-        for (String bad : List.of("{price: 0}", "{$expr: {$eq: ['$price', 0]}}")) {
+        for (String bad : List.of("{$or: [{price: 0}, {'fee.cents': 9}]}", "{$expr: {$eq: ['$price', 0]}}")) {
             BsonDocument report = changes(history.seen(), "--bad", bad);
             assertThat(count(report, "updates")).isEqualTo(damage.size());
             assertEnds(report, damage);
