@@ -31,11 +31,11 @@ import org.bson.conversions.Bson;
  * shipments of 1 KB, shards, members in a group, then one run each as {@code METHOD:DAMAGE}. The damage is a number of
  * shipments to update, {@code delete=N}, {@code writes=N} of the usual traffic, {@code drop=COLLECTION}, or
  * {@code small=N} small collections to update. {@code -Dwrites=N} puts traffic in the log beforehand, and
- * {@code -Dsmall=N} adds small collections.
+ * {@code -Dsmall=N} adds small collections. {@code -Doplog=MB} sizes the oplogs.
  */
 public final class RewindBenchmark {
     private static final int CACHE_MB = 1024;
-    private static final int OPLOG_MB = 512;
+    private static final int OPLOG_MB = Integer.getInteger("oplog", 512);
     private static final int CUSTOMERS = 50_000;
     private static final int WRITERS = 8;
     private static final int BATCH = 200;
@@ -69,6 +69,7 @@ public final class RewindBenchmark {
                         ClusterTime.of(tollmere.restoring().judge().time()));
                 Uninterruptibles.sleepUninterruptibly(SETTLE);
                 Cli.Result result = sandbox.cli()
+                        .limitedTo(Duration.ofHours(1))
                         .run("restore", "--time", time, "--method", parts.get(0), "--yes", "--json")
                         .succeeded();
                 System.out.printf("%s: %.2f s%n%s", run, result.elapsed().toMillis() / 1000.0, result.err());
