@@ -31,11 +31,11 @@ public final class CompactionJob implements Job {
     /** A piece's reading and the run that it is writing take this much. */
     private static final long HEAP_FOR_A_PIECE = 112 << 20;
 
-    /** Of a base. The member has the rest of the processors. */
+    /** Of a base. Each waits for the store half of the time, so the member keeps more than half of the processors. */
     static final int PIECES_AT_ONCE = Math.clamp(
-            Budget.ofProcess().processors() / 2,
+            Budget.ofProcess().processors() * 3 / 4,
             1,
-            Math.min(4, Budget.ofProcess().threads(HEAP_FOR_A_PIECE)));
+            Math.min(6, Budget.ofProcess().threads(HEAP_FOR_A_PIECE)));
 
     private final AgentContext context;
     private final Settings initial;

@@ -60,11 +60,13 @@ public final class RewindBenchmark {
             Rewinding tollmere = new Rewinding(Rewinding.backedUp(sandbox), Tollmere.DATABASE);
             write(sandbox.cluster().client(), data, 1, Integer.getInteger("writes", 0));
             Snapshot good = tollmere.remember();
+            System.out.println("backed up");
             for (String run : List.of(args).subList(3, args.length)) {
                 List<String> parts = Splitter.on(':').splitToList(run);
                 String time =
                         ClusterTime.of(tollmere.restoring().judge().time()).toString();
                 damage(tollmere, data, Splitter.on('=').splitToList(parts.get(1)));
+                System.out.println("damaged");
                 sandbox.awaitRestorable(
                         ClusterTime.of(tollmere.restoring().judge().time()));
                 Uninterruptibles.sleepUninterruptibly(SETTLE);
