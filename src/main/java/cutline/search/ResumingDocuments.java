@@ -5,9 +5,8 @@ import cutline.fold.Folded;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
-import cutline.store.MissingObject;
-import java.util.HashSet;
-import java.util.Set;
+import cutline.store.FreshView;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +15,6 @@ final class ResumingDocuments extends AbstractIterator<Folded> implements Cursor
     private final KeyRange range;
     private final Function<KeyRange, Cursor<Folded>> open;
     private final Runnable renew;
-    private final Set<String> missed = new HashSet<>();
     private @Nullable Cursor<Folded> documents;
     private @Nullable Key last;
 
@@ -28,25 +26,23 @@ final class ResumingDocuments extends AbstractIterator<Folded> implements Cursor
 
     @Override
     protected @Nullable Folded computeNext() {
-        while (true) {
-            try {
-                if (documents == null) {
-                    documents = open.apply(last == null ? range : range.after(last));
-                }
-                if (!documents.hasNext()) {
-                    return endOfData();
-                }
-                Folded document = documents.next();
-                last = document.key();
-                return document;
-            } catch (MissingObject missing) {
-                if (!missed.add(missing.key())) {
-                    throw missing; // A fresh view still names it, so it is really gone.
-                }
-                close();
-                renew.run();
-            }
+        Optional<Folded> next = FreshView.retrying(this::read, () -> {
+            close();
+            renew.run();
+        });
+        return next.isPresent() ? next.get() : endOfData();
+    }
+
+    private Optional<Folded> read() {
+        if (documents == null) {
+            documents = open.apply(last == null ? range : range.after(last));
         }
+        if (!documents.hasNext()) {
+            return Optional.empty();
+        }
+        Folded document = documents.next();
+        last = document.key();
+        return Optional.of(document);
     }
 
     @Override

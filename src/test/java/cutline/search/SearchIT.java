@@ -88,6 +88,8 @@ class SearchIT {
             admin {shardCollection: 'a.moving', key: {_id: 1}}
             a {createIndexes: 'moving', indexes: [{key: {n: 1}, name: 'n'}]}
             a {insert: 'moving', documents: [{_id: 1}, {_id: 2}]}
+            admin {enableSharding: 'b', primaryShard: 'shard0'}
+            b {insert: 'notes', documents: [{_id: 1}, {_id: 2}]}
             a {create: 'heat', timeseries: {timeField: 't'}}
             a {create: 'open', viewOn: 'towns', pipeline: []}
             """);
@@ -113,6 +115,7 @@ class SearchIT {
             a {drop: 'scans'}
             a {aggregate: 'towns', pipeline: [{$match: {n: 5}}, {$set: {n: 6}}, {$out: 'towns'}], cursor: {}}
             admin {renameCollection: 'a.moving', to: 'a.moved'}
+            admin {movePrimary: 'b', to: 'shard1'}
             """);
         end = history.now();
         sandbox.awaitRestorable(end);
@@ -269,6 +272,7 @@ class SearchIT {
         List<BsonDocument> events =
                 report.getArray("events").stream().map(BsonValue::asDocument).toList();
         assertThat(events)
+                .filteredOn(event -> Fields.text(event, "collection").startsWith("a."))
                 .map(event -> Fields.text(event, "collection") + " " + Fields.text(event, "what"))
                 .containsExactly(
                         "a.scans got the index code",
@@ -277,7 +281,11 @@ class SearchIT {
                         "a.towns was replaced by a rename, $out, a reshard or a restore",
                         "a.moving was renamed to a.moved",
                         "a.moved got its name from a.moving");
-        assertThat(report.getArray("collections")).as("migrations and $out").isEmpty();
+        assertThat(report.getArray("collections"))
+                .as("migrations, movePrimary and $out")
+                .isEmpty();
+        assertThat(documents(json("diff", "b.notes", "--since", beforeDdl.toString())))
+                .isEmpty();
         BsonDocument drop = events.get(2);
         assertThat(ids(json("find", "a.scans", "--where", "{}", "--time", Fields.text(drop, "lastGoodTime"))))
                 .hasSize(4);
