@@ -35,6 +35,7 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | Entry | Question |
 |---|---|
 | [`_id` ranges against storage order](id-ranges-against-storage-order.md) | Which scan is both fast and resumable on another member? |
+| [What a backup costs the member](member-cost.md) | Why did it cost several times what mongodump does, and how does a scan resume? |
 | [Stripes](stripes.md) | How is an image of random ids made readable at once? |
 | [Reading past a prepare](reading-past-a-prepare.md) | Why did a snapshot read miss a committed transaction? |
 | [A backup's speed](copy-speed.md) | Where did a full backup's time go? |
@@ -51,6 +52,7 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [Finding damage](finding-damage.md) | How are a span's writes read, charted and filtered? |
 | [Compaction](compaction.md) | When is a new base written, and how is garbage found? |
 | [Erasure](erasure.md) | How does a document leave a history that never changes? |
+| [A rehearsal at full size](full-size-rehearsal.md) | How is a shard of 750 GB tried on 10 GB of disk, and what did that change? |
 | [Compaction at full size](compaction-at-size.md) | What do the sweep and a new base need at 750 GB a shard? |
 | [Damaged objects](damaged-objects.md) | What may one bad reply or object cost? |
 | [The S3 client and the directory server](store-client-and-server.md) | Why a lean client, and a server of our own? |

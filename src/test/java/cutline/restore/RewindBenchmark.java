@@ -8,6 +8,7 @@ import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Updates;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
+import cutline.base.Parallel;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.load.Seeder;
 import cutline.lab.load.Tollmere;
@@ -97,8 +98,21 @@ public final class RewindBenchmark {
                         .forEach(number -> client.getDatabase(Tollmere.SMALL_DATABASE)
                                 .getCollection("customer" + number)
                                 .updateMany(Filters.empty(), LOST));
-            default -> shipments.updateMany(scattered(data, amount), LOST);
+            default ->
+                Parallel.forEach(
+                        WRITERS,
+                        IntStream.range(0, WRITERS).boxed().toList(),
+                        writer ->
+                                shipments.updateMany(Filters.and(scattered(data, amount), share(data, writer)), LOST));
         }
+    }
+
+    private static Bson share(Tollmere data, int writer) {
+        long each = Math.ceilDiv(data.shipments(), WRITERS);
+        Bson from = Filters.gte("_id", data.shipmentId(writer * each));
+        return writer == WRITERS - 1
+                ? from
+                : Filters.and(from, Filters.lt("_id", data.shipmentId((writer + 1) * each)));
     }
 
     /** Customers are spread evenly over the ids, so the damage is as scattered as it can be. */
