@@ -107,6 +107,11 @@ public final class DocumentWrites {
         return range.cutAt(log.reader().splitPoints(runs, range, bytes));
     }
 
+    /** The same, in pieces of about {@code loggedBytes}. */
+    public List<KeyRange> pieces(KeyRange range, long loggedBytes) {
+        return range.cutAt(log.reader().splitPoints(runs(range), range, loggedBytes));
+    }
+
     /** About how much of {@code range} is in the runs that hold a shard's log of the span. */
     public long loggedBytes(String shard, KeyRange range) {
         return log.reader().estimateBytes(log.group(shard).runs(range), range);

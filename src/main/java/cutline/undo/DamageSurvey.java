@@ -38,6 +38,15 @@ import org.jspecify.annotations.Nullable;
  * workers use the same one. Making one refuses what no undo can do. Threads may share it.
  */
 public final class DamageSurvey {
+    /** Nothing is written until a piece is read, and a megabyte of log can name 30,000 documents. */
+    private static final int PIECES = 32;
+
+    private static final long SMALLEST_PIECE_BYTES = 256 << 10;
+    private static final long LARGEST_PIECE_BYTES = 4 << 20;
+
+    /** The share of the busiest shard's damage that the others must have to get a worker of their own. */
+    private static final double NEGLIGIBLE = 0.1;
+
     private final UndoRequest request;
     private final ArchiveView view;
     private final RunReader reader;
@@ -98,7 +107,7 @@ public final class DamageSurvey {
                         .reversed())
                 .toList();
         double total = bytes.values().stream().mapToLong(Long::longValue).sum();
-        long workers = Math.round(total / Math.max(1, bytes.getOrDefault(busiestFirst.getFirst(), 0L)));
+        long workers = (long) Math.ceil(total / Math.max(1, bytes.getOrDefault(busiestFirst.getFirst(), 0L)) - NEGLIGIBLE);
         List<KeyRange> ranges = divide(Math.clamp(workers, 1, busiestFirst.size()));
         return IntStream.range(0, ranges.size())
                 .mapToObj(i -> new UndoState.Part(busiestFirst.get(i), ranges.get(i)))
@@ -107,12 +116,10 @@ public final class DamageSurvey {
 
     /** All ids, in at most {@code count} ranges of about equal work. */
     List<KeyRange> divide(int count) {
-        List<KeyRange> pieces = writes.pieces(writes.range());
-        int ranges = Math.min(count, pieces.size());
+        long each = Math.ceilDiv(bytes(writes.range()), count);
+        List<KeyRange> pieces = writes.pieces(writes.range(), Math.max(SMALLEST_PIECE_BYTES, each));
         return writes.range()
-                .cutAt(IntStream.range(1, ranges)
-                        .mapToObj(i -> pieces.get(i * pieces.size() / ranges).from())
-                        .toList());
+                .cutAt(pieces.stream().limit(count).skip(1).map(KeyRange::from).toList());
     }
 
     /**
@@ -122,8 +129,9 @@ public final class DamageSurvey {
      * @param waiting runs what may take long without other sign of life
      */
     Cursor<Found> read(KeyRange range, LongConsumer advanced, Waiting waiting) {
-        List<KeyRange> pieces = writes.pieces(range);
-        long share = bytes(range) / pieces.size();
+        long total = bytes(range);
+        List<KeyRange> pieces = writes.pieces(range, Math.clamp(total / PIECES, SMALLEST_PIECE_BYTES, LARGEST_PIECE_BYTES));
+        long share = total / pieces.size();
         Cursor<Write> ahead = new PieceReadAhead<>(
                 pieces, piece -> writes.read(piece, request.until()), waiting, () -> advanced.accept(share));
         return read(ahead, range, waiting);
@@ -141,7 +149,7 @@ public final class DamageSurvey {
                     rules,
                     written,
                     waiting.until(() -> rules.earlier().writes(range, this::transactions)),
-                    () -> waiting.until(() -> range));
+                    waiting::pulse);
         } catch (RuntimeException e) {
             written.close();
             throw e;

@@ -40,6 +40,11 @@ record UndoContext(AgentContext agent, Operation operation, UndoRequest request,
         return lease.waiting(call);
     }
 
+    @Override
+    public void pulse() {
+        lease.progressed();
+    }
+
     Control control() {
         return agent.control();
     }

@@ -7,4 +7,7 @@ interface Waiting {
     Waiting PLAINLY = Supplier::get;
 
     <T> T until(Supplier<T> call);
+
+    /** A sign of life, for work that goes in short steps. It may throw to stop that work. */
+    default void pulse() {}
 }

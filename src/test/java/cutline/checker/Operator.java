@@ -3,6 +3,7 @@ package cutline.checker;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import cutline.checker.act.Backups;
+import cutline.checker.act.BadDeploys;
 import cutline.checker.act.Delays;
 import cutline.checker.act.Restores;
 import cutline.checker.act.Timelines;
@@ -36,6 +37,7 @@ record Operator(
         AUTO,
         PART,
         DOCUMENTS,
+        UNDO,
         CANCEL_RESTORE,
         MOVE_IN_REWIND,
         WRITE_TO_STAGING,
@@ -85,6 +87,7 @@ record Operator(
             case AUTO -> restores.whole("auto", dice);
             case PART -> restores.part(dice);
             case DOCUMENTS -> restores.documents(dice);
+            case UNDO -> new BadDeploys(restores.terminal(), restores.database(), restores.camera(), history).spoilAndUndo(dice);
             case CANCEL_RESTORE -> restores.cancelled(dice);
             case MOVE_IN_REWIND -> restores.amidChunkMoves(dice);
             case WRITE_TO_STAGING -> restores.withIntruder(dice);

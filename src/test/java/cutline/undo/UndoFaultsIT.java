@@ -66,20 +66,22 @@ final class UndoFaultsIT {
 
     @Test
     void holdersAreReplacedAndRangesMoveWhileClientsWrite() {
-        Damaged damaged = Damaged.in("busy");
+        Damaged damaged = Damaged.in("busy", 200);
         Undoing orders = damaged.orders();
         AtomicIntegerArray increments = new AtomicIntegerArray(DOCUMENTS);
         AtomicBoolean done = new AtomicBoolean();
         CompletableFuture<Void> clients =
                 CompletableFuture.runAsync(() -> increment(orders, increments, done), Thread::startVirtualThread);
         Cli.Running undo = damaged.startSlowly();
-        Child frozen = holder(worker());
+        Lease first = worker();
+        ReplicaSet group = sandbox.cluster().group(first.group().name());
+        Child frozen = holder(first);
         Child leader = holder(lease(sandbox.cluster().config()).orElseThrow());
         frozen.pause();
         leader.kill();
         Document result;
         try {
-            Await.until("a successor", () -> worker().active().token() > 1);
+            Await.until("a successor", () -> lease(group).orElseThrow().claimed().token() > 1);
             speedUp();
             Await.until("a range to move", () -> {
                 orders.move(1, 0);
@@ -95,6 +97,7 @@ final class UndoFaultsIT {
         Await.until("the stale holder to stop", () -> events(result).contains("token 1 stopped"));
 
         assertThat(result).containsEntry("undone", DOCUMENTS).containsEntry("conflicts", 0);
+        assertThat(events(result)).contains("took shard0", "took shard1");
         damaged.assertUndone(increments);
     }
 
@@ -133,7 +136,7 @@ final class UndoFaultsIT {
 
     @Test
     void aCancelledUndoCountsWhatItDidAndASecondRunDoesTheRestThroughAnElection() {
-        Damaged damaged = Damaged.in("cancelled");
+        Damaged damaged = Damaged.in("cancelled", 0);
         Cli.Running undo = damaged.startSlowly();
         assertThat(sandbox.cli().run("backup").status()).isEqualTo(3);
         sandbox.cli().json("cancel");
@@ -154,7 +157,7 @@ final class UndoFaultsIT {
     /** The transaction stands in for a frozen holder's. No seal comes after it, so only the agents' watch can end it. */
     @Test
     void anIdleTransactionOfAHolderIsEndedForTheClientThatWaits() {
-        Damaged damaged = Damaged.in("held");
+        Damaged damaged = Damaged.in("held", 0);
         Undoing other = new Undoing(sandbox, "other");
         other.insert("{_id: 1, n: 0}");
         Cli.Running undo = damaged.startSlowly();
@@ -181,11 +184,12 @@ final class UndoFaultsIT {
     }
 
     private record Damaged(Undoing orders, ClusterTime since, ClusterTime until) {
-        static Damaged in(String name) {
+        /** With enough {@code padding} in the damage, two workers share it. */
+        static Damaged in(String name, int padding) {
             Undoing orders = new Undoing(sandbox, name).sharded();
             orders.insert(DOCUMENTS, i -> "{_id: %d, k: %d, n: 0}".formatted(i, i % 2));
             ClusterTime since = orders.now();
-            orders.update("{}", "{$inc: {n: 50}}");
+            orders.update("{}", "{$inc: {n: 50}, $set: {padding: '%s'}}".formatted("x".repeat(padding)));
             return new Damaged(orders, since, orders.now());
         }
 

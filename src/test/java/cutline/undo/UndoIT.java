@@ -215,6 +215,26 @@ final class UndoIT {
     }
 
     @Test
+    void aPlainReplicaSetIsUndoneButForErasedDocuments() {
+        Undoing orders = new Undoing(Undoing.backedUp(LAB.sandbox(ClusterSpec.replicaSet().members(1))), "orders");
+        orders.insert(3, "{_id: %d, price: 10}"::formatted);
+        ClusterTime since = orders.now();
+        orders.delete("{_id: {$gt: 0}}");
+        orders.update("{}", "{$set: {price: 0}}");
+        orders.insert("{_id: 3}");
+        ClusterTime until = orders.now();
+        orders.sandbox().awaitRestorable(until);
+        orders.sandbox().cli().json("forget", orders.namespace(), "--id", "2", "--yes");
+
+        assertThat(orders.undo(since, until))
+                .containsEntry("updated", 1)
+                .containsEntry("reinserted", 1)
+                .containsEntry("removed", 1)
+                .containsEntry("erased", 1);
+        orders.assertHolds("{_id: 0, price: 10}", "{_id: 1, price: 10}");
+    }
+
+    @Test
     void whatCannotBeUndoneIsRefusedByName() {
         Undoing capped = new Undoing(sandbox, "capped").run("{create: '%s', capped: true, size: 4096}");
         Undoing series = new Undoing(sandbox, "series").run("{create: '%s', timeseries: {timeField: 't'}}");

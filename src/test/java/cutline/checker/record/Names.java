@@ -22,6 +22,9 @@ public final class Names {
     /** Written only while a restore runs. */
     public static final String LATE = STEADY + ".late";
 
+    /** It exists only while it is spoiled and undone. */
+    public static final String TALLIES = "undone.tallies";
+
     public static final List<String> BUSY = List.of(PARCELS, SCANS, DEPOTS, ACCOUNTS, ROUTES, PHOTOS, LABELS);
     public static final List<String> WITHOUT_MONEY = List.of(PARCELS, SCANS, DEPOTS, ROUTES, PHOTOS, LABELS);
     public static final List<String> STEADY_COLLECTIONS =

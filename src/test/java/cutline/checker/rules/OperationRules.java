@@ -21,7 +21,7 @@ import org.bson.BsonDocument;
 /** The lock, outcomes, completion and exit statuses, from the commands' answers alone. */
 record OperationRules(History history, Verdict verdict, boolean majorityMayFail) {
     private static final Duration LOSS_NOTICED_WITHIN = Duration.ofSeconds(75);
-    private static final Set<String> ABOUT_AN_OPERATION = Set.of("backup", "restore", "wait", "cancel");
+    private static final Set<String> ABOUT_AN_OPERATION = Set.of("backup", "restore", "undo", "wait", "cancel");
     private static final Map<String, Integer> STATUS_BY_STATE =
             Map.of("running", 0, "done", 0, "failed", Command.FAILED, "refused", Command.REFUSED);
 
@@ -127,7 +127,7 @@ record OperationRules(History history, Verdict verdict, boolean majorityMayFail)
         }
         boolean known =
                 Set.of(0, Command.FAILED, Command.REFUSED, Command.NO_DOCUMENT).contains(command.status());
-        boolean agrees = !Set.of("backup", "restore", "wait").contains(command.verb())
+        boolean agrees = !Set.of("backup", "restore", "undo", "wait").contains(command.verb())
                 || (command.status() == Command.NO_DOCUMENT
                         && command.arguments().contains("--id"))
                 || Integer.valueOf(command.status()).equals(STATUS_BY_STATE.get(command.text("state")));

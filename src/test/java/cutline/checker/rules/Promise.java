@@ -11,6 +11,7 @@ public enum Promise {
     ONE_OUTCOME("The first outcome stands for ever"),
     RESTORE("A restore reports success at exactly T or reports failure"),
     UNDO("The time that a restore names for undoing it holds every write that it undid"),
+    ONLY_THE_DAMAGE("An undo takes the damage back once, and loses no other write"),
     EVERY_MEMBER("Every member of a shard holds what its primary holds, and only a missed restore makes one exit"),
     STORE_ALONE("The store alone restores into a new cluster"),
     LIVE_DATA("Outside a restore, the cluster holds what its clients wrote"),

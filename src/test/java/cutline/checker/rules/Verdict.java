@@ -1,6 +1,7 @@
 package cutline.checker.rules;
 
 import cutline.checker.record.History;
+import cutline.checker.record.UndoneDamage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -29,6 +30,7 @@ public final class Verdict {
         new FenceRules(history, verdict).check();
         new StallRules(history, verdict).check();
         new TimelineRules(history, verdict).check();
+        history.all(UndoneDamage.class).forEach(undone -> verdict.requireNone(Promise.ONLY_THE_DAMAGE, undone.wrong(), undone.undos()));
         return verdict;
     }
 
