@@ -84,6 +84,7 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 |---|---|
 | [A load's speed](load-speed.md) | Why can no client load much faster than mongorestore? |
 | [Rewind in place](rewind.md) | How does a restore cost only the damage, and prove its result? |
+| [Undo](undo.md) | How is damage taken back among good writes, and none of those lost? |
 | [Fixed costs](recovery-fixed-costs.md) | What does a small restore spend its time on? |
 
 ## Restore by files

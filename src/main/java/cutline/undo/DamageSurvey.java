@@ -107,7 +107,8 @@ public final class DamageSurvey {
                         .reversed())
                 .toList();
         double total = bytes.values().stream().mapToLong(Long::longValue).sum();
-        long workers = (long) Math.ceil(total / Math.max(1, bytes.getOrDefault(busiestFirst.getFirst(), 0L)) - NEGLIGIBLE);
+        long workers =
+                (long) Math.ceil(total / Math.max(1, bytes.getOrDefault(busiestFirst.getFirst(), 0L)) - NEGLIGIBLE);
         List<KeyRange> ranges = divide(Math.clamp(workers, 1, busiestFirst.size()));
         return IntStream.range(0, ranges.size())
                 .mapToObj(i -> new UndoState.Part(busiestFirst.get(i), ranges.get(i)))
@@ -130,7 +131,8 @@ public final class DamageSurvey {
      */
     Cursor<Found> read(KeyRange range, LongConsumer advanced, Waiting waiting) {
         long total = bytes(range);
-        List<KeyRange> pieces = writes.pieces(range, Math.clamp(total / PIECES, SMALLEST_PIECE_BYTES, LARGEST_PIECE_BYTES));
+        List<KeyRange> pieces =
+                writes.pieces(range, Math.clamp(total / PIECES, SMALLEST_PIECE_BYTES, LARGEST_PIECE_BYTES));
         long share = total / pieces.size();
         Cursor<Write> ahead = new PieceReadAhead<>(
                 pieces, piece -> writes.read(piece, request.until()), waiting, () -> advanced.accept(share));

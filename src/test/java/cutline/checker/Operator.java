@@ -87,7 +87,8 @@ record Operator(
             case AUTO -> restores.whole("auto", dice);
             case PART -> restores.part(dice);
             case DOCUMENTS -> restores.documents(dice);
-            case UNDO -> new BadDeploys(restores.terminal(), restores.database(), restores.camera(), history).spoilAndUndo(dice);
+            case UNDO ->
+                new BadDeploys(restores.terminal(), restores.database(), restores.camera(), history).spoilAndUndo(dice);
             case CANCEL_RESTORE -> restores.cancelled(dice);
             case MOVE_IN_REWIND -> restores.amidChunkMoves(dice);
             case WRITE_TO_STAGING -> restores.withIntruder(dice);

@@ -81,7 +81,8 @@ final class UndoFaultsIT {
         leader.kill();
         Document result;
         try {
-            Await.until("a successor", () -> lease(group).orElseThrow().claimed().token() > 1);
+            Await.until(
+                    "a successor", () -> lease(group).orElseThrow().claimed().token() > 1);
             speedUp();
             Await.until("a range to move", () -> {
                 orders.move(1, 0);

@@ -216,7 +216,8 @@ final class UndoIT {
 
     @Test
     void aPlainReplicaSetIsUndoneButForErasedDocuments() {
-        Undoing orders = new Undoing(Undoing.backedUp(LAB.sandbox(ClusterSpec.replicaSet().members(1))), "orders");
+        Undoing orders = new Undoing(
+                Undoing.backedUp(LAB.sandbox(ClusterSpec.replicaSet().members(1))), "orders");
         orders.insert(3, "{_id: %d, price: 10}"::formatted);
         ClusterTime since = orders.now();
         orders.delete("{_id: {$gt: 0}}");

@@ -38,10 +38,12 @@ public record BadDeploys(Terminal terminal, Database database, Camera camera, Hi
     public void spoilAndUndo(Dice dice) {
         camera.betweenPictures(() -> insist("a collection to spoil", this::create));
         BsonTimestamp since = now();
-        insist("the damage", () -> collection()
-                .updateMany(
-                        Filters.exists(SPOILED, false),
-                        Updates.combine(Updates.set(SPOILED, true), Updates.inc(TALLY, DAMAGE))));
+        insist(
+                "the damage",
+                () -> collection()
+                        .updateMany(
+                                Filters.exists(SPOILED, false),
+                                Updates.combine(Updates.set(SPOILED, true), Updates.inc(TALLY, DAMAGE))));
         BsonTimestamp until = now();
         AtomicIntegerArray sent = new AtomicIntegerArray(DOCUMENTS);
         AtomicIntegerArray acknowledged = new AtomicIntegerArray(DOCUMENTS);

@@ -30,7 +30,8 @@ public final class Verdict {
         new FenceRules(history, verdict).check();
         new StallRules(history, verdict).check();
         new TimelineRules(history, verdict).check();
-        history.all(UndoneDamage.class).forEach(undone -> verdict.requireNone(Promise.ONLY_THE_DAMAGE, undone.wrong(), undone.undos()));
+        history.all(UndoneDamage.class)
+                .forEach(undone -> verdict.requireNone(Promise.ONLY_THE_DAMAGE, undone.wrong(), undone.undos()));
         return verdict;
     }
 
