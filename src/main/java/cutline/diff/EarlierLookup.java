@@ -25,7 +25,7 @@ final class EarlierLookup {
     private final List<Key> keys;
     private final Map<Key, KeyChange> changes = new HashMap<>();
     private final Set<Key> answered = new HashSet<>();
-    private boolean twins;
+    private boolean duplicateIds;
 
     EarlierLookup(ClusterAt past, OwnedRanges share, List<KeyChange> sorted, Consumer<Repair> out) {
         this.past = past;
@@ -48,7 +48,7 @@ final class EarlierLookup {
         changes.values().stream()
                 .filter(change -> !answered.contains(change.key()) && change.left() != Left.UNTOUCHED)
                 .forEach(change -> out.accept(change.wantingNothing(idOf(change), share.ownsNow())));
-        return !twins;
+        return !duplicateIds;
     }
 
     boolean meetsLargeDocuments(String shard) {
@@ -63,7 +63,7 @@ final class EarlierLookup {
         boolean ownsNow = share.ownsNow().test(bytes);
         boolean untouched = change.left() == Left.UNTOUCHED;
         if (ownsNow && share.ownedThen().test(bytes)) {
-            answer(untouched ? new Repair(change.key(), true, bytes, Repair.Remedy.NONE) : change.wanting(bytes));
+            answer(untouched ? new Repair(change.key(), true, bytes, Repair.Action.NONE) : change.wanting(bytes));
         } else if (untouched && ownsNow) {
             changes.put(change.key(), new KeyChange(change.key(), Left.EDITED, Ids.only(bytes)));
         } else if (!untouched && change.body().length == 0) {
@@ -75,7 +75,7 @@ final class EarlierLookup {
         if (answered.add(repair.key())) {
             out.accept(repair);
         } else {
-            twins = true;
+            duplicateIds = true;
         }
     }
 

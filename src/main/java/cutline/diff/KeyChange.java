@@ -1,7 +1,7 @@
 package cutline.diff;
 
 import cutline.bson.Ids;
-import cutline.diff.Repair.Remedy;
+import cutline.diff.Repair.Action;
 import cutline.run.Key;
 import java.util.Arrays;
 import java.util.function.Predicate;
@@ -23,23 +23,23 @@ record KeyChange(Key key, Left left, byte[] body) {
     }
 
     Repair wanting(byte[] document) {
-        return new Repair(key, true, document, remedyFor(document));
+        return new Repair(key, true, document, actionFor(document));
     }
 
     /** An orphan is left to the server, which is either about to delete it or to take over its range. */
     Repair wantingNothing(byte[] id, Predicate<byte[]> owned) {
         boolean wrong = left == Left.EDITED || (left == Left.DOCUMENT && owned.test(body));
-        return new Repair(key, false, id, wrong ? Remedy.RENEW : Remedy.NONE);
+        return new Repair(key, false, id, wrong ? Action.RENEW : Action.NONE);
     }
 
     /** Ids of different types can have one key, as 1 and 1.0 do. */
-    private Remedy remedyFor(byte[] document) {
+    private Action actionFor(byte[] document) {
         if (left == Left.DOCUMENT && Arrays.equals(body, document)) {
-            return Remedy.NONE;
+            return Action.NONE;
         }
         boolean held = left == Left.DOCUMENT || left == Left.EDITED;
         return held && Ids.isFirst(document) && (body.length == 0 || Arrays.equals(Ids.only(body), Ids.only(document)))
-                ? Remedy.REPLACE
-                : Remedy.RENEW;
+                ? Action.REPLACE
+                : Action.RENEW;
     }
 }

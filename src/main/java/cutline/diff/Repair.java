@@ -8,9 +8,9 @@ import cutline.run.Key;
  *
  * @param body the document if it is {@code wanted}, and otherwise only its id
  */
-public record Repair(Key key, boolean wanted, byte[] body, Remedy remedy) {
+public record Repair(Key key, boolean wanted, byte[] body, Action action) {
     /** What puts right that which the shard held at the horizon. */
-    public enum Remedy {
+    public enum Action {
         NONE,
         /** It held another document with the very same id. */
         REPLACE,
@@ -19,10 +19,10 @@ public record Repair(Key key, boolean wanted, byte[] body, Remedy remedy) {
     }
 
     public Repair renewed() {
-        return new Repair(key, wanted, body, Remedy.RENEW);
+        return new Repair(key, wanted, body, Action.RENEW);
     }
 
     public Repair cleared() {
-        return new Repair(key, false, Ids.only(body), Remedy.RENEW);
+        return new Repair(key, false, Ids.only(body), Action.RENEW);
     }
 }

@@ -79,7 +79,7 @@ public final class ShardDiff implements AutoCloseable {
                 .forEach(collection -> shares.put(collection.uuid(), OwnedRanges.of(collection, shard)));
     }
 
-    /** Call it once. It uses up {@code earlier}, which must have had the same shelf. */
+    /** Call it once. It uses up {@code earlier}, which must have had the same body file. */
     public void run(@Nullable ShardDiff earlier) {
         Set<UUID> carried = earlier == null ? Set.of() : carriedFrom(earlier);
         Set<UUID> fresh = Set.copyOf(Sets.difference(shares.keySet(), carried));
@@ -326,7 +326,7 @@ public final class ShardDiff implements AutoCloseable {
         Repair now = earlier.wanted()
                 ? change.wanting(body)
                 : change.wantingNothing(body, share(change.key().collection()).ownsNow());
-        return earlier.needing(now.remedy());
+        return earlier.needing(now.action());
     }
 
     private void lookUp(List<KeyChange> batch, Consumer<SpilledRepair> also) {

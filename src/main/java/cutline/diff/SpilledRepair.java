@@ -1,7 +1,7 @@
 package cutline.diff;
 
 import cutline.base.ClusterTime;
-import cutline.diff.Repair.Remedy;
+import cutline.diff.Repair.Action;
 import cutline.run.Key;
 import cutline.run.Version;
 import cutline.run.Version.Kind;
@@ -9,12 +9,12 @@ import java.nio.ByteBuffer;
 
 /** A {@link Repair} whose body is on a {@link BodyFile}. */
 @SuppressWarnings("EnumOrdinal") // It never leaves this process.
-record SpilledRepair(Key key, boolean wanted, BodyFile.Place body, Remedy remedy) {
-    private static final Remedy[] REMEDIES = Remedy.values();
+record SpilledRepair(Key key, boolean wanted, BodyFile.Place body, Action action) {
+    private static final Action[] REMEDIES = Action.values();
     private static final int PLACE_BYTES = Long.BYTES + 2 * Integer.BYTES;
 
     static SpilledRepair of(Repair repair, BodyFile bodyFile) {
-        return new SpilledRepair(repair.key(), repair.wanted(), bodyFile.put(repair.body()), repair.remedy());
+        return new SpilledRepair(repair.key(), repair.wanted(), bodyFile.put(repair.body()), repair.action());
     }
 
     static SpilledRepair unpack(Version packed) {
@@ -32,19 +32,19 @@ record SpilledRepair(Key key, boolean wanted, BodyFile.Place body, Remedy remedy
                 .putLong(body.offset())
                 .putInt(body.length())
                 .putInt(body.checksum());
-        return new Version(key, ClusterTime.MIN, remedy.ordinal(), wanted ? Kind.IMAGE : Kind.DELETE, place.array());
+        return new Version(key, ClusterTime.MIN, action.ordinal(), wanted ? Kind.IMAGE : Kind.DELETE, place.array());
     }
 
     Repair open(BodyFile bodyFile) {
-        return new Repair(key, wanted, bodyFile.get(body), remedy);
+        return new Repair(key, wanted, bodyFile.get(body), action);
     }
 
     boolean wrong() {
-        return remedy != Remedy.NONE;
+        return action != Action.NONE;
     }
 
-    /** A key that is wrong for the second time gets the remedy that always works. */
-    SpilledRepair needing(Remedy now) {
-        return new SpilledRepair(key, wanted, body, wrong() && now != Remedy.NONE ? Remedy.RENEW : now);
+    /** A key that is wrong for the second time gets the action that always works. */
+    SpilledRepair needing(Action now) {
+        return new SpilledRepair(key, wanted, body, wrong() && now != Action.NONE ? Action.RENEW : now);
     }
 }

@@ -110,7 +110,7 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
         RestoreMethod.of(request.method()).check(request, desired, hosts, this);
     }
 
-    /** {@code blueprint} is what {@link #check} gave for {@code request}. */
+    /** {@code desired} is what {@link #check} gave for {@code request}. */
     public Preview preview(Request request, DesiredState desired) {
         Archive source = source(request.from());
         Hosts hosts = hosts(request.routers());

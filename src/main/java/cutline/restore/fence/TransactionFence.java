@@ -43,7 +43,7 @@ public record TransactionFence(Endpoint group, ClusterTime horizon, long token) 
     }
 
     /** A transaction's first write. It must change the document, or a seal would not wait for the transaction. */
-    public BsonDocument passage(int lane) {
+    public BsonDocument updateFor(int lane) {
         BsonDocument mine = Fields.of("_id", lane, HORIZON, horizon.bson(), TOKEN, token);
         BsonDocument update = Fields.of("q", mine, "u", Fields.of("$inc", Fields.of("batches", 1L)));
         return Fields.of("update", COLLECTION, "updates", List.of(update));

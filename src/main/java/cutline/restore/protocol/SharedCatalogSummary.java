@@ -16,14 +16,14 @@ import org.bson.BsonBinary;
  * them would read every group too. It only saves work: a holder that finds none works out the same from the store.
  */
 public final class SharedCatalogSummary {
-    private static final StoredForm<Sketch> FORM = StoredForm.of(Sketch.class);
+    private static final StoredForm<Saved> FORM = StoredForm.of(Saved.class);
     private static final int MOST_BYTES = 8 << 20;
     private static final String PAST = "past";
 
     private final Rows<Packed> rows;
 
     /** @param kept at a rewind's horizon, the collections that can be rewound where they are */
-    public record Sketch(CatalogSummary outline, List<UUID> kept) {}
+    public record Saved(CatalogSummary outline, List<UUID> kept) {}
 
     public record Packed(BsonBinary bytes) {}
 
@@ -32,19 +32,19 @@ public final class SharedCatalogSummary {
     }
 
     public void savePast(ClusterAt past) {
-        save(PAST, new Sketch(CatalogSummary.of(past), List.of()));
+        save(PAST, new Saved(CatalogSummary.of(past), List.of()));
     }
 
     /** Of the time that is restored. */
     public Optional<CatalogSummary> past() {
-        return find(PAST).map(Sketch::outline);
+        return find(PAST).map(Saved::outline);
     }
 
     public void savePresent(ClusterAt present, List<UUID> kept) {
-        save(Long.toString(present.time().value()), new Sketch(CatalogSummary.of(present), kept));
+        save(Long.toString(present.time().value()), new Saved(CatalogSummary.of(present), kept));
     }
 
-    public Optional<Sketch> present(ClusterTime horizon) {
+    public Optional<Saved> present(ClusterTime horizon) {
         return find(Long.toString(horizon.value()));
     }
 
@@ -52,11 +52,11 @@ public final class SharedCatalogSummary {
         rows.deleteAll();
     }
 
-    private void save(String name, Sketch sketch) {
-        FORM.encodeWithin(MOST_BYTES, sketch).ifPresent(bytes -> rows.insert(name, new Packed(new BsonBinary(bytes))));
+    private void save(String name, Saved saved) {
+        FORM.encodeWithin(MOST_BYTES, saved).ifPresent(bytes -> rows.insert(name, new Packed(new BsonBinary(bytes))));
     }
 
-    private Optional<Sketch> find(String name) {
+    private Optional<Saved> find(String name) {
         return rows.value(name)
                 .map(packed -> FORM.decode(rows.prefix() + name, packed.bytes().getData()));
     }

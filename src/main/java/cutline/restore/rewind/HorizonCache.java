@@ -10,7 +10,7 @@ import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.restore.plan.Planned;
 import cutline.restore.protocol.SharedCatalogSummary;
-import cutline.restore.protocol.SharedCatalogSummary.Sketch;
+import cutline.restore.protocol.SharedCatalogSummary.Saved;
 import cutline.restore.protocol.TaskArguments.Order;
 import cutline.restore.route.RestoreContext;
 import cutline.run.RunReader;
@@ -26,26 +26,26 @@ import org.jspecify.annotations.Nullable;
 final class HorizonCache {
     private final RestoreContext job;
     private final RunReader reader;
-    private final SharedCatalogSummary outlines;
-    private @Nullable Sight latest;
+    private final SharedCatalogSummary summaries;
+    private @Nullable AtHorizon latest;
 
-    private record Sight(ClusterAtHorizon present, List<CollectionPair> kept) {}
+    private record AtHorizon(ClusterAtHorizon present, List<CollectionPair> kept) {}
 
     HorizonCache(RestoreContext job) {
         this.job = job;
         this.reader = new RunReader(job.source().store());
-        this.outlines = new SharedCatalogSummary(job.context().control(), job.operation());
+        this.summaries = new SharedCatalogSummary(job.context().control(), job.operation());
     }
 
     /** Waits until the log reaches {@code horizon}. */
     ClusterAtHorizon present(ClusterTime horizon) {
-        return sight(horizon).present();
+        return at(horizon).present();
     }
 
     /** Those of the order's collections that can still be rewound in place. */
     List<CollectionPair> kept(Order order) {
         Set<UUID> named = Set.copyOf(order.collections());
-        return sight(order.horizon()).kept().stream()
+        return at(order.horizon()).kept().stream()
                 .filter(collection -> named.contains(collection.uuid()))
                 .toList();
     }
@@ -57,16 +57,17 @@ final class HorizonCache {
                 .toList();
     }
 
-    private Sight sight(ClusterTime horizon) {
+    private AtHorizon at(ClusterTime horizon) {
         if (latest == null || !latest.present().horizon().equals(horizon)) {
-            latest = outlines.present(horizon)
-                    .map(sketch -> job.heldLease().waiting(() -> recall(sketch)))
+            latest = summaries
+                    .present(horizon)
+                    .map(saved -> job.heldLease().waiting(() -> recall(saved)))
                     .orElseGet(() -> look(horizon));
         }
         return latest;
     }
 
-    private Sight look(ClusterTime horizon) {
+    private AtHorizon look(ClusterTime horizon) {
         ArchiveView view = job.history()
                 .awaitLogged(job.operation(), horizon, job.heldLease())
                 .orElseThrow(() -> new Failure("a rewind needs every group's log up to now, and one has ended or has"
@@ -76,19 +77,19 @@ final class HorizonCache {
             Rewindable.requireWholeLog(present, job.desired().past());
             List<CollectionPair> kept =
                     new RewindPlanner(job.desired(), present, job.request().keepTtlPaused()).kept();
-            outlines.savePresent(present.cluster(), Lists.transform(kept, CollectionPair::uuid));
-            return new Sight(present, kept);
+            summaries.savePresent(present.cluster(), Lists.transform(kept, CollectionPair::uuid));
+            return new AtHorizon(present, kept);
         });
     }
 
-    /** Whoever left {@code sketch} has seen every log reach its horizon. */
-    private Sight recall(Sketch sketch) {
+    /** Whoever left {@code saved} has seen every log reach its horizon. */
+    private AtHorizon recall(Saved saved) {
         ArchiveView view = job.history().archive().orElseThrow().viewOnDemand();
-        ClusterAt cluster = ClusterAt.of(view, sketch.outline(), reader);
+        ClusterAt cluster = ClusterAt.of(view, saved.outline(), reader);
         cluster.readAhead(job.shard());
         Map<UUID, CollectionAt> live = new HashMap<>();
         cluster.collections().forEach(collection -> live.put(collection.uuid(), collection));
-        live.keySet().retainAll(Set.copyOf(sketch.kept()));
+        live.keySet().retainAll(Set.copyOf(saved.kept()));
         List<CollectionPair> kept = new ArrayList<>();
         for (Planned wanted : job.desired().collections()) {
             CollectionAt now = live.get(wanted.source().uuid());
@@ -96,6 +97,6 @@ final class HorizonCache {
                 kept.add(new CollectionPair(wanted.name(), wanted.source(), now, cluster));
             }
         }
-        return new Sight(new ClusterAtHorizon(view, reader, cluster), kept);
+        return new AtHorizon(new ClusterAtHorizon(view, reader, cluster), kept);
     }
 }

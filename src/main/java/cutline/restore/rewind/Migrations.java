@@ -7,7 +7,7 @@ import cutline.restore.fence.Hosts;
 import cutline.restore.schema.Balancing;
 import java.util.List;
 
-/** The write block does not stop a migration. Furnishing allows them again, in this restore or the one that repairs it. */
+/** The write block does not stop a migration. {@code MetadataRestorer} allows them again, in this restore or the one that repairs it. */
 record Migrations(Hosts hosts) {
     /** Stops them for {@code collections}. False if a range has moved since their horizon. */
     boolean stop(List<CollectionPair> collections) {

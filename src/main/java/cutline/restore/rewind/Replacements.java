@@ -5,7 +5,7 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import cutline.diff.CollectionPair;
 import cutline.diff.Repair;
-import cutline.diff.Repair.Remedy;
+import cutline.diff.Repair.Action;
 import cutline.run.Key;
 import java.util.HashSet;
 import java.util.List;
@@ -34,7 +34,7 @@ final class Replacements {
         Key first = batch.getFirst().key();
         Key last = batch.getLast().key();
         if (abandoned.contains(collection.uuid())
-                || batch.stream().noneMatch(repair -> repair.remedy() == Remedy.REPLACE)
+                || batch.stream().noneMatch(repair -> repair.action() == Action.REPLACE)
                 || (!collection.hasRivalValues() && isSkipped())) {
             return () -> false;
         }

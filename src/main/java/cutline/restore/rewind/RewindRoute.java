@@ -108,7 +108,7 @@ public final class RewindRoute implements Route {
     public void change(TaskDispatcher dispatcher, ClusterTime blockedAt) {
         guard.keepUpDuring(dispatcher, stagings.through(Task.FIRST_BLOCKED_ROUND), rounds(dispatcher)::run);
         repairStaging(dispatcher);
-        metadata.vacate(dispatcher);
+        metadata.freeNames(dispatcher);
         new Placeholders(job).put(dispatcher, renamed(dispatcher));
     }
 
@@ -131,7 +131,7 @@ public final class RewindRoute implements Route {
 
     @Override
     public void finish(TaskDispatcher dispatcher, ClusterTime blockedAt) {
-        metadata.furnish(dispatcher);
+        metadata.restore(dispatcher);
         long documents = rounds(dispatcher).documentsRewound();
         int loaded = job.desired().collections().size() - kept(dispatcher).size();
         remarks.clear();

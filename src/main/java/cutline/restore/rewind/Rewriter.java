@@ -9,7 +9,7 @@ import cutline.diff.Batcher;
 import cutline.diff.CollectionPair;
 import cutline.diff.Damage;
 import cutline.diff.Repair;
-import cutline.diff.Repair.Remedy;
+import cutline.diff.Repair.Action;
 import cutline.diff.ShardDiff;
 import cutline.mongo.Endpoint;
 import cutline.restore.fence.CommandFence;
@@ -176,7 +176,7 @@ final class Rewriter {
             return null;
         }
         // A replacement carries its id twice, which the largest documents leave no room for.
-        boolean replaceable = repair.remedy() == Remedy.REPLACE
+        boolean replaceable = repair.action() == Action.REPLACE
                 && collection.takesReplacements()
                 && repair.body().length <= BATCH_BYTES;
         if (!hasRivals.contains(collection.uuid())) {

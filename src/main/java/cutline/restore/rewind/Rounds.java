@@ -58,7 +58,7 @@ record Rounds(
         return switch (state) {
             case SURVEYING -> surveyAndStage(round, job.target()::now) ? RoundState.SURVEYING : RoundState.JUDGING;
             case JUDGING -> facts(round).verdict();
-            case QUIETING -> quietenOrLoad(round) ? RoundState.REWRITING : RoundState.SURVEYING;
+            case QUIETING -> stopWritersOrLoad(round) ? RoundState.REWRITING : RoundState.SURVEYING;
             case REWRITING -> {
                 taskArguments.fix(Task.rewrite(round).name(), () -> rewriteOrder(round));
                 dispatcher.run(Task.rewrite(round).name());
@@ -201,7 +201,7 @@ record Rounds(
     }
 
     /** If the server refuses to hold the damaged collections still, the next round loads them. */
-    private boolean quietenOrLoad(int round) {
+    private boolean stopWritersOrLoad(int round) {
         Order order = rewriteOrder(round);
         Damage damage = damage(round);
         if (firstRewrittenBefore(round).isPresent()) {
@@ -211,7 +211,7 @@ record Rounds(
             dispatcher.blockWrites();
         }
         try {
-            return quieten(order, damage);
+            return stopWriters(order, damage);
         } catch (Rejected rejected) {
             // Once they are loaded, the refusal can only be about an undamaged collection.
             List<UUID> loaded = damage.collections().isEmpty() ? order.collections() : damage.collections();
@@ -226,7 +226,7 @@ record Rounds(
      * Stops whatever else changes the documents, and the moves after which an undamaged collection would have to be
      * loaded. False if the survey was out of date by then.
      */
-    private boolean quieten(Order order, Damage damage) {
+    private boolean stopWriters(Order order, Damage damage) {
         dispatcher.check();
         List<CollectionPair> kept = horizons.kept(order);
         new TtlChanges(job.hosts(), job.hosts().fence())
@@ -244,7 +244,7 @@ record Rounds(
                         .toList());
     }
 
-    /** The write block pauses expiry by itself. Furnishing sets only the rules that a collection had. */
+    /** The write block pauses expiry by itself. {@code MetadataRestorer} sets only the rules that a collection had. */
     private boolean mustHoldExpiry(CollectionPair collection) {
         return !job.request().scope().whole() || (expiresWhole(collection.now()) && !expiresWhole(collection.then()));
     }

@@ -9,7 +9,7 @@ import cutline.bson.Fields;
 import cutline.bson.Ids;
 import cutline.diff.CollectionPair;
 import cutline.diff.Repair;
-import cutline.diff.Repair.Remedy;
+import cutline.diff.Repair.Action;
 import cutline.job.HeldLease;
 import cutline.mongo.Endpoint;
 import cutline.mongo.ErrorCodes;
@@ -78,13 +78,13 @@ final class Transactions {
     }
 
     /**
-     * Gives each finding its own remedy, or changes nothing and returns false. The server refuses a replacement that has
+     * Gives each finding its own action, or changes nothing and returns false. The server refuses a replacement that has
      * a top-level {@code $} field, changes a shard key or takes a unique value too soon. One that changes nothing will
      * not do either: it is not logged, so the next survey would still see the edits that it was to undo.
      */
     boolean tryReplacing(CollectionPair collection, List<Repair> batch) {
         Map<Boolean, List<Repair>> replaceable =
-                batch.stream().collect(Collectors.partitioningBy(repair -> repair.remedy() == Remedy.REPLACE));
+                batch.stream().collect(Collectors.partitioningBy(repair -> repair.action() == Action.REPLACE));
         try {
             boolean replaced = commit(session -> {
                 renew(session, collection, requireNonNull(replaceable.get(false)));
@@ -128,7 +128,7 @@ final class Transactions {
 
     private boolean commit(ClientSession session, int lane, Predicate<ClientSession> writes) {
         Endpoint.startTransaction(session);
-        if (group.writeIn(session, Server.ADMIN, fence.passage(lane)) != 1) {
+        if (group.writeIn(session, Server.ADMIN, fence.updateFor(lane)) != 1) {
             throw fence.lost();
         }
         if (!writes.test(session)) {

@@ -22,7 +22,7 @@ import org.bson.BsonDocument;
 
 /**
  * Shows that no client which passes the write block has changed a definition during the switch. The restore sets views,
- * scripts and expiry itself at that time, so a client's change is one that the blueprint does not call for.
+ * scripts and expiry itself at that time, so a client's change is one that the desired state does not call for.
  */
 public final class FinalCheck {
     private final RestoreContext job;

@@ -27,7 +27,7 @@ import java.util.UUID;
 import java.util.stream.Collectors;
 import org.bson.BsonDocument;
 
-/** Everything in a blueprint other than documents and indexes. Each step looks at what is there, and can be repeated. */
+/** Everything in a desired state other than documents and indexes. Each step looks at what is there, and can be repeated. */
 public final class MetadataRestorer {
     private final RestoreContext job;
     private final Hosts hosts;
@@ -40,12 +40,12 @@ public final class MetadataRestorer {
     }
 
     /** Before the swaps: frees the names that views have taken since. */
-    public void vacate(TaskDispatcher dispatcher) {
+    public void freeNames(TaskDispatcher dispatcher) {
         views().removeSurplus();
     }
 
     /** After the swaps: views, stored scripts, zones, balancing, accounts if asked for, and last of all expiry. */
-    public void furnish(TaskDispatcher dispatcher) {
+    public void restore(TaskDispatcher dispatcher) {
         createDatabases();
         views().define();
         desired.scripts().forEach((name, source) -> new Scripts(hosts, desired, name).restore(source));

@@ -17,7 +17,7 @@ import java.util.Optional;
 import java.util.UUID;
 import org.bson.BsonDocument;
 
-/** Brings one database's {@code system.js} to the blueprint. It cannot be renamed, and so has no staging copy. */
+/** Brings one database's {@code system.js} to the desired state. It cannot be renamed, and so has no staging copy. */
 public record Scripts(Hosts hosts, DesiredState desired, Name name) {
     /** A copy under a new name only adds to what a client may have put there meanwhile. */
     public void restore(CollectionAt source) {

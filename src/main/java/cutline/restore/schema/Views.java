@@ -22,7 +22,7 @@ import org.bson.BsonDocument;
 import org.bson.BsonString;
 
 /**
- * Brings the target's views to the blueprint, by fenced edits of {@code system.views}. Unlike {@code create} and
+ * Brings the target's views to the desired state, by fenced edits of {@code system.views}. Unlike {@code create} and
  * {@code drop}, these can touch only a view, and the server does not check one view against the others. So no order of them
  * can fail half-way, and it is for the checks before the restore to refuse views that cannot exist together.
  */

@@ -65,7 +65,7 @@ public abstract class StagingRoute implements Route {
 
     @Override
     public void change(TaskDispatcher dispatcher, ClusterTime blockedAt) {
-        metadata.vacate(dispatcher);
+        metadata.freeNames(dispatcher);
     }
 
     @Override
@@ -75,7 +75,7 @@ public abstract class StagingRoute implements Route {
 
     @Override
     public void finish(TaskDispatcher dispatcher, ClusterTime blockedAt) {
-        metadata.furnish(dispatcher);
+        metadata.restore(dispatcher);
     }
 
     @Override

@@ -59,7 +59,7 @@ final class TransactionFenceIT {
         session.startTransaction();
         return fence.group()
                         .server()
-                        .run(session, Server.ADMIN, fence.passage(TransactionFence.LANES - 1))
+                        .run(session, Server.ADMIN, fence.updateFor(TransactionFence.LANES - 1))
                         .getNumber("n")
                         .intValue()
                 == 1;
