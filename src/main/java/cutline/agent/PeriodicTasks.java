@@ -71,6 +71,10 @@ final class PeriodicTasks implements AutoCloseable {
             every(SOMETIMES.multipliedBy(4), "forget pauses of TTL expiry", restores::tidyExpiryPauses);
             every(RARELY, "free what restores kept", restores::unpinEnded);
             every(RARELY, "forget old router proofs", context.cluster()::forgetOldProofs);
+            every(
+                    OFTEN,
+                    "end a frozen undo's transactions on the shards",
+                    new FrozenHolderWatch(context)::lookAtEveryShard);
             every(RARELY, "forget old undos", () -> Undos.forgetOld(context.control()));
             every(RARELY, "forget old results", context.control().operations()::forgetOldResults);
         }

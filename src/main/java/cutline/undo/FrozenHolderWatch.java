@@ -1,10 +1,12 @@
 package cutline.undo;
 
+import cutline.base.Parallel;
 import cutline.control.Operation;
 import cutline.job.AgentContext;
 import cutline.mongo.Cluster;
 import cutline.mongo.Endpoint;
 import cutline.mongo.Server;
+import cutline.restore.fence.Hosts;
 import cutline.undo.write.IdleTransactions;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +23,7 @@ public final class FrozenHolderWatch {
     }
 
     public void look() {
-        Operation running = agent.controlSnapshot().get().operation();
-        if (running == null || running.kind() != Operation.Kind.UNDO) {
+        if (!isUndoRunning()) {
             primary = null;
             return;
         }
@@ -30,6 +31,22 @@ public final class FrozenHolderWatch {
             primary = findPrimary();
         }
         IdleTransactions.abort(new Endpoint(primary, () -> {}));
+    }
+
+    /** For the leading group's agents, as a shard may have no other agent than the frozen one. */
+    public void lookAtEveryShard() {
+        Cluster cluster = agent.cluster();
+        if (cluster.isSharded() && isUndoRunning()) {
+            Parallel.forEach(
+                    Hosts.SIDE_BY_SIDE,
+                    cluster.shards(),
+                    shard -> IdleTransactions.abort(new Endpoint(cluster.primaryOf(shard), () -> {})));
+        }
+    }
+
+    private boolean isUndoRunning() {
+        Operation running = agent.controlSnapshot().get().operation();
+        return running != null && running.kind() == Operation.Kind.UNDO;
     }
 
     private Server findPrimary() {
