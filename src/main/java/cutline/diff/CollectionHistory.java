@@ -46,6 +46,7 @@ public final class CollectionHistory {
     private final ClusterLog log;
     private final String db;
     private final String name;
+    private final boolean skipsExcluded;
     private final List<Generation> generations = new ArrayList<>();
 
     /**
@@ -82,6 +83,11 @@ public final class CollectionHistory {
     }
 
     public CollectionHistory(ClusterLog log, String db, String name) {
+        this(log, db, name, false);
+    }
+
+    private CollectionHistory(ClusterLog log, String db, String name, boolean skipsExcluded) {
+        this.skipsExcluded = skipsExcluded;
         this.log = log;
         this.db = db;
         this.name = name;
@@ -92,6 +98,14 @@ public final class CollectionHistory {
     public static CollectionHistory read(ArchiveView view, RunReader reader, String db, String name, Span span) {
         view.groupsAt(span.from());
         return new CollectionHistory(ClusterLog.of(view, reader, span), db, name);
+    }
+
+    /**
+     * Takes the name to stand for nothing while it is excluded, where the others refuse. The log does not show an exclusion
+     * that a copy begins or ends, so no base may lie within the span.
+     */
+    public static CollectionHistory skippingExcluded(ClusterLog log, String db, String name) {
+        return new CollectionHistory(log, db, name, true);
     }
 
     /** Oldest first. Together they cover the span. */
@@ -185,7 +199,10 @@ public final class CollectionHistory {
     }
 
     private Layout layoutAt(ClusterTime time) {
-        return log.at(time).collection(db, name).map(Layout::of).orElse(Layout.NONE);
+        ClusterAt cluster = log.at(time);
+        return skipsExcluded && cluster.isExcluded(db, name)
+                ? Layout.NONE
+                : cluster.collection(db, name).map(Layout::of).orElse(Layout.NONE);
     }
 
     private static boolean isOfIndexesOnly(CatalogChange change) {

@@ -3,7 +3,6 @@ package cutline.inspect;
 import com.google.common.collect.Lists;
 import cutline.archive.ArchiveView;
 import cutline.archive.KeptBackup;
-import cutline.archive.Span;
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
 import cutline.base.Refused;
@@ -26,7 +25,6 @@ import org.bson.BsonValue;
 
 /** What the store knows of one name whose documents are to be recorded as erased. */
 public final class ErasureSubject {
-    private static final Span ALWAYS = new Span(ClusterTime.MIN, ClusterTime.MAX);
     private static final int GROUPS_AT_ONCE = 16;
     private static final int IDS_AT_ONCE = 32;
 
@@ -64,12 +62,13 @@ public final class ErasureSubject {
         List<BsonDocument> found = new ArrayList<>();
         for (List<BsonValue> some : Lists.partition(ids, IDS_AT_ONCE)) {
             List<BsonValue> seen = new ArrayList<>();
-            new History(view, name.db(), name.collection(), some).replay(ALWAYS, revision -> {
+            new History(view, name.db(), name.collection(), some).replayStored(revision -> {
                 if (revision.after() != null && !seen.contains(Lookup.id(revision.after()))) {
                     seen.add(Lookup.id(revision.after()));
                 }
             });
             keptBackups()
+                    .filter(kept -> !kept.isExcluded(name.db(), name.collection()))
                     .forEach(kept -> kept.collection(name.db(), name.collection())
                             .ifPresent(collection ->
                                     new Lookup(kept, collection).find(some).forEach(each -> seen.add(each.id()))));

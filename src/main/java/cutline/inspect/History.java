@@ -8,6 +8,7 @@ import cutline.archive.Erasure;
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
 import cutline.bson.RawDocument;
+import cutline.diff.ClusterLog;
 import cutline.diff.CollectionHistory;
 import cutline.diff.CollectionHistory.Generation;
 import cutline.diff.DocumentWrites;
@@ -22,7 +23,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.bson.BsonValue;
 import org.bson.RawBsonDocument;
@@ -64,13 +67,27 @@ public final class History {
         for (Span kept : view.window().spans()) {
             Span span = new Span(kept.from().max(wanted.from()), kept.to().min(wanted.to()));
             if (!span.from().isAfter(span.to())) {
-                replaySpan(span, out);
+                replay(CollectionHistory.read(view, reader, db, name, span), span, out);
             }
         }
     }
 
-    private void replaySpan(Span span, Consumer<Revision> out) {
-        CollectionHistory history = CollectionHistory.read(view, reader, db, name, span);
+    /** Reports all that the window holds. It passes over the times at which the collection was excluded, and does not refuse them. */
+    void replayStored(Consumer<Revision> out) {
+        NavigableSet<ClusterTime> copies = new TreeSet<>();
+        if (new Archive(view.store()).exclusions().read().version() > 0) {
+            view.groups().forEach(group -> group.bases().forEach(base -> copies.add(base.time())));
+        }
+        for (Span kept : view.window().spans()) {
+            for (ClusterTime from = kept.from(); from != null && !from.isAfter(kept.to()); from = copies.higher(from)) {
+                ClusterTime next = copies.higher(from);
+                Span span = new Span(from, next == null ? kept.to() : kept.to().min(next.previous()));
+                replay(CollectionHistory.skippingExcluded(ClusterLog.of(view, reader, span), db, name), span, out);
+            }
+        }
+    }
+
+    private void replay(CollectionHistory history, Span span, Consumer<Revision> out) {
         for (Generation generation : history.generations()) {
             Optional<DocumentWrites> writes = history.writes(generation);
             ClusterTime start = generation.span().from();

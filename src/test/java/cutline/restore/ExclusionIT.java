@@ -158,6 +158,40 @@ class ExclusionIT {
         assertThat(cli.json("status").getList("withdrawn", Document.class)).isEmpty();
     }
 
+    @Test
+    @Order(5)
+    void whatWasStoredBeforeOrAfterAnExclusionCanBeErased() {
+        MongoCollection<Document> people = collection("shop.people");
+        people.insertMany(List.of(new Document("_id", 1), new Document("_id", 2)));
+        String before = now();
+        cli.json("init", "--exclude", "shop.people");
+        Await.until("the log to leave it out", () -> {
+            write("shop.people", "unlogged");
+            return cli.run("get", "shop.people", "--id", "1", "--time", now()).status() == 3;
+        });
+        people.deleteOne(new Document("_id", 1));
+
+        assertErased("1", before);
+
+        String said = cli.run("init", "--include", "shop.people").succeeded().out();
+        cli.json("wait", said.strip().replaceFirst("(?s).*cutline wait ", ""));
+        people.insertOne(new Document("_id", 3));
+        String after = now();
+        people.deleteOne(new Document("_id", 3));
+
+        assertErased("3", after);
+        assertThat(cli.run("forget", "shop.people", "--id", "2", "--yes").err()).contains("still has the _id 2");
+    }
+
+    private static void assertErased(String id, String time) {
+        assertThat(cli.run("forget", "shop.people", "--id", id, "--yes")
+                        .succeeded()
+                        .err())
+                .doesNotContain("had no document");
+        assertThat(cli.run("get", "shop.people", "--id", id, "--time", time).err())
+                .contains("was erased");
+    }
+
     private static void assertRefused(Cli.Result result) {
         assertThat(result.status()).as("%s", result).isEqualTo(3);
         assertThat(result.err()).contains("excluded from the backups");
