@@ -127,16 +127,9 @@ final class RestoreScope {
                 .orElse(List.of());
         return ids.stream()
                 .flatMap(typed -> keys(lookup, new DocumentOption(name.toString(), typed), restored).stream())
-                .map(key -> requireNotErased(key, erased))
+                .map(key -> DocumentsRoute.requireNotErased(key, erased))
                 .distinct()
                 .toList();
-    }
-
-    private static BsonDocument requireNotErased(BsonDocument key, ErasedDocuments erased) {
-        if (erased.containsId(new DocumentKey(key).id())) {
-            throw new Refused("the document " + new DocumentKey(key) + " was erased, as 'cutline forget' has recorded");
-        }
-        return key;
     }
 
     /** {@code restored} is what the restore that began at this very time has changed, if one did. */

@@ -91,6 +91,11 @@ final class ReopeningRoute implements Route {
     }
 
     @Override
+    public void refuseErased(TargetArchive own) {
+        run(current -> current.refuseErased(own));
+    }
+
+    @Override
     public ErasureStep erasure() {
         return new ErasureStep() {
             @Override

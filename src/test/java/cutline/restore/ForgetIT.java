@@ -29,6 +29,7 @@ class ForgetIT {
     static final Lab LAB = new Lab();
 
     private static final String CUSTOMERS = "shop.customers";
+    private static final String EARLIER_COPY = "s3://backups/earlier";
 
     private static Sandbox sandbox;
     private static Rewinding shop;
@@ -48,6 +49,7 @@ class ForgetIT {
         shop.run("{create: 'recent', capped: true, size: 100000}");
         shop.insert("recent", 3, i -> "{_id: %d}".formatted(i));
         withThem = shop.remember();
+        sandbox.cli().json("copy", "--to", EARLIER_COPY);
         shop.delete("customers", "{k: {$in: [0, 7]}}");
         shop.delete("recent", "{_id: 1}");
         forget("shop.recent", "--id", "1", "--yes").succeeded();
@@ -134,6 +136,22 @@ class ForgetIT {
         shop.remember();
         assertThat(sandbox.cli().run("history", "shop.copy", "--id", "7").status())
                 .isEqualTo(4);
+    }
+
+    @Test
+    void aCopyFromBeforeTheRecordDoesNotBringThemBack() {
+        String[] fromCopy = {
+            "--from", EARLIER_COPY, "--endpoint", sandbox.store().endpoint(), "--only", CUSTOMERS
+        };
+
+        Cli.Result single = sandbox.cli()
+                .run(Rewinding.restore(
+                        withThem, ObjectArrays.concat(fromCopy, new String[] {"--id", "7", "--yes"}, String.class)));
+
+        assertThat(single.status()).as("%s", single).isEqualTo(3);
+        assertThat(single.out() + single.err()).contains("was erased");
+        assertThat(shop.collection("customers").countDocuments()).isEqualTo(8);
+        assertErasedAgain("old", ObjectArrays.concat(fromCopy, new String[] {"--as", "shop.old"}, String.class));
     }
 
     @Test

@@ -14,6 +14,7 @@ import cutline.mongo.Rejected;
 import cutline.mongo.Server;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
+import cutline.past.ErasedDocuments;
 import cutline.past.Name;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.DesiredState;
@@ -21,9 +22,11 @@ import cutline.restore.plan.Planned;
 import cutline.restore.plan.Request;
 import cutline.restore.protocol.Route;
 import cutline.restore.protocol.Swap;
+import cutline.restore.protocol.TargetArchive;
 import cutline.restore.protocol.TaskDispatcher;
 import cutline.restore.protocol.TaskRun;
 import cutline.restore.protocol.UndoPoint;
+import cutline.restore.route.ErasedDeletion;
 import cutline.restore.route.MongoTarget;
 import cutline.restore.route.RestoreContext;
 import cutline.restore.schema.Indexes;
@@ -121,6 +124,24 @@ public final class DocumentsRoute implements Route {
                         .leading()
                         .configure(Server.ADMIN, Fields.of("insert", TICKETS, "documents", List.of(ticket))),
                 ErrorCodes.DUPLICATE_KEY);
+    }
+
+    /** The command knows only the list of the store that it reads, and as it was before it asked for consent. */
+    @Override
+    public void refuseErased(TargetArchive own) {
+        ErasedDocuments erased = ErasedDocuments.of(new ErasedDeletion(job)
+                .planned(() -> own).stream()
+                        .flatMap(each -> each.ids().stream())
+                        .toList());
+        job.request().ids().forEach(key -> requireNotErased(key, erased));
+    }
+
+    /** {@code key} has a {@link DocumentKey}'s fields, and is returned. */
+    public static BsonDocument requireNotErased(BsonDocument key, ErasedDocuments erased) {
+        if (erased.containsId(new DocumentKey(key).id())) {
+            throw new Refused("the document " + new DocumentKey(key) + " was erased, as 'cutline forget' has recorded");
+        }
+        return key;
     }
 
     @Override

@@ -117,6 +117,7 @@ public final class Leader {
         }
         route.prepare(dispatcher);
         TargetArchive writable = writableHistory.get();
+        route.refuseErased(writable);
         if (route.erasure().isNeeded(writableHistory)) {
             heldLease.post("the erased documents that come back will be deleted after the switch");
         }

@@ -85,7 +85,8 @@ public final class ErasedDeletion implements ErasureStep {
         }
     }
 
-    private List<ErasedAgain> planned(Supplier<TargetArchive> own) {
+    /** The erased documents in all that the restore covers. */
+    public List<ErasedAgain> planned(Supplier<TargetArchive> own) {
         if (planned == null) {
             ClusterTime time = job.request().time();
             Optional<Archive> ofTarget =
