@@ -72,7 +72,7 @@ final class ChangesScreen {
     private void addCharts() {
         List<Map.Entry<String, Activity>> collections = report.collections();
         if (collections.isEmpty()) {
-            line("There were none.");
+            line(report.leftOut().isEmpty() && report.unknown().isEmpty() ? "There were none." : "None were counted.");
             return;
         }
         line("A column is " + Units.span(Duration.ofSeconds(report.axis().secondsEach())) + ", and times are UTC.");

@@ -138,13 +138,7 @@ public final class SchemaChanges {
             if (name.equals(OPTIONS)) {
                 String option = Definitions.differentOption(before.options(), after.options())
                         .orElse("its options");
-                add(
-                        time,
-                        after,
-                        Kind.OPTIONS,
-                        after.isExcluded() && !before.isExcluded()
-                                ? "was excluded from the backups, so its writes are not counted"
-                                : "had a change of " + option);
+                add(time, after, Kind.OPTIONS, "had a change of " + option);
             } else {
                 String verb = definition == null ? "lost" : was.containsKey(name) ? "had a change of" : "got";
                 add(time, after, Kind.INDEX, verb + " the index " + name);

@@ -151,7 +151,9 @@ class ExclusionIT {
         assertRefused(cli.run("restore", "--yes", "--time", during, "--only", "shop.orders"));
         assertRefused(cli.run("diff", "shop.orders", "--since", before));
         assertRefused(cli.run("undo", "shop.orders", "--since", before, "--until", during, "--yes"));
-        assertThat(cli.run("changes", "--since", before).succeeded().out()).contains("was excluded from the backups");
+        Cli.Result changes = cli.run("changes", "--since", before).succeeded();
+        assertThat(changes.err()).contains("Not counted: shop.orders was excluded from the backups");
+        assertThat(changes.out()).contains("None were counted");
         assertThat(cli.run("verify").succeeded().out()).doesNotContain("shop.orders");
         cli.json("restore", "--yes", "--time", before, "--only", "shop.orders", "--method", "rewind");
         assertThat(read("shop.orders")).isEqualTo(orders);
