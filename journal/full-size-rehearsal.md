@@ -29,9 +29,11 @@ Ordered ids gained nothing: true hits alone make it read the layers whole.
 
 Each shard decides alone, and the rows keep their form. The count may be wrong in any way, as the proof is still a whole survey.
 
+On real servers, 2.25 million dense documents were rewound in 79 s, with writes blocked after 3. The forecast of 209 s is priced for scattered ones, and knows nothing of the cache.
+
 A shard that had gained a range looked up every key of all 48 logs. A move raises the version of a chunk that its donor keeps, so only shards whose version has risen, or that own nothing, are now read.
 
-**A new base.** Its benchmark kept the store in the heap, and nearly a third of its time was the collector. With real uploads four pieces kept only two cores busy, so there are now six.
+**A new base.** Its benchmark kept the store in the heap, and nearly a third of its time was the collector. With real uploads four pieces kept only two cores busy, so there are now six: 184 MB/s became 236.
 
 **`prune`** decoded every run reference for its name. It now reads only that. It took 125 s on busy cores and takes 62 s on idle ones, so the gain by itself is not known.
 
