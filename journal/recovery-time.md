@@ -5,7 +5,7 @@ A restore of 7.9 GB [on separate machines](files-on-separate-machines.md#speed) 
 An agent peaked at 1.2 GB, and a backup had become slower.
 
 Each machine's processor, link and disk were sampled every second, beside the collector's log and a stack sample every 10 ms. The machines are as before, with a worse link: the store's machine
-sent 235 MB/s at most, and lost packets. For a fast link, each member read a copy of the store from its own disk. Each figure is one run.
+sent 235 MB/s at most, and lost packets. For a fast link, each member read a copy of the store from its own disk. Each figure is one run unless more are given.
 
 ## The dead start was too many requests
 The link was full from the fourth second, and the processors idle. The reader had sent all that its memory allowed, 160 requests of 2 MB. A link shares itself equally, so the first piece came no sooner
@@ -22,12 +22,14 @@ The stalls also held up the build's 30 s saves, and a lease's renewal. They are 
 
 | Open requests | Whole restore, s |
 |---|---|
-| As many as fit in memory | 77.3 |
+| As many as fit in memory | 77.3, 77.2, 80.1 |
 | A `RequestWindow` that follows the replies' delay, from 12 MB and 200 ms | 116 |
-| **The same from 32 MB and 400 ms** | **58.0**; the link alone needs 46 |
-| The same, sharing the download | 43.7 |
+| **The same from 32 MB and 400 ms** | **58.0, 75.3, 67.0**; the link alone needs 46 |
+| The same, sharing the download | 43.7, 36.9, 46.8, 39.9 |
 
 The first window lost because this link gives a few connections only 30 MB/s, and slow replies kept the window there. A fixed number would starve a fast, distant store.
+In the run of 67 s the link was not shared evenly, and for its last seconds one member downloaded alone, at the 70 MB/s that one member gets. On a fast link, with 68 layers 20 ms away, six warm builds
+with the window ran at 448 to 691 MB/s and six without at 468 to 715. A lease's renewal still timed out once with the window, in a shared download.
 Taking a whole request off for each late reply emptied the window once a round, which a simulated link of 1,200 MB/s showed; it takes off a quarter.
 
 ## Fresh memory is slow
@@ -65,7 +67,8 @@ With 2,000 the restore went from 107 to 61 s, on two machines of like speed. A l
 Builds that disagree about who can be reached skip each other's ranges, and owners then wait for those. Telling a skipped range from a late one gave 88 s, so that was not the whole cause. The heap was also nearly full
 of held ranges, which now come out of the build's budget; the longer wait was not tried again after that. A finished build that goes on serving would not help, as it holds only its last few seconds.
 
-**Working a fifth of the time beside clients,** in place of half. With 1,000 writes a second through a router, p99 went from 32 ms to 46 and 39. At half it went from 26 to 44. The median rose by 3 to 5 ms either way.
+**Working a fifth of the time beside clients,** in place of half. With 1,000 writes a second through a router, p99 went from 32 ms to 46 and 39. At half it went from 26 to 44. The median rose by 3 to 5 ms either way, and by 1 with the builds frozen.
+So the cost is the build's, or that of the store which ran beside it, and pauses do not remove it. With no restore p99 ranged from 26 to 55 ms, too widely to show a goal of 20%.
 
 ## What is left
 A restore of 0.5 GB on one warm 8-core member takes 8.3 s with the sampler running:
@@ -79,5 +82,8 @@ A restore of 0.5 GB on one warm 8-core member takes 8.3 s with the sampler runni
 | 1.9 | The server stops and starts |
 | 1.0 | The arm, and the log, whose job waits a second after the restart broke it |
 | 0.8 | The switch |
+
+None of this shortened the 2 GB reference job on one machine: 11.6 to 13.7 s, against 11.7 to 14.6 before. Four times mongorestore would be under 6 s, which is less than the steps above without the build.
+On a busy machine that job's processor time was 93 core-s in the six builds, 39 in the nine agents, 28 in MongoDB, 7 in the store and 5 in the command.
 
 Starting the build's JVM before its request is known would save about 0.5 s, but it is now sized by that request. Not built.
