@@ -37,7 +37,6 @@ record Operator(
         AUTO,
         PART,
         DOCUMENTS,
-        UNDO,
         CANCEL_RESTORE,
         MOVE_IN_REWIND,
         WRITE_TO_STAGING,
@@ -54,7 +53,10 @@ record Operator(
         OLD_DISKS,
         CLOCK_JUMP,
         CLONE,
-        FILES_SWAP
+        FILES_SWAP,
+        UNDO,
+        CANCEL_UNDO,
+        BREAK_UNDO
     }
 
     /** With {@code only}, every step is one of those. */
@@ -87,17 +89,21 @@ record Operator(
             case AUTO -> restores.whole("auto", dice);
             case PART -> restores.part(dice);
             case DOCUMENTS -> restores.documents(dice);
-            case UNDO ->
-                new BadDeploys(restores.terminal(), restores.database(), restores.camera(), history).spoilAndUndo(dice);
             case CANCEL_RESTORE -> restores.cancelled(dice);
             case MOVE_IN_REWIND -> restores.amidChunkMoves(dice);
             case WRITE_TO_STAGING -> restores.withIntruder(dice);
+            case UNDO -> deploys().undo(dice);
+            case CANCEL_UNDO -> deploys().undoAfterCancel(dice);
             default -> {
                 if (faults != null) {
                     takeWithOwnFault(step, faults, dice);
                 }
             }
         }
+    }
+
+    private BadDeploys deploys() {
+        return new BadDeploys(restores.terminal(), restores.database(), restores.camera(), history);
     }
 
     private void takeWithOwnFault(Step step, PlannedFaults planned, Dice dice) {
@@ -115,6 +121,7 @@ record Operator(
             case FULL_STORE_RESTORE -> delays.restoreUnder(LastingFault.Kind.FULL_STORE, dice);
             case LATE_COMMANDS -> delays.deliverCommandsLate(dice);
             case FILES_SWAP -> delays.restoreByFilesWithoutAMember(dice);
+            case BREAK_UNDO -> deploys().undoPastFailingHolders(nemesis, dice);
             case DELETE_IMAGE -> timelines.deleteImage(dice);
             case OLD_BUCKET -> timelines.putBucketBack(dice);
             case OLD_DISKS -> timelines.putDisksBack(dice);

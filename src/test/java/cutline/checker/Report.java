@@ -5,6 +5,7 @@ import cutline.checker.record.Crash;
 import cutline.checker.record.History;
 import cutline.checker.record.Intrusion;
 import cutline.checker.record.Operation;
+import cutline.checker.record.OrderWrite;
 import cutline.checker.record.Outage;
 import cutline.checker.record.Reading;
 import cutline.checker.record.StoreWrite;
@@ -27,6 +28,7 @@ record Report(
         @Nullable RuntimeException breakdown) {
     static Report of(long seed, History history, Verdict verdict, @Nullable RuntimeException breakdown) {
         List<Write> writes = history.all(Write.class);
+        List<OrderWrite> orders = history.all(OrderWrite.class);
         List<Command> commands = history.all(Command.class);
         List<StoreWrite> stored = history.all(StoreWrite.class);
         List<Outage> faults = history.all(Outage.class);
@@ -36,7 +38,8 @@ record Report(
                 "members that exited "
                         + count(history.all(Crash.class), crash -> crash.hadOldDisk() ? "on an old disk" : "otherwise"),
                 "client writes " + count(writes, write -> write.isAcknowledged() ? "acknowledged" : "unknown"),
-                "backups and restores " + count(history.all(Operation.class), Report::kind),
+                "writes to orders " + count(orders, write -> write.acknowledged() ? "acknowledged" : "unknown"),
+                "operations " + count(history.all(Operation.class), Report::kind),
                 "writes to staging " + history.all(Intrusion.class).size(),
                 "commands by exit status " + count(commands, command -> command.verb() + " " + command.status()),
                 "documents compared in get and export "
@@ -49,7 +52,12 @@ record Report(
                                 .map(entry -> entry.getKey().name() + "=" + entry.getValue())
                                 .toList());
         return new Report(
-                seed, faults.size(), writes.size() + commands.size() + stored.size(), figures, verdict, breakdown);
+                seed,
+                faults.size(),
+                writes.size() + orders.size() + commands.size() + stored.size(),
+                figures,
+                verdict,
+                breakdown);
     }
 
     boolean passed() {

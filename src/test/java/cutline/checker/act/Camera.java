@@ -47,6 +47,11 @@ public final class Camera {
         return Await.value("a snapshot read", () -> Optional.of(picture(judge.time())));
     }
 
+    /** After every write that has been acknowledged, and before every later one. */
+    BsonTimestamp time() {
+        return Await.value("the cluster time", () -> Optional.of(judge.time()));
+    }
+
     Optional<Picture> tryNow(boolean atEndOfSecond) {
         catalog.lock();
         try {

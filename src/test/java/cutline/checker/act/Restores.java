@@ -151,15 +151,8 @@ public record Restores(
         return staging.isEmpty() ? List.of("load") : staging;
     }
 
-    /** Until the window has reached it. Whether it is in a hole is for the rules to say. */
     void awaitRestorable(Picture picture) {
-        terminal.until(
-                picture + " to be restorable",
-                () -> terminal.run("list"),
-                list -> list.rows("restorable").stream()
-                        .anyMatch(span -> !Times.isBefore(
-                                Times.parse(Command.text(span, "to")),
-                                picture.mark().time())));
+        terminal.awaitRestorable(picture.mark().time());
     }
 
     private static Scope wholeOr(String only, Dice dice) {

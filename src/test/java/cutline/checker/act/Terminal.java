@@ -7,6 +7,7 @@ import cutline.checker.record.Command;
 import cutline.checker.record.History;
 import cutline.checker.record.Operation;
 import cutline.checker.record.Stall;
+import cutline.checker.record.Times;
 import cutline.lab.sandbox.Cli;
 import java.time.Duration;
 import java.time.Instant;
@@ -17,6 +18,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.bson.BsonDocument;
 import org.bson.BsonInvalidOperationException;
+import org.bson.BsonTimestamp;
 import org.bson.json.JsonParseException;
 import org.jspecify.annotations.Nullable;
 
@@ -88,6 +90,20 @@ public final class Terminal {
                 "the lock to be free",
                 () -> run("status"),
                 status -> status.succeeded() && status.part("operation").isEmpty());
+    }
+
+    /** Until the window has reached it. Whether it is in a hole is for the rules to say. */
+    void awaitRestorable(BsonTimestamp time) {
+        until(
+                Times.spell(time) + " to be restorable",
+                () -> run("list"),
+                list -> list.rows("restorable").stream()
+                        .anyMatch(span -> !Times.isBefore(Times.parse(Command.text(span, "to")), time)));
+    }
+
+    /** Asks again until one is done. The rules judge those that failed. */
+    Operation insistOnOperation(String... arguments) {
+        return until(List.of(arguments) + " to be done", () -> follow(run(arguments), false), Operation::isDone);
     }
 
     /** Follows a request to its end. One that got no answer may have begun all the same, so it looks in status. */

@@ -15,6 +15,7 @@ import cutline.store.server.FaultyStoreProxy.Rule;
 import cutline.store.server.StoreCall;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -36,6 +38,7 @@ public final class Nemesis implements AutoCloseable {
     private static final int LONGEST_STORE_REST_S = 50;
 
     private static final int LONGEST_ROUTER_REST_S = 120;
+    private static final Duration BETWEEN_LOOKS = Duration.ofMillis(20);
 
     private final Rig rig;
     private final List<NodeFaults.Kind> kinds;
@@ -119,6 +122,23 @@ public final class Nemesis implements AutoCloseable {
                 mended.join();
             }
         }
+    }
+
+    /** While {@code meanwhile} runs, a fault meets every group at once when {@code due} first holds. */
+    public void breakHoldersWhen(BooleanSupplier due, Dice own, Runnable meanwhile) {
+        resting(() -> {
+            CompletableFuture<Void> work = CompletableFuture.runAsync(meanwhile, Thread::startVirtualThread);
+            while (!work.isDone() && !due.getAsBoolean()) {
+                sleepUninterruptibly(BETWEEN_LOOKS);
+            }
+            List<CompletableFuture<Void>> faults = new ArrayList<>();
+            groups.forEach((group, each) -> {
+                Dice its = own.split();
+                faults.add(CompletableFuture.runAsync(() -> breakNode(group, each, its), Thread::startVirtualThread));
+            });
+            faults.forEach(CompletableFuture::join);
+            work.join();
+        });
     }
 
     /** Waits for the faults under way to end, and starts none while {@code action} runs. */

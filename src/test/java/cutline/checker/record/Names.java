@@ -21,6 +21,8 @@ public final class Names {
     public static final String LABELS = STEADY + ".labels";
     /** Written only while a restore runs. */
     public static final String LATE = STEADY + ".late";
+    /** It lasts for one bad deploy. */
+    public static final String ORDERS = "shop.orders";
 
     /** It exists only while it is spoiled and undone. */
     public static final String TALLIES = "undone.tallies";

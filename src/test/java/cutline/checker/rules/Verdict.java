@@ -1,7 +1,6 @@
 package cutline.checker.rules;
 
 import cutline.checker.record.History;
-import cutline.checker.record.UndoneDamage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -25,13 +24,12 @@ public final class Verdict {
         Verdict verdict = new Verdict();
         new DataRules(history, verdict).check();
         new RestoreRules(history, verdict).check();
+        new UndoRules(history, verdict).check();
         new OperationRules(history, verdict, majorityMayFail).check();
         new RetentionRules(history, verdict, retain).check();
         new FenceRules(history, verdict).check();
         new StallRules(history, verdict).check();
         new TimelineRules(history, verdict).check();
-        history.all(UndoneDamage.class)
-                .forEach(undone -> verdict.requireNone(Promise.ONLY_THE_DAMAGE, undone.wrong(), undone.undos()));
         return verdict;
     }
 

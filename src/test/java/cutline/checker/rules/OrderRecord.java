@@ -1,0 +1,137 @@
+package cutline.checker.rules;
+
+import com.google.common.collect.Sets;
+import cutline.checker.record.Order;
+import cutline.checker.record.OrderWrite;
+import cutline.checker.record.OrderWrite.Kind;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One order after an undo, beside what its client wrote. It must be what the good writes alone would have made of it,
+ * except where a conflict is listed.
+ *
+ * @param found its fields, or none if it is absent
+ * @param conflict the reason that is listed for it, if any
+ */
+record OrderRecord(
+        int number,
+        List<OrderWrite> sent,
+        Map<String, Object> found,
+        @Nullable String conflict,
+        boolean counter) {
+    private static final String TOO_BUSY = "clients never left it alone";
+
+    /** Whether an acknowledged good write is missing, or any is there twice. */
+    boolean lostAWrite() {
+        if (sent.stream().anyMatch(write -> write.kind() == Kind.DELETE && write.acknowledged())) {
+            return !found.isEmpty();
+        }
+        if (found.isEmpty() && sent.stream().anyMatch(write -> write.kind() == Kind.DELETE)) {
+            return false;
+        }
+        List<?> trail = trail();
+        return trail.stream().distinct().count() < trail.size()
+                || sent.stream()
+                        .anyMatch(write ->
+                                write.kind() == Kind.UPDATE && write.acknowledged() && !trail.contains(write.id()));
+    }
+
+    /** An update with no answer counts as not made if the trail lacks it. Any other leaves the order's writes in doubt. */
+    boolean isCertain() {
+        return sent.stream()
+                .allMatch(write -> write.acknowledged()
+                        || (write.kind() == Kind.UPDATE && !found.isEmpty() && !trail().contains(write.id())));
+    }
+
+    /** Only for an order that {@link #isCertain}. */
+    Optional<String> objection(Instant firstAsked) {
+        List<OrderWrite> rivals = rivals();
+        if (conflict == null) {
+            boolean asItWas = found.isEmpty() && Order.isMissingAtFirst(number);
+            if (!asItWas && rivals.stream().anyMatch(write -> write.answered().isBefore(firstAsked))) {
+                return Optional.of("was written since the damage, but is not listed");
+            }
+            Map<String, Object> good = replay(write -> !write.isBad());
+            boolean same = List.copyOf(good.entrySet()).equals(List.copyOf(found.entrySet()));
+            return same ? Optional.empty() : Optional.of("is not listed, and should be " + good);
+        }
+        boolean busy = conflict.startsWith(TOO_BUSY);
+        if ((busy ? later() : rivals).isEmpty()) {
+            return Optional.of("is listed, though nothing wrote its damaged fields since");
+        }
+        boolean wasInserted = damage().orElseThrow().kind() == Kind.BAD_INSERT;
+        Map<String, Object> spoiled = replay(_ -> true);
+        Map<String, Object> good = wasInserted ? spoiled : replay(write -> !write.isBad());
+        boolean stockMayStay = !counter && rivals.stream().anyMatch(write -> write.adds() != 0);
+        return Sets.union(good.keySet(), found.keySet()).stream()
+                .filter(path -> !Objects.equals(found.get(path), good.get(path)))
+                .filter(path -> !((busy || (stockMayStay && path.equals(Order.STOCK)))
+                        && Objects.equals(found.get(path), spoiled.get(path))))
+                .findFirst()
+                .map(path -> "should have " + path + " " + good.get(path));
+    }
+
+    @Override
+    public String toString() {
+        return "found " + found + ", listed as " + conflict + ", after " + sent;
+    }
+
+    private List<?> trail() {
+        return (List<?>) found.getOrDefault(Order.TRAIL, List.of());
+    }
+
+    private List<OrderWrite> made() {
+        return sent.stream().filter(OrderWrite::acknowledged).toList();
+    }
+
+    private Optional<OrderWrite> damage() {
+        return made().stream().filter(OrderWrite::isBad).findFirst();
+    }
+
+    private List<OrderWrite> later() {
+        return made().stream().dropWhile(write -> !write.isBad()).skip(1).toList();
+    }
+
+    /** The later writes of something that the damage wrote. */
+    private List<OrderWrite> rivals() {
+        return later().stream()
+                .filter(write -> collides(damage().orElseThrow(), write))
+                .toList();
+    }
+
+    private boolean collides(OrderWrite bad, OrderWrite good) {
+        return switch (bad.kind()) {
+            case BAD_INSERT -> good.kind() == Kind.UPDATE;
+            case BAD_DELETE -> true;
+            default ->
+                good.kind() == Kind.DELETE
+                        || good.sets().keySet().stream().anyMatch(bad.sets()::containsKey)
+                        || (!counter && bad.adds() != 0 && good.adds() != 0);
+        };
+    }
+
+    private Map<String, Object> replay(Predicate<OrderWrite> counts) {
+        Map<String, Object> fields = Order.fields(Order.first(number));
+        boolean exists = !Order.isMissingAtFirst(number);
+        List<Integer> trail = new ArrayList<>();
+        for (OrderWrite write : made().stream().filter(counts).toList()) {
+            fields.putAll(write.sets());
+            fields.merge(Order.STOCK, write.adds(), (stock, more) -> (int) stock + (int) more);
+            switch (write.kind()) {
+                case UPDATE -> trail.add(write.id());
+                case BAD_UPDATE -> fields.remove(Order.LABEL);
+                case BAD_INSERT -> exists = true;
+                case DELETE, BAD_DELETE -> exists = false;
+            }
+        }
+        fields.put(Order.TRAIL, trail);
+        return exists ? fields : Map.of();
+    }
+}
