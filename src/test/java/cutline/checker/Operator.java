@@ -5,7 +5,9 @@ import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterrup
 import cutline.checker.act.Backups;
 import cutline.checker.act.BadDeploys;
 import cutline.checker.act.Delays;
+import cutline.checker.act.Erasures;
 import cutline.checker.act.Restores;
+import cutline.checker.act.Searches;
 import cutline.checker.act.Timelines;
 import cutline.checker.fault.Nemesis;
 import cutline.checker.fault.PlannedFaults;
@@ -56,7 +58,9 @@ record Operator(
         FILES_SWAP,
         UNDO,
         CANCEL_UNDO,
-        BREAK_UNDO
+        BREAK_UNDO,
+        SEARCH,
+        FORGET
     }
 
     /** With {@code only}, every step is one of those. */
@@ -94,6 +98,8 @@ record Operator(
             case WRITE_TO_STAGING -> restores.withIntruder(dice);
             case UNDO -> deploys().undo(dice);
             case CANCEL_UNDO -> deploys().undoAfterCancel(dice);
+            case SEARCH -> new Searches(restores.terminal(), restores.camera(), history).search(dice);
+            case FORGET -> new Erasures(restores).forget(dice);
             default -> {
                 if (faults != null) {
                     takeWithOwnFault(step, faults, dice);

@@ -32,6 +32,9 @@ final class Options {
     @Option(names = "--retain", converter = Span.class, description = "The history that Cutline is told to keep.")
     Duration retain = Duration.ofMinutes(2);
 
+    @Option(names = "--keep-daily", description = "Keep the first backup too, and read it after its log has expired.")
+    boolean keepDaily;
+
     @Option(names = "--steps", split = ",", description = "Take only these steps: ${COMPLETION-CANDIDATES}.")
     List<Operator.Step> steps = List.of();
 

@@ -20,6 +20,7 @@ import cutline.checker.record.Command;
 import cutline.checker.record.Elsewhere;
 import cutline.checker.record.Era;
 import cutline.checker.record.History;
+import cutline.checker.record.KeptBackup;
 import cutline.checker.record.Operation;
 import cutline.checker.record.Picture;
 import cutline.checker.record.Times;
@@ -83,12 +84,19 @@ final class Recording {
             history.add(new Era(camera.now().mark()));
             String retain = options.retain.toSeconds() + "s";
             terminal.insist(terminal.withStore("--store", "init", "--schedule", "off", "--retain", retain));
+            if (options.keepDaily) {
+                terminal.insist("init", "--keep-daily", "2d");
+            }
             Auditor auditor = new Auditor(terminal, camera, history, folder);
             Backups backups = new Backups(terminal, camera, auditor, history, database.bytesEach());
+            Picture first;
             try (Clients clients = new Clients(database, camera, history, dice.split());
                     Members members = new Members(database, terminal, history, rig != null)) {
                 clients.start();
-                backups.hourlyForSure();
+                first = backups.hourlyForSure();
+                if (options.keepDaily) {
+                    history.add(new KeptBackup(first.mark().time()));
+                }
                 try (auditor;
                         Nemesis nemesis =
                                 rig == null ? null : new Nemesis(rig, options.faults, history, dice.split())) {
@@ -130,6 +138,9 @@ final class Recording {
                 rig.loseCluster();
             }
             auditor.readStoreAlone(last, dice.split());
+            if (options.keepDaily) {
+                auditor.readStoreAlone(first, dice.split());
+            }
             if (rig != null) {
                 restoreElsewhere(judged, terminal, rig);
             }

@@ -42,7 +42,7 @@ record Report(
                 "operations " + count(history.all(Operation.class), Report::kind),
                 "writes to staging " + history.all(Intrusion.class).size(),
                 "commands by exit status " + count(commands, command -> command.verb() + " " + command.status()),
-                "documents compared in get and export "
+                "documents compared in get, find and export "
                         + history.all(Reading.class).stream()
                                 .mapToInt(read -> read.state().documents().size())
                                 .sum(),

@@ -49,7 +49,7 @@ public record BadDeploys(Terminal terminal, Database database, Camera camera, Hi
             around.accept(orders, run);
         });
         repair(orders, arguments, firstAsked, Runnable::run);
-        camera.betweenPictures(orders::drop);
+        camera.betweenPictures(() -> database.drop(Names.ORDERS));
     }
 
     /** Returns the command that takes the damage back. */

@@ -142,6 +142,13 @@ public record Database(MongoClient client, int megabytes) {
         return client.getDatabase(name.getDatabaseName()).getCollection(name.getCollectionName());
     }
 
+    void drop(String namespace) {
+        Await.until(namespace + " to be dropped", Terminal.PATIENCE, () -> {
+            collection(namespace).drop();
+            return true;
+        });
+    }
+
     void admin(Document command) {
         client.getDatabase("admin").runCommand(command);
     }

@@ -61,13 +61,6 @@ final class Orders {
         });
     }
 
-    void drop() {
-        Await.until("the orders to be dropped", Terminal.PATIENCE, () -> {
-            collection.drop();
-            return true;
-        });
-    }
-
     /** Good writes and chunk moves go on while {@code meanwhile} runs, and have all been answered on return. */
     void amidWrites(Runnable meanwhile) {
         try (Loops loops = new Loops()) {

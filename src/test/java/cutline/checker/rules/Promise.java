@@ -19,6 +19,8 @@ public enum Promise {
     KEPT("What was confirmed as saved stays restorable until it expires"),
     EXPIRES("History older than --retain goes"),
     HISTORY("history lists each version of a document with its time"),
+    DIFF("diff lists exactly the documents that differ between two times"),
+    ERASED("No command gives back a forgotten document, and each gives back the others"),
     VERIFY("verify finds nothing in an undamaged store"),
     ENDS("Under a fault that lasts, a restore ends by itself and leaves no writes blocked without need"),
     GREEN("What is offered can be read, and status tells when it cannot"),

@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import cutline.checker.record.ClockJump;
 import cutline.checker.record.Command;
 import cutline.checker.record.History;
+import cutline.checker.record.KeptBackup;
 import cutline.checker.record.LastingFault;
 import cutline.checker.record.Loss;
 import cutline.checker.record.Mark;
@@ -36,6 +37,7 @@ final class RetentionRules {
     private final List<Operation> backups;
     private final List<Loss> losses;
     private final List<ClockJump> jumps;
+    private final List<KeptBackup> kept;
     private final Map<BsonTimestamp, Instant> confirmed = new HashMap<>();
 
     RetentionRules(History history, Verdict verdict, Duration retain) {
@@ -44,6 +46,7 @@ final class RetentionRules {
         this.retain = retain;
         losses = history.all(Loss.class);
         jumps = history.all(ClockJump.class);
+        kept = history.all(KeptBackup.class);
         lists = history.answers("list");
         listedCuts = lists.stream()
                 .flatMap(list -> list.rows("backups").stream())
@@ -103,7 +106,12 @@ final class RetentionRules {
     /** The floor never passes the last good backup. */
     private boolean isRetained(BsonTimestamp time, Command command) {
         return Times.second(time).isAfter(command.ended().minus(retain).plus(CLOCK_SLACK))
+                || isKept(time)
                 || (noBackupAskedForAfter(time, command) && noneOfTheAgentsOwnAfter(time, command));
+    }
+
+    private boolean isKept(BsonTimestamp time) {
+        return kept.contains(new KeptBackup(time));
     }
 
     private boolean noBackupAskedForAfter(BsonTimestamp time, Command command) {
@@ -173,6 +181,7 @@ final class RetentionRules {
         verdict.require(
                 Promise.EXPIRES,
                 lists.getLast().rows("restorable").stream()
+                        .filter(span -> !isKept(Times.parse(Command.text(span, "to"))))
                         .allMatch(span -> Times.second(Times.parse(Command.text(span, "from")))
                                 .isAfter(limit)),
                 () -> lists.getLast() + " reaches back past " + limit);

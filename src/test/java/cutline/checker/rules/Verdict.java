@@ -25,6 +25,7 @@ public final class Verdict {
         new DataRules(history, verdict).check();
         new RestoreRules(history, verdict).check();
         new UndoRules(history, verdict).check();
+        new SearchRules(history, verdict).check();
         new OperationRules(history, verdict, majorityMayFail).check();
         new RetentionRules(history, verdict, retain).check();
         new FenceRules(history, verdict).check();
