@@ -24,9 +24,6 @@ public final class Names {
     /** It lasts for one bad deploy. */
     public static final String ORDERS = "shop.orders";
 
-    /** It exists only while it is spoiled and undone. */
-    public static final String TALLIES = "undone.tallies";
-
     public static final List<String> BUSY = List.of(PARCELS, SCANS, DEPOTS, ACCOUNTS, ROUTES, PHOTOS, LABELS);
     public static final List<String> WITHOUT_MONEY = List.of(PARCELS, SCANS, DEPOTS, ROUTES, PHOTOS, LABELS);
     public static final List<String> STEADY_COLLECTIONS =

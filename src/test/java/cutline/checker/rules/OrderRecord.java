@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,15 +45,22 @@ record OrderRecord(
                                 write.kind() == Kind.UPDATE && write.acknowledged() && !trail.contains(write.id()));
     }
 
-    /** An update with no answer counts as not made if the trail lacks it. Any other leaves the order's writes in doubt. */
-    boolean isCertain() {
-        return sent.stream()
-                .allMatch(write -> write.acknowledged()
-                        || (write.kind() == Kind.UPDATE && !found.isEmpty() && !trail().contains(write.id())));
+    /** The trail tells whether an update with no answer was made. Any other such write may have gone either way. */
+    Optional<String> objection(Instant firstAsked) {
+        Set<OrderWrite> doubtful = sent.stream()
+                .filter(write -> !write.acknowledged() && (write.kind() != Kind.UPDATE || found.isEmpty()))
+                .collect(Collectors.toSet());
+        List<Optional<String>> objections = Sets.powerSet(doubtful).stream()
+                .map(assumed -> sent.stream()
+                        .filter(write ->
+                                write.acknowledged() || assumed.contains(write) || trail().contains(write.id()))
+                        .toList())
+                .map(made -> new OrderRecord(number, made, found, conflict, counter).objectionIfAllWereMade(firstAsked))
+                .toList();
+        return objections.contains(Optional.empty()) ? Optional.empty() : objections.getFirst();
     }
 
-    /** Only for an order that {@link #isCertain}. */
-    Optional<String> objection(Instant firstAsked) {
+    private Optional<String> objectionIfAllWereMade(Instant firstAsked) {
         List<OrderWrite> rivals = rivals();
         if (conflict == null) {
             boolean asItWas = found.isEmpty() && Order.isMissingAtFirst(number);
@@ -87,16 +96,12 @@ record OrderRecord(
         return (List<?>) found.getOrDefault(Order.TRAIL, List.of());
     }
 
-    private List<OrderWrite> made() {
-        return sent.stream().filter(OrderWrite::acknowledged).toList();
-    }
-
     private Optional<OrderWrite> damage() {
-        return made().stream().filter(OrderWrite::isBad).findFirst();
+        return sent.stream().filter(OrderWrite::isBad).findFirst();
     }
 
     private List<OrderWrite> later() {
-        return made().stream().dropWhile(write -> !write.isBad()).skip(1).toList();
+        return sent.stream().dropWhile(write -> !write.isBad()).skip(1).toList();
     }
 
     /** The later writes of something that the damage wrote. */
@@ -121,7 +126,7 @@ record OrderRecord(
         Map<String, Object> fields = Order.fields(Order.first(number));
         boolean exists = !Order.isMissingAtFirst(number);
         List<Integer> trail = new ArrayList<>();
-        for (OrderWrite write : made().stream().filter(counts).toList()) {
+        for (OrderWrite write : sent.stream().filter(counts).toList()) {
             fields.putAll(write.sets());
             fields.merge(Order.STOCK, write.adds(), (stock, more) -> (int) stock + (int) more);
             switch (write.kind()) {

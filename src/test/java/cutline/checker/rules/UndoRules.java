@@ -41,7 +41,7 @@ record UndoRules(History history, Verdict verdict) {
                 wrong.add(name + "is there twice: " + copies + ", after " + order.sent());
             } else if (order.lostAWrite()) {
                 lost.add(name + "lost a write: " + order);
-            } else if (order.isCertain()) {
+            } else {
                 order.objection(repair.firstAsked()).ifPresent(why -> wrong.add(name + why + ": " + order));
             }
         }
