@@ -5,6 +5,7 @@ import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterrup
 import cutline.checker.Dice;
 import cutline.checker.fault.Nemesis;
 import cutline.checker.record.Command;
+import cutline.checker.record.DamageCount;
 import cutline.checker.record.History;
 import cutline.checker.record.Names;
 import cutline.checker.record.Operation;
@@ -21,6 +22,7 @@ import org.bson.BsonTimestamp;
 
 /** Spoils a collection, and has it undone twice while its clients go on writing the same documents. */
 public record BadDeploys(Terminal terminal, Database database, Camera camera, History history) {
+    private static final String BAD = "{" + Order.PRICE + ": 0}";
     private static final Duration BETWEEN_LOOKS = Duration.ofMillis(30);
 
     public void undo(Dice dice) {
@@ -60,10 +62,13 @@ public record BadDeploys(Terminal terminal, Database database, Camera camera, Hi
         orders.spoil(byFilter);
         BsonTimestamp until = camera.time();
         orders.amidWrites(() -> terminal.awaitRestorable(until));
+        Command changes = terminal.run(
+                "changes", Names.ORDERS, "--since", Times.spell(since), "--until", Times.spell(until), "--bad", BAD);
+        history.add(new DamageCount(changes, orders.writes()));
         List<String> arguments = new ArrayList<>(List.of("undo", Names.ORDERS, "--yes", "--no-wait"));
         arguments.addAll(List.of("--since", Times.spell(since), "--pace", dice.oneIn(3) ? "full" : "gentle"));
         if (byFilter) {
-            arguments.addAll(List.of("--bad", "{\"" + Order.PRICE + "\": 0}"));
+            arguments.addAll(List.of("--bad", BAD));
         }
         if (!byFilter || dice.oneIn(2)) {
             arguments.addAll(List.of("--until", Times.spell(until)));

@@ -19,6 +19,7 @@ public enum Promise {
     KEPT("What was confirmed as saved stays restorable until it expires"),
     EXPIRES("History older than --retain goes"),
     HISTORY("history lists each version of a document with its time"),
+    CHANGES("changes --bad counts each write that did the damage once"),
     DIFF("diff lists exactly the documents that differ between two times"),
     ERASED("No command gives back a forgotten document, and each gives back the others"),
     VERIFY("verify finds nothing in an undamaged store"),
