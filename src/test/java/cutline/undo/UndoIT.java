@@ -14,6 +14,7 @@ import cutline.base.ClusterTime;
 import cutline.kit.Lab;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.Sandbox;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -42,6 +43,7 @@ final class UndoIT {
     static void start() {
         sandbox = Undoing.backedUp(LAB.sandbox(ClusterSpec.sharded(2)
                 .members(1)
+                .testCommands()
                 .version(System.getProperty("undo.mongodb", ClusterSpec.DEFAULT_VERSION))
                 .mongodArguments("--setParameter", "orphanCleanupDelaySecs=0")));
     }
@@ -212,6 +214,32 @@ final class UndoIT {
         assertThat(accounts.contents())
                 .map(json -> Document.parse(json).getInteger("balance"))
                 .containsExactly(110, 110, 110, 111, 110, 110, 0, 0);
+    }
+
+    /** The damage put the document into a range that then left, so its old shard has it as an orphan. */
+    @Test
+    void anOrphanInTheWayIsNamedAndALaterRunSucceeds() {
+        Undoing orders = new Undoing(sandbox, "orphaned").sharded();
+        orders.insert("{_id: 1, k: 0}");
+        ClusterTime since = orders.now();
+        orders.collection().updateOne(Document.parse("{_id: 1, k: 0}"), Document.parse("{$set: {k: 5}}"));
+        ClusterTime until = orders.now();
+        Node donor = sandbox.cluster().shard(0).primary();
+        donor.admin(Document.parse("{configureFailPoint: 'suspendRangeDeletion', mode: 'alwaysOn'}"));
+        try {
+            orders.move(5, 1);
+
+            assertThat(orders.listed(orders.undo(since, until), "conflicts"))
+                    .singleElement()
+                    .satisfies(
+                            conflict -> assertThat(conflict.getString("reason")).startsWith("an orphan"));
+        } finally {
+            donor.admin(Document.parse("{configureFailPoint: 'suspendRangeDeletion', mode: 'off'}"));
+        }
+        donor.admin(new Document("cleanupOrphaned", orders.namespace()));
+
+        assertThat(orders.undo(since, until)).containsEntry("undone", 1).containsEntry("conflicts", 0);
+        orders.assertHolds("{_id: 1, k: 0}");
     }
 
     @Test

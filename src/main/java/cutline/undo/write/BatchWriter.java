@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -33,6 +34,8 @@ public final class BatchWriter {
 
     /** A write conflict; a transaction that was ended, or took too long. A smaller one has a better chance. */
     private static final Set<Integer> ABORTED = Set.of(112, 251, 290, 11601);
+
+    private static final String DUPLICATE_ID = " index: _id_ ";
 
     private final LiveCollection collection;
     private final UndoFence fence;
@@ -63,27 +66,28 @@ public final class BatchWriter {
         });
     }
 
-    /** Writes all of {@code documents} or none, deleting them first. False if the server refuses one. */
-    boolean tryTogether(List<DamagedDocument> documents) {
+    /** Writes all of {@code documents} or none, deleting them first. If none, it says why. */
+    Optional<Obstacle> tryTogether(List<DamagedDocument> documents) {
         return inLane(lane -> {
             Duration began = clock.uptime();
             while (true) {
                 Routes routes = collection.routes();
                 try {
                     UndoTransaction routed = new UndoTransaction(collection, routes, null, fence, lane);
-                    return lease.waiting(() -> routed.run(documents, true)).isEmpty();
+                    lease.waiting(() -> routed.run(documents, true));
+                    return Optional.empty();
                 } catch (DocumentRefused refused) {
-                    return false;
+                    return Optional.of(lastingObstacle(refused, documents));
                 } catch (MongoException e) {
                     if (!pauseAfter(e, routes, began)) {
-                        return false;
+                        return Optional.of(Obstacle.BUSY);
                     }
                 }
             }
         });
     }
 
-    private boolean inLane(Function<UndoFence.Lane, Boolean> work) {
+    private <T> T inLane(Function<UndoFence.Lane, T> work) {
         UndoFence.Lane lane = freeLanes.remove();
         try {
             return work.apply(lane);
@@ -144,6 +148,17 @@ public final class BatchWriter {
         Duration share = waited.dividedBy(PAUSES_IN_TIME_WAITED);
         lease.pause(share.compareTo(LONGEST_PAUSE) < 0 ? share : LONGEST_PAUSE);
         return !tooLong;
+    }
+
+    private Obstacle lastingObstacle(DocumentRefused refused, List<DamagedDocument> documents) {
+        if (refused.code() != ErrorCodes.DUPLICATE_KEY) {
+            return obstacle(refused);
+        }
+        // A shard's indexes hold its orphans too, though no read shows them.
+        boolean heldByOrphan = String.valueOf(refused.getMessage()).contains(DUPLICATE_ID)
+                && Lists.transform(documents, DamagedDocument::key)
+                        .containsAll(collection.existing(Lists.transform(documents, DamagedDocument::id)));
+        return heldByOrphan ? Obstacle.ORPHAN : Obstacle.DUPLICATE;
     }
 
     private static Obstacle obstacle(DocumentRefused refused) {

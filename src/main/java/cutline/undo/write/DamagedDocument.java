@@ -32,6 +32,9 @@ public record DamagedDocument(
         static final Obstacle EXPIRED = new Obstacle(Fate.KEPT, "as it was, a TTL index would delete it now");
         static final Obstacle BUSY = new Obstacle(Fate.KEPT, "clients never left it alone; run the undo again");
         static final Obstacle DUPLICATE = new Obstacle(Fate.KEPT, "another document now holds its unique value");
+        static final Obstacle ORPHAN = new Obstacle(
+                Fate.KEPT,
+                "an orphan on its shard still holds its _id; run the undo again once MongoDB has deleted that");
         static final Obstacle POSTPONED = new Obstacle(Fate.POSTPONED, "");
     }
 

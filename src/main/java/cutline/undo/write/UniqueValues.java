@@ -33,7 +33,7 @@ public final class UniqueValues {
     private final LiveCollection collection;
     private final BatchWriter writer;
     private final Map<Key, DamagedDocument> pending = new LinkedHashMap<>();
-    private final List<DamagedDocument> duplicates = new ArrayList<>();
+    private final List<DamagedDocument> stopped = new ArrayList<>();
 
     /** Each group waits for the one above it. */
     private final Deque<List<DamagedDocument>> waiting = new ArrayDeque<>();
@@ -53,7 +53,7 @@ public final class UniqueValues {
         while (!values.pending.isEmpty() && goOn.getAsBoolean()) {
             values.step();
         }
-        Lists.partition(values.duplicates, Pace.GENTLE.documents()).forEach(writer::write);
+        Lists.partition(values.stopped, Pace.GENTLE.documents()).forEach(writer::write);
     }
 
     private void step() {
@@ -61,7 +61,8 @@ public final class UniqueValues {
             push(pending.values().iterator().next());
         }
         List<DamagedDocument> group = waiting.getFirst();
-        if (writer.tryTogether(group)) {
+        Optional<Obstacle> obstacle = writer.tryTogether(group);
+        if (obstacle.isEmpty()) {
             finishTop();
             return;
         }
@@ -72,7 +73,7 @@ public final class UniqueValues {
                 .flatMap(key -> Stream.ofNullable(pending.get(key)))
                 .findFirst();
         if (holder.isEmpty()) {
-            finishTop().forEach(document -> duplicates.add(document.stoppedBy(Obstacle.DUPLICATE)));
+            finishTop().forEach(document -> stopped.add(document.stoppedBy(obstacle.get())));
         } else if (keysWaiting.contains(holder.get().key())) {
             joinRingThrough(holder.get());
         } else {
