@@ -103,7 +103,7 @@ final class HistoryCommand implements Runnable {
 
     private Shown find(ArchiveView view, MongoNamespace name, TypedId id) {
         ClusterTime newest = Past.newest(view);
-        if (view.window().spans().stream()
+        if (view.restorable().stream()
                 .allMatch(span -> span.to().isBefore(since) || span.from().isAfter(until))) {
             throw new Refused("no time in that range is kept; the newest that is kept is " + newest.describe());
         }

@@ -14,6 +14,7 @@ import cutline.diff.CollectionHistory.Generation;
 import cutline.diff.DocumentWrites;
 import cutline.diff.Write;
 import cutline.fold.Folded;
+import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.ErasedDocuments;
 import cutline.run.Cursor;
@@ -64,9 +65,14 @@ public final class History {
 
     /** Reports, oldest first, what happened in the restorable part of {@code wanted}. */
     public void replay(Span wanted, Consumer<Revision> out) {
-        for (Span kept : view.window().spans()) {
+        for (Span kept : view.restorable()) {
             Span span = new Span(kept.from().max(wanted.from()), kept.to().min(wanted.to()));
-            if (!span.from().isAfter(span.to())) {
+            if (span.from().isAfter(span.to())) {
+                continue;
+            }
+            if (!view.window().contains(span.from())) {
+                replayKeptBackup(ClusterAt.of(view, span.from(), reader), out);
+            } else {
                 replay(CollectionHistory.read(view, reader, db, name, span), span, out);
             }
         }
@@ -87,20 +93,34 @@ public final class History {
         }
     }
 
+    /** It has no log. One that lacks an excluded collection is passed over, or years of them would refuse every history. */
+    private void replayKeptBackup(ClusterAt backup, Consumer<Revision> out) {
+        if (!backup.isExcluded(db, name)) {
+            List<byte[]> documents = backup.collection(db, name)
+                    .map(collection -> documentsIn(backup, collection))
+                    .orElse(List.of());
+            jumpTo(documents, backup.time(), false, out);
+        }
+    }
+
     private void replay(CollectionHistory history, Span span, Consumer<Revision> out) {
         for (Generation generation : history.generations()) {
             Optional<DocumentWrites> writes = history.writes(generation);
             ClusterTime start = generation.span().from();
-            jumpTo(writes.map(this::atStart).orElse(List.of()), start, start.isAfter(span.from()), out);
+            jumpTo(
+                    writes.map(each -> documentsIn(each.start(), each.collection()))
+                            .orElse(List.of()),
+                    start,
+                    start.isAfter(span.from()),
+                    out);
             writes.ifPresent(each -> follow(each, out));
         }
     }
 
-    private List<byte[]> atStart(DocumentWrites writes) {
-        return writes.start().find(writes.collection(), ids).stream()
+    private List<byte[]> documentsIn(ClusterAt cluster, CollectionAt collection) {
+        return cluster.find(collection, ids).stream()
                 .map(Folded::bytes)
-                .filter(document ->
-                        unlessErased(document, writes, writes.start().time()) != null)
+                .filter(document -> unlessErased(document, collection, cluster.time()) != null)
                 .toList();
     }
 
@@ -121,9 +141,9 @@ public final class History {
                 streams.add(writes.read(List.of(key)));
             }
             Iterators.mergeSorted(streams, Comparator.comparing(Write::time)).forEachRemaining(write -> {
-                byte[] before =
-                        unlessErased(write.before(), writes, write.time().previous());
-                byte[] after = unlessErased(write.after(), writes, write.time());
+                byte[] before = unlessErased(
+                        write.before(), writes.collection(), write.time().previous());
+                byte[] after = unlessErased(write.after(), writes.collection(), write.time());
                 seen.removeIf(document -> Arrays.equals(document, before));
                 if (after != null) {
                     seen.add(after);
@@ -137,8 +157,7 @@ public final class History {
         }
     }
 
-    private byte @Nullable [] unlessErased(byte @Nullable [] document, DocumentWrites writes, ClusterTime time) {
-        CollectionAt collection = writes.collection();
+    private byte @Nullable [] unlessErased(byte @Nullable [] document, CollectionAt collection, ClusterTime time) {
         if (document == null
                 || !ErasedDocuments.among(erasures, collection.namespace(), collection.uuid(), time, time)
                         .contains(RawDocument.of(document))) {

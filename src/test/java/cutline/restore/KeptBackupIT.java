@@ -2,6 +2,7 @@ package cutline.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.mongodb.client.MongoCollection;
 import cutline.base.ClusterTime;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
@@ -29,6 +30,8 @@ class KeptBackupIT {
         sandbox.init("--retain", "5s");
         String first = cli.json("backup").getString("id");
         menagerie.evolve();
+        MongoCollection<Document> notes = cluster.client().getDatabase("desk").getCollection("notes");
+        notes.insertOne(new Document("_id", 7));
         Document backup = cli.json("backup");
         String id = backup.getString("id");
         ClusterTime time = Sandbox.time(backup, "time");
@@ -38,6 +41,7 @@ class KeptBackupIT {
                 "the first backup to expire", () -> !cli.json("list").toJson().contains(first));
         assertThat(cli.json("init", "--keep-monthly", "1y")).containsEntry("keepMonthlySeconds", 366 * 86_400);
         cluster.client().getDatabase(Menagerie.DB).getCollection("ranged").deleteMany(new Document());
+        notes.deleteMany(new Document());
         cli.json("backup", "--full");
         Await.until("the backup to be kept", () -> cli.run("list").out().contains("kept until"));
         cli.json("prune");
@@ -47,6 +51,15 @@ class KeptBackupIT {
                 .containsEntry("to", time.toString());
         assertThat(cli.run("restore", "--yes", "--time", time.next().toString()).err())
                 .contains("only single backups are kept", id);
+        assertThat(cli.json("history", "desk.notes", "--id", "7").getList("versions", Document.class))
+                .hasSize(2)
+                .first()
+                .satisfies(version -> assertThat(version)
+                        .containsEntry("time", time.toString())
+                        .containsEntry("change", "found"));
+        assertThat(cli.json("history", "desk.notes", "--id", "7", "--until", time.toString())
+                        .getList("versions", Document.class))
+                .hasSize(1);
         assertThat(cli.json("verify", id).get("documents", Number.class).longValue())
                 .isPositive();
         for (String method : List.of("auto", "files")) {
