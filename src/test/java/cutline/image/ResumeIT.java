@@ -170,14 +170,19 @@ class ResumeIT {
     @Test
     void aMemberThatHoldsTheCopyUpGivesWay() {
         Data.load(parcels, 1000, Data::orderedId, 1);
-        Node member = secondaries.getFirst();
+        // Stopping a member that the other syncs from would stop the majority too.
+        List<Node> sourceLast = syncSourceOf(secondaries.getLast())
+                        .equals(secondaries.getFirst().address())
+                ? secondaries.reversed()
+                : secondaries;
+        Node member = sourceLast.getFirst();
         member.admin(Document.parse("{configureFailPoint: 'stopReplProducer', mode: 'alwaysOn'}"));
         try {
             assertThatThrownBy(() -> Data.during(
                             random -> Data.change(parcels, 1000, Data::orderedId, random),
                             () -> rig.copy(member, store, backup, 0)))
                     .hasMessageContaining("behind a majority");
-            Truth.assertExact(primary, store, rig.copy(secondaries.getLast(), store, backup, 0));
+            Truth.assertExact(primary, store, rig.copy(sourceLast.getLast(), store, backup, 0));
         } finally {
             member.admin(Document.parse("{configureFailPoint: 'stopReplProducer', mode: 'off'}"));
         }
@@ -209,6 +214,10 @@ class ResumeIT {
 
         rig.copy(primary, store, backup, 0);
         assertThat(rig.bytesRead()).as("after a crash at the end").isEqualTo(once);
+    }
+
+    private static String syncSourceOf(Node member) {
+        return member.admin(new Document("replSetGetStatus", 1)).getString("syncSourceHost");
     }
 
     private void assertResumes(String label, IntFunction<Object> ids) {

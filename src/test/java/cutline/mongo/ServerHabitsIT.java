@@ -32,9 +32,15 @@ class ServerHabitsIT {
     @RegisterExtension
     static final Lab LAB = new Lab();
 
-    /** A server cannot fake the first three and has no name for the next two, and the driver hides the last one's. */
-    private static final Set<String> UNCHECKED =
-            Set.of("UUID_MISMATCH", "STALE_CONFIG", "DUPLICATE_KEY", "ROLE_EXISTS", "USER_EXISTS", "TIME_LIMIT");
+    /** A server cannot fake the first four and has no name for the next two, and the driver hides the last one's. */
+    private static final Set<String> UNCHECKED = Set.of(
+            "UUID_MISMATCH",
+            "STALE_CONFIG",
+            "DUPLICATE_KEY",
+            "DOCUMENT_INVALID",
+            "ROLE_EXISTS",
+            "USER_EXISTS",
+            "TIME_LIMIT");
 
     private static final Map<String, String> SERVER_NAMES = Map.of(
             "NOW_A_VIEW", "CommandNotSupportedOnView",

@@ -1,6 +1,7 @@
 package cutline.restore.fence;
 
 import com.google.common.base.Suppliers;
+import com.mongodb.MongoSecurityException;
 import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
@@ -62,10 +63,15 @@ public final class Hosts {
         if (!isSharded()) {
             return false;
         }
-        List<Endpoint> groups = Stream.concat(Stream.of(leadingPrimary()), dataGroups().stream())
-                .toList();
-        return Parallel.map(groups.size(), groups, group -> group.wasElectedWithin(span))
-                .contains(true);
+        try {
+            List<Endpoint> groups = Stream.concat(Stream.of(leadingPrimary()), dataGroups().stream())
+                    .toList();
+            return Parallel.map(groups.size(), groups, group -> group.wasElectedWithin(span))
+                    .contains(true);
+        } catch (MongoSecurityException _) {
+            // A login that only the router knows cannot ask the shards, which is no reason to give its command up.
+            return false;
+        }
     }
 
     public CommandFence fence() {
