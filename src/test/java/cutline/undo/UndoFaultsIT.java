@@ -102,35 +102,34 @@ final class UndoFaultsIT {
         damaged.assertUndone(increments);
     }
 
-    /** A client that changes a shard key, or reuses an id on another shard, does so after the store was last read. */
+    /** A client that changes a shard key, reuses an id on another shard, or deletes one of two, does so after the store was last read. */
     @Test
-    void documentsThatMoveWhileItRunsAreFollowed() {
+    void anIdThatTurnsUpOnAnotherShardIsLeftForASecondRunToJudge() {
         Undoing orders = new Undoing(sandbox, "moving").sharded();
         orders.insert(DOCUMENTS, "{_id: %d, k: 0, n: 0}"::formatted);
         int moved = DOCUMENTS - 1;
         int reused = DOCUMENTS - 2;
+        int shared = DOCUMENTS - 3;
+        orders.insert("{_id: %d, k: 1, n: 50}".formatted(shared));
         ClusterTime since = orders.now();
-        orders.update("{}", "{$inc: {n: 50}}");
+        orders.update("{k: 0}", "{$inc: {n: 50}}");
         orders.delete("{_id: %d}".formatted(reused));
-        Cli.Running undo = new Damaged(orders, since, orders.now()).startSlowly();
-        Child holder = holder(worker());
-        holder.pause();
-        try {
-            assertThat(orders.collection().countDocuments(Document.parse("{n: 50}")))
-                    .isGreaterThan(500);
+        Damaged damaged = new Damaged(orders, since, orders.now());
+
+        Document first = damaged.undoWhile(() -> {
             orders.collection().updateOne(new Document("_id", moved).append("k", 0), Document.parse("{$set: {k: 1}}"));
             orders.insert("{_id: %d, k: 1, n: 7}".formatted(reused));
-            speedUp();
-        } finally {
-            holder.resume();
-        }
+            orders.delete("{_id: %d, k: 0}".formatted(shared));
+        });
 
-        assertThat(undo.await().succeeded().json())
-                .containsEntry("undone", DOCUMENTS - 1)
-                .containsEntry("conflicts", 1);
+        assertThat(first).containsEntry("undone", DOCUMENTS - 3).containsEntry("conflicts", 3);
+        assertThat(orders.undo(since, damaged.until(), COUNTER))
+                .containsEntry("undone", 1)
+                .containsEntry("conflicts", 2);
         assertThat(orders.contents())
                 .hasSize(DOCUMENTS)
                 .endsWith(
+                        "{\"_id\": %d, \"k\": 1, \"n\": 50}".formatted(shared),
                         "{\"_id\": %d, \"k\": 1, \"n\": 7}".formatted(reused),
                         "{\"_id\": %d, \"k\": 1, \"n\": 0}".formatted(moved));
     }
@@ -205,6 +204,22 @@ final class UndoFaultsIT {
                 return savingWorker().isPresent();
             });
             return undo;
+        }
+
+        /** Runs {@code clients} before the undo reaches the highest ids. */
+        Document undoWhile(Runnable clients) {
+            Cli.Running undo = startSlowly();
+            Child holder = holder(worker());
+            holder.pause();
+            try {
+                assertThat(orders.collection().countDocuments(Document.parse("{n: 50}")))
+                        .isGreaterThan(500);
+                clients.run();
+                delayReads("off", "");
+            } finally {
+                holder.resume();
+            }
+            return undo.await().succeeded().json();
         }
 
         void assertUndone(AtomicIntegerArray increments) {

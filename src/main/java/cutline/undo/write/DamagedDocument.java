@@ -31,6 +31,7 @@ public record DamagedDocument(
         public static final Obstacle SHARED_ID = new Obstacle(Fate.KEPT, "two shards hold a document with this _id");
         static final Obstacle EXPIRED = new Obstacle(Fate.KEPT, "as it was, a TTL index would delete it now");
         static final Obstacle BUSY = new Obstacle(Fate.KEPT, "clients never left it alone; run the undo again");
+        static final Obstacle MOVED = new Obstacle(Fate.KEPT, "its _id now has another shard key; run the undo again");
         static final Obstacle DUPLICATE = new Obstacle(Fate.KEPT, "another document now holds its unique value");
         static final Obstacle ORPHAN = new Obstacle(
                 Fate.KEPT,

@@ -135,10 +135,18 @@ record UndoTransaction(
         }
     }
 
-    private static DocumentPlan decide(DamagedDocument document, List<byte[]> live) {
-        return live.size() > 1 && document.obstacle() == null
-                ? document.stoppedBy(Obstacle.SHARED_ID).decide(null)
-                : document.decide(live.isEmpty() ? null : live.getFirst());
+    private DocumentPlan decide(DamagedDocument document, List<byte[]> live) {
+        if (live.isEmpty() || document.obstacle() != null) {
+            return document.decide(null);
+        }
+        if (live.size() > 1) {
+            return document.stoppedBy(Obstacle.SHARED_ID).decide(null);
+        }
+        // Only the log can tell a document whose shard key has changed from another with the same id.
+        byte[] latest = document.reversal().latest();
+        return latest == null || routes.haveSameShardKey(latest, live.getFirst())
+                ? document.decide(live.getFirst())
+                : document.stoppedBy(Obstacle.MOVED).decide(null);
     }
 
     /** A shard does not check that a document which it is given belongs there. */
