@@ -42,6 +42,8 @@ From the same prototype, on 150,000 documents and two shards, beside an applicat
 - **A receipt in each transaction, not a last key in each lane.** Batches are halved, regrouped after a migration and handed to a router, so no lane stays in key order.
   Receipts also make the counts and lists exact after a cancel. An unknown commit needs no code: the holder gives up, and its successor reads the receipts.
 - **Earlier undos are recognised in the log, not by their arguments.** The natural second run has other arguments: it adds `--counter` after seeing the conflicts.
+- **A value that is changed and changed back is listed afterwards, not prevented.** The live document cannot show it, and making each batch wait for the log would hold its transaction open.
+- **An id under another shard key is a conflict.** Following it changed a different document with the same `_id`. A second run has the log, which tells the two apart.
 
 ## Wrong guesses
 

@@ -75,7 +75,7 @@ record UndoReport(BsonDocument json, String text) {
                 counts.updated(),
                 counts.reinserted(),
                 counts.removed()));
-        lines.add("  " + Units.count(counts.conflicts(), "conflict") + ", where what is there now is kept");
+        lines.add("  " + Units.count(counts.conflicts(), "conflict") + " with later writes");
         if (counts.unchanged() > 0) {
             lines.add("  " + Units.count(counts.unchanged(), "document") + " already right");
         }
@@ -102,7 +102,8 @@ record UndoReport(BsonDocument json, String text) {
     }
 
     static String why(Conflict conflict) {
-        return (conflict.fields().isEmpty() ? "kept" : "kept " + String.join(", ", conflict.fields())) + ": "
+        String verb = conflict.reason().equals(Conflict.OVERWRITTEN) ? "overwrote" : "kept";
+        return (conflict.fields().isEmpty() ? verb : verb + " " + String.join(", ", conflict.fields())) + ": "
                 + conflict.reason();
     }
 

@@ -2,10 +2,13 @@ package cutline.undo;
 
 import com.google.common.collect.Lists;
 import cutline.archive.Archive;
+import cutline.archive.ArchiveView;
 import cutline.archive.Group;
 import cutline.base.Clock;
+import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Parallel;
+import cutline.base.Refused;
 import cutline.control.Control;
 import cutline.control.Operation;
 import cutline.job.AgentContext;
@@ -13,6 +16,7 @@ import cutline.job.HeldLease;
 import cutline.mongo.Endpoint;
 import cutline.mongo.Shard;
 import cutline.restore.fence.Hosts;
+import cutline.restore.protocol.TargetArchive;
 import cutline.run.Key;
 import cutline.undo.UndoState.Scope;
 import cutline.undo.write.BatchWriter;
@@ -21,6 +25,7 @@ import cutline.undo.write.Receipt;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -63,6 +68,14 @@ record UndoContext(AgentContext agent, Operation operation, UndoRequest request,
 
     UndoState advance(UnaryOperator<UndoState> step) {
         return Undos.advance(control(), operation, step);
+    }
+
+    /** Waits for a view of the store that reaches {@code time}. */
+    ArchiveView awaitLogged(ClusterTime time) {
+        return new TargetArchive(control(), Optional.of(archive()), clock())
+                .awaitLogged(operation.id(), time, lease)
+                .orElseThrow(() ->
+                        new Refused("the log has a gap, so what was written since is not known; see 'cutline status'"));
     }
 
     DamageSurvey survey(Scope scope) {

@@ -2,15 +2,19 @@ package cutline.undo;
 
 import com.google.common.util.concurrent.AtomicLongMap;
 import com.mongodb.MongoException;
+import cutline.archive.ArchiveView;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.mongo.Endpoint;
 import cutline.restore.route.MongoTarget;
+import cutline.run.Key;
 import cutline.store.StoreUnavailable;
 import cutline.undo.UndoState.Scope;
 import cutline.undo.UndoState.Summary;
+import cutline.undo.write.Conflict;
 import cutline.undo.write.DocumentResult;
 import cutline.undo.write.Fate;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** Ends an undo that has stopped writing: closes the fence, adds up the receipts, and frees the lock. It can be repeated. */
@@ -30,7 +34,7 @@ record UndoFinisher(UndoContext context) {
         report();
     }
 
-    private void summarize(boolean findSplits) {
+    private void summarize(boolean readLog) {
         UndoState state = context.state();
         Scope scope = state.scope();
         if (scope == null || state.summary() != null) {
@@ -39,29 +43,34 @@ record UndoFinisher(UndoContext context) {
         context.lease().note("adding up");
         context.inEveryGroup(state, group -> state.fence().close(group, scope.writers()));
         ClusterTime endedAt = new MongoTarget(context.hosts()).now();
-        Summary summary = findSplits
-                ? withSplits(state, context.survey(scope), endedAt)
-                : new Summary(listConflicts(state, _ -> {}), 0, false, endedAt);
+        Summary summary = readLog
+                ? fromLog(state, context.survey(scope), endedAt)
+                : new Summary(listConflicts(state, Map.of(), _ -> {}), 0, false, endedAt);
         context.advance(unsummarized -> unsummarized.with(summary));
     }
 
-    private Summary withSplits(UndoState state, DamageSurvey survey, ClusterTime endedAt) {
+    private Summary fromLog(UndoState state, DamageSurvey survey, ClusterTime endedAt) {
+        ArchiveView view = context.awaitLogged(endedAt).ignoringWithdrawals();
+        Map<Key, Conflict> overwritten = context.until(() -> OverwriteFinder.find(state, view, endedAt));
         try (SplitFinder finder = context.until(survey::splitFinder)) {
-            UndoCounts counts = listConflicts(state, finder::add);
+            UndoCounts counts = listConflicts(state, overwritten, finder::add);
             long splits = context.until(
                     () -> UndoList.splits(context.control(), state.id()).write(finder::visit));
             return new Summary(counts, splits, survey.knowsTransactions(), endedAt);
         }
     }
 
-    private UndoCounts listConflicts(UndoState state, Consumer<DocumentResult> results) {
+    private UndoCounts listConflicts(
+            UndoState state, Map<Key, Conflict> overwritten, Consumer<DocumentResult> results) {
         AtomicLongMap<Fate> fates = AtomicLongMap.create();
         UndoList.conflicts(context.control(), state.id()).write(list -> {
+            overwritten.values().forEach(list);
             for (Endpoint group : context.groups(state)) {
                 state.fence().visitReceipts(group, receipt -> {
                     receipt.conflicts().forEach(list);
                     for (DocumentResult result : receipt.results()) {
-                        fates.incrementAndGet(result.fate());
+                        boolean conflicts = result.fate().isUndone() && overwritten.containsKey(result.key());
+                        fates.incrementAndGet(conflicts ? Fate.PARTLY_KEPT : result.fate());
                         results.accept(result);
                     }
                     context.lease().progressed();

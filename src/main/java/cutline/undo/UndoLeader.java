@@ -13,7 +13,6 @@ import cutline.control.Row;
 import cutline.job.HeldLease;
 import cutline.job.PollBackoff;
 import cutline.mongo.Access;
-import cutline.restore.protocol.TargetArchive;
 import cutline.restore.route.MongoTarget;
 import cutline.run.Cursor;
 import cutline.run.Key;
@@ -32,7 +31,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListSet;
 
 /** Takes an undo through the steps of {@link UndoState}. It keeps nothing that a successor could not read back. */
@@ -80,10 +78,7 @@ final class UndoLeader {
         UndoRequest request = context.request();
         context.archive().ledger().pin(id, request.since());
         ClusterTime horizon = new MongoTarget(context.hosts()).now().max(request.until());
-        ArchiveView view = new TargetArchive(context.control(), Optional.of(context.archive()), context.clock())
-                .awaitLogged(id, horizon, lease)
-                .orElseThrow(() -> new Refused(
-                        "the log has a gap, so what was written since is not known;" + " see 'cutline status'"));
+        ArchiveView view = context.awaitLogged(horizon);
         return context.until(() -> {
             DamageSurvey survey =
                     new DamageSurvey(request, view, horizon, context.agent().cluster());

@@ -135,6 +135,36 @@ final class UndoFaultsIT {
     }
 
     @Test
+    void whatAClientChangesAndChangesBackWhileItRunsIsListed() {
+        Undoing orders = new Undoing(sandbox, "returning").sharded();
+        orders.insert(DOCUMENTS, "{_id: %d, k: 0, n: 0, price: 10}"::formatted);
+        int field = DOCUMENTS - 1;
+        int whole = DOCUMENTS - 2;
+        int harmless = DOCUMENTS - 3;
+        ClusterTime since = orders.now();
+        orders.update("{}", "{$inc: {n: 50}, $set: {price: 0}}");
+        orders.delete("{_id: %d}".formatted(whole));
+
+        Document result = new Damaged(orders, since, orders.now()).undoWhile(() -> {
+            orders.update("{_id: %d}".formatted(field), "{$set: {price: 7}}");
+            orders.update("{_id: %d}".formatted(field), "{$set: {price: 0}}");
+            orders.insert("{_id: %d, k: 1}".formatted(whole));
+            orders.delete("{_id: %d}".formatted(whole));
+            orders.update("{_id: %d}".formatted(harmless), "{$inc: {n: 1}, $set: {note: 1}}");
+            orders.update("{_id: %d}".formatted(harmless), "{$inc: {n: -1}, $unset: {note: 1}}");
+        });
+
+        assertThat(result).containsEntry("undone", DOCUMENTS - 2).containsEntry("conflicts", 2);
+        assertThat(sandbox.cli()
+                        .run("conflicts", result.getString("id"))
+                        .succeeded()
+                        .out())
+                .contains(
+                        whole + "  overwrote: changed and changed back while the undo ran",
+                        field + "  overwrote price: changed and changed back while the undo ran");
+    }
+
+    @Test
     void aCancelledUndoCountsWhatItDidAndASecondRunDoesTheRestThroughAnElection() {
         Damaged damaged = Damaged.in("cancelled", 0);
         Cli.Running undo = damaged.startSlowly();

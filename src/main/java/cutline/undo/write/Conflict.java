@@ -4,9 +4,12 @@ import java.util.List;
 import org.bson.BsonDocument;
 
 /**
- * A document that an undo left as it was, in whole or in part.
+ * A document that an undo left as it was, in whole or in part, or found too late that it should have.
  *
  * @param id {@code {_id: value}}
  * @param fields the dotted paths that were left; none means the whole document
  */
-public record Conflict(BsonDocument id, List<String> fields, String reason) {}
+public record Conflict(BsonDocument id, List<String> fields, String reason) {
+    /** The one reason for which the fields were not left. */
+    public static final String OVERWRITTEN = "changed and changed back while the undo ran";
+}
