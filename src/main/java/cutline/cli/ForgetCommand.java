@@ -87,7 +87,7 @@ final class ForgetCommand implements Runnable {
         try (Cluster cluster = store.cluster().connect();
                 ObjectStore opened = store.openToChange()) {
             LiveAgents.of(cluster.control()).requireSupport(Erasures.FEATURE);
-            requireNoRestore(cluster.control());
+            requireNoRestoreOrUndo(cluster.control());
             forget(cluster, new Archive(opened), documents);
         }
     }
@@ -114,6 +114,8 @@ final class ForgetCommand implements Runnable {
                     "This records " + what + " as erased, which cannot be taken back. No command will show them, and"
                             + " every restore will delete them again.\n" + when);
         }
+        // One may have begun while the question was open, and would not see the record.
+        requireNoRestoreOrUndo(cluster.control());
         archive.erasures()
                 .add(new Erasure(
                         List.of(chosen.name().toString()),
@@ -133,9 +135,9 @@ final class ForgetCommand implements Runnable {
                 "Recorded " + what + " as erased. " + when);
     }
 
-    /** A restore that began before the record was stored may have brought them back. */
+    /** A restore or an undo reads the records after it takes the lock. One that took it earlier may bring them back. */
     private static void requireStillAbsent(Cluster cluster, Archive archive, Chosen chosen) {
-        requireNoRestore(cluster.control());
+        requireNoRestoreOrUndo(cluster.control());
         ClusterTime now = awaitPresent(cluster, archive);
         Past.read(archive.store(), view -> {
             new ErasureSubject(view, chosen.name()).requireAbsent(chosen.ids(), now);
@@ -193,7 +195,7 @@ final class ForgetCommand implements Runnable {
         }
     }
 
-    private static void requireNoRestore(Control control) {
+    private static void requireNoRestoreOrUndo(Control control) {
         control.operations()
                 .running()
                 .filter(running -> running.kind() != Operation.Kind.BACKUP)

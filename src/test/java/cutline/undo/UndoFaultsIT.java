@@ -19,10 +19,14 @@ import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Child;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Folders;
 import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.ReplicaSet;
 import cutline.lab.sandbox.Sandbox;
 import cutline.mongo.Cluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -162,6 +166,43 @@ final class UndoFaultsIT {
                 .contains(
                         whole + "  overwrote: changed and changed back while the undo ran",
                         field + "  overwrote price: changed and changed back while the undo ran");
+    }
+
+    @Test
+    void forgetRecordsNothingOnceAnUndoHasBegun() throws IOException, InterruptedException {
+        Undoing orders = new Undoing(sandbox, "forgotten").sharded();
+        orders.insert(DOCUMENTS, "{_id: %d, k: 0, n: 0}"::formatted);
+        ClusterTime since = orders.now();
+        orders.update("{}", "{$inc: {n: 50}}");
+        orders.delete("{_id: 1}");
+        Damaged damaged = new Damaged(orders, since, orders.now());
+        Cli cli = sandbox.cli();
+        Path said = cli.logs().resolve("forget.txt");
+        ProcessBuilder builder = new ProcessBuilder(cli.program().toString(), "forget", orders.namespace(), "--id", "1")
+                .redirectErrorStream(true)
+                .redirectOutput(said.toFile());
+        builder.environment().putAll(cli.environment());
+        Process asking = builder.start();
+        try {
+            // The answer counts only once its line ends.
+            asking.getOutputStream().write('y');
+            asking.getOutputStream().flush();
+            Await.until("the question", () -> Folders.read(said).contains("Go ahead?"));
+            Cli.Running undo = damaged.startSlowly();
+            asking.getOutputStream().close();
+
+            assertThat(asking.waitFor(Duration.ofMinutes(2))).isTrue();
+            speedUp();
+            undo.await().succeeded();
+            assertThat(asking.exitValue()).as(Folders.read(said)).isEqualTo(3);
+        } finally {
+            asking.destroy();
+        }
+        assertThat(Folders.read(said)).contains("is running, and may bring them back");
+        assertThat(cli.run("get", orders.namespace(), "--id", "1", "--time", since.toString())
+                        .succeeded()
+                        .out())
+                .contains("\"n\"");
     }
 
     @Test
