@@ -2,12 +2,11 @@ package cutline.archive;
 
 import com.google.common.hash.Hashing;
 import cutline.base.ClusterTime;
+import cutline.chain.NamedRecords;
 import cutline.chain.StoredForm;
 import cutline.store.ObjectStore;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * A store's list of {@link Erasure}s. Each is an object of its own, named for its last time and its content. So adding one twice
@@ -22,26 +21,25 @@ public final class Erasures {
     private static final StoredForm<Erasure> FORM = StoredForm.of(Erasure.class);
     private static final int TIME_DIGITS = 16;
 
-    private final ObjectStore store;
+    private final NamedRecords<Erasure> records;
 
     Erasures(ObjectStore store) {
-        this.store = store;
+        this.records = new NamedRecords<>(store, FOLDER, FORM);
     }
 
     public void add(Erasure erasure) {
         byte[] bytes = FORM.encode(erasure);
         String name = HexFormat.of().toHexDigits(erasure.through().value()) + "-"
                 + Hashing.sha256().hashBytes(bytes).toString().substring(0, TIME_DIGITS);
-        store.putIfAbsent(FOLDER + name, bytes);
+        records.putIfAbsent(FOLDER + name, erasure);
     }
 
-    /** Those that cover {@code time} or a later one. If any is damaged this fails, since its documents would come back. */
+    /** Those that cover {@code time} or a later one. If one and its spare are damaged this fails, since its documents would come back. */
     public List<Erasure> from(ClusterTime time) {
-        List<String> keys =
-                keys().stream().filter(key -> !lastTimeOf(key).isBefore(time)).toList();
-        return store.each(keys, key -> FORM.get(store, key)).stream()
-                .flatMap(Optional::stream)
+        List<String> keys = records.keys().stream()
+                .filter(key -> !lastTimeOf(key).isBefore(time))
                 .toList();
+        return records.getAll(keys);
     }
 
     /** Gives {@code other} all that it lacks. */
@@ -52,13 +50,9 @@ public final class Erasures {
     /** Deletes those whose times can no longer be restored, since an id may itself name a person. */
     public void expire(ClusterTime floor, KeptList kept) {
         ClusterTime earliest = kept.backups().stream().map(KeptBackup::time).reduce(floor, ClusterTime::min);
-        keys().stream().filter(key -> lastTimeOf(key).isBefore(earliest)).forEach(store::delete);
-    }
-
-    private List<String> keys() {
-        List<String> keys = new ArrayList<>();
-        store.forEachUnder(FOLDER, object -> keys.add(object.key()));
-        return keys;
+        records.keys().stream()
+                .filter(key -> lastTimeOf(key).isBefore(earliest))
+                .forEach(records::delete);
     }
 
     private static ClusterTime lastTimeOf(String key) {

@@ -7,6 +7,7 @@ import cutline.archive.Group;
 import cutline.archive.Span;
 import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
+import cutline.base.Damaged;
 import cutline.base.Refused;
 import cutline.base.SystemClock;
 import cutline.base.Units;
@@ -17,6 +18,7 @@ import cutline.cli.output.ProgressLine;
 import cutline.inspect.LiveComparison;
 import cutline.inspect.ObjectCheck;
 import cutline.inspect.ObjectCheck.Damage;
+import cutline.inspect.RecordCheck;
 import cutline.inspect.TrialFold;
 import cutline.mongo.Cluster;
 import cutline.mongo.Server;
@@ -80,6 +82,7 @@ final class VerifyCommand implements Callable<Integer> {
             Archive archive = new Archive(opened);
             boolean live = !storeOnly && !byAgents && store.from().isEmpty();
             sound = byAgents ? askAgents(archive, progress) : checkObjects(archive, progress);
+            sound &= checkRecords(archive);
             if (sound && !byAgents && (id != null || !live)) {
                 fold(opened, progress);
             }
@@ -141,6 +144,17 @@ final class VerifyCommand implements Callable<Integer> {
             archive.view().groupsAt(times(view).getFirst().to()); // Refuses a backup whose time is withdrawn.
         }
         return damage.isEmpty();
+    }
+
+    private boolean checkRecords(Archive archive) {
+        ClusterTime from = id == null ? ClusterTime.MIN : Past.timeOfBackup(archive.viewOnDemand(), id);
+        List<Damaged> lost = RecordCheck.lost(archive, from);
+        List<BsonDocument> records = lost.stream()
+                .map(each -> Json.object("object", each.key(), "problem", each.getMessage()))
+                .toList();
+        json.putAll(Json.object("damagedRecords", records));
+        lost.forEach(each -> lines.add("DAMAGED, with no sound copy: " + each.getMessage()));
+        return lost.isEmpty();
     }
 
     private void withdraw(List<Damage> damage, ArchiveView view) {

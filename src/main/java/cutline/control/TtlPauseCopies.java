@@ -1,10 +1,10 @@
 package cutline.control;
 
+import cutline.chain.NamedRecords;
 import cutline.chain.StoredForm;
 import cutline.store.ObjectStore;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import org.bson.BsonDocument;
 
@@ -29,7 +29,7 @@ public record TtlPauseCopies(ObjectStore store) {
             Set<String> stored = keys();
             store.each(
                     rows.stream().filter(row -> !stored.contains(keyOf(row))).toList(),
-                    row -> store.putIfAbsent(keyOf(row), FORM.encode(new Copy(row.id(), row.value()))));
+                    row -> records().putIfAbsent(keyOf(row), new Copy(row.id(), row.value())));
         }
     }
 
@@ -38,19 +38,19 @@ public record TtlPauseCopies(ObjectStore store) {
         Set<String> there = other.keys();
         store.each(
                 keys().stream().filter(key -> !there.contains(key)).toList(),
-                key -> other.store.putIfAbsent(key, FORM.encode(FORM.require(store, key))));
+                key -> records().get(key).map(copy -> other.records().putIfAbsent(key, copy)));
     }
 
     public List<Copy> read() {
-        return store.each(keys(), key -> FORM.get(store, key)).stream()
-                .flatMap(Optional::stream)
-                .toList();
+        return records().getAll(records().keys());
     }
 
     private Set<String> keys() {
-        Set<String> keys = new HashSet<>();
-        store.forEachUnder(FOLDER, object -> keys.add(object.key()));
-        return keys;
+        return new HashSet<>(records().keys());
+    }
+
+    private NamedRecords<Copy> records() {
+        return new NamedRecords<>(store, FOLDER, FORM);
     }
 
     private static String keyOf(Row<BsonDocument> row) {

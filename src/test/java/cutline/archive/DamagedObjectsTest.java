@@ -14,6 +14,10 @@ import cutline.chain.ChainWriter;
 import cutline.chain.Sequence;
 import cutline.compaction.Compactor;
 import cutline.compaction.ModelGroup;
+import cutline.control.ManualClock;
+import cutline.control.MemoryTable;
+import cutline.control.TtlPauseCopies;
+import cutline.inspect.RecordCheck;
 import cutline.inspect.TrialFold;
 import cutline.past.ClusterAt;
 import cutline.retention.DeletePace;
@@ -26,12 +30,15 @@ import cutline.store.ObjectStore;
 import cutline.store.RememberingStore;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import org.bson.BsonDocument;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -186,6 +193,49 @@ class DamagedObjectsTest {
         assertThat(archive.withdrawals().read()).hasSize(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {Erasures.FOLDER, TtlPauseCopies.FOLDER, "kept/", "excluded/"})
+    void everyOtherRecordHasASpareAndIsChecked(String folder) {
+        addRecords();
+        List<Object> sound = records(archive);
+        String key = store.list(folder, 1).getFirst().key();
+
+        damage(store, key);
+        assertThat(records(archive)).isEqualTo(sound);
+        assertThat(RecordCheck.lost(archive, ClusterTime.MIN)).isEmpty();
+
+        damage(store, Sequence.SPARES + key);
+        assertThatThrownBy(() -> records(archive)).isInstanceOf(Damaged.class);
+        assertThat(RecordCheck.lost(archive, ClusterTime.MIN))
+                .singleElement()
+                .satisfies(lost -> assertThat(lost.key()).endsWith(key));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {Erasures.FOLDER, TtlPauseCopies.FOLDER})
+    void aCopyGetsASoundRecordAndItsSpare(String folder) {
+        addRecords();
+        String key = store.list(folder, 1).getFirst().key();
+        byte[] sound = store.require(key);
+        damage(store, key);
+        MemoryStore copy = new MemoryStore();
+
+        archive.erasures().copyTo(new Archive(copy).erasures());
+        new TtlPauseCopies(store).copyTo(new TtlPauseCopies(copy));
+
+        assertThat(List.of(copy.require(key), copy.require(Sequence.SPARES + key)))
+                .containsExactly(sound, sound);
+    }
+
+    @Test
+    void anExpiredErasureTakesItsSpareAlong() {
+        addRecords();
+        archive.erasures().expire(group.now().next(), KeptList.EMPTY);
+
+        assertThat(store.list(Erasures.FOLDER)).isEmpty();
+        assertThat(store.list(Sequence.SPARES + Erasures.FOLDER)).isEmpty();
+    }
+
     @Test
     void withNoSpareTheVersionBeforeOffersNoTimeThatARestoreMayHaveMixed() {
         ClusterTime backup = archive.contents().lastDone().orElseThrow().time();
@@ -245,6 +295,26 @@ class DamagedObjectsTest {
         MemoryStore objects = fixture.objects();
         objects.overwrite("encryption", "cutline store, format 2\n".getBytes(StandardCharsets.US_ASCII));
         assertThatThrownBy(() -> new Archive(fixture.open(objects)).contents()).isInstanceOf(Damaged.class);
+    }
+
+    private void addRecords() {
+        BsonDocument id = BsonDocument.parse("{_id: 1}");
+        archive.erasures()
+                .add(new Erasure(List.of("db.c"), List.of(), List.of(id), ClusterTime.MIN, group.now(), Instant.EPOCH));
+        MemoryTable table = new MemoryTable(new ManualClock());
+        table.insert(TtlPauseCopies.RUNNING_ROWS + "db.c", id);
+        new TtlPauseCopies(store).copyFrom(table);
+        KeepPolicy daily = new KeepPolicy(Duration.ofDays(30), Duration.ZERO, Duration.ZERO);
+        archive.keptBackups().update(list -> list.withPolicy(daily, null));
+        archive.exclusions().set(List.of("cache"));
+    }
+
+    private static List<Object> records(Archive archive) {
+        return List.of(
+                archive.erasures().from(ClusterTime.MIN),
+                new TtlPauseCopies(archive.store()).read(),
+                archive.keptBackups().read(),
+                archive.exclusions().read());
     }
 
     private void advance(int slices) {
