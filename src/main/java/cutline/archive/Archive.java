@@ -15,7 +15,8 @@ public record Archive(ObjectStore store) {
     public static final String LEDGER = "ledger";
     public static final String OUTCOMES = "outcomes/";
 
-    private static final String WITHDRAWALS = "withdrawn";
+    static final String WITHDRAWALS = "withdrawn";
+
     private static final StoredForm<Outcome> OUTCOME = StoredForm.of(Outcome.class);
 
     public Ledger ledger() {

@@ -133,7 +133,7 @@ final class RestoreCommand implements Callable<Integer> {
             throw new WrongUsage(
                     "--id changes only those documents, so --users and --keep-ttl-paused do not go with it");
         }
-        StoreAddress from = store.from().orElse(null);
+        StoreAddress from = store.checkedFrom().orElse(null);
         try (Cluster cluster = store.cluster().connect();
                 OpenStores stores = new OpenStores()) {
             return lockWait.outlast(output, () -> attempt(Restores.forOne(cluster, stores, new SystemClock()), from));

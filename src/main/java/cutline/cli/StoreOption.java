@@ -1,14 +1,19 @@
 package cutline.cli;
 
 import cutline.archive.Archive;
+import cutline.archive.LaterRecords;
 import cutline.base.ClusterTime;
+import cutline.base.Refused;
 import cutline.cli.input.WrongUsage;
+import cutline.cli.output.Columns;
 import cutline.mongo.Cluster;
 import cutline.owner.StoreOwnership;
 import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
 import cutline.store.Stores;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -17,6 +22,9 @@ import picocli.CommandLine.Option;
 /** Mixed into a command, this finds its store: the one named by {@code --from}, or else the cluster's own. */
 public final class StoreOption {
     static final String ENDPOINT_HELP = "The store's server, if it is not Amazon S3.";
+
+    private static final String IGNORE_LATER = "--ignore-later-records";
+    private static final int LATER_SHOWN = 20;
 
     @Mixin
     ClusterOption cluster;
@@ -44,6 +52,11 @@ public final class StoreOption {
     @Nullable
     ClusterTime asOf;
 
+    @Option(
+            names = IGNORE_LATER,
+            description = "With --as-of, go on without the withdrawals and erasures that were made after that time.")
+    boolean ignoreLater;
+
     static StoreAddress parse(String url, @Nullable String endpoint) {
         try {
             return StoreAddress.parse(url, endpoint);
@@ -66,6 +79,9 @@ public final class StoreOption {
             throw new WrongUsage(
                     (profile != null ? "--from-profile" : "--as-of") + " goes with --from s3://BUCKET/PREFIX");
         }
+        if (ignoreLater && asOf == null) {
+            throw new WrongUsage(IGNORE_LATER + " goes with --as-of");
+        }
         Instant second = asOf == null ? null : asOf.instant();
         if (second != null && second.plusSeconds(1).isAfter(Instant.now())) {
             throw new WrongUsage("--as-of must be a second that has passed, and " + second + " has not");
@@ -74,9 +90,37 @@ public final class StoreOption {
                 .map(given -> parse(given, endpoint).withProfile(profile).withAsOf(second));
     }
 
+    /** Like {@link #from}, for a command that is about to read it. It refuses an earlier state that is known to mislead. */
+    Optional<StoreAddress> checkedFrom() {
+        Optional<StoreAddress> from = from();
+        from.filter(address -> address.asOf() != null && !ignoreLater).ifPresent(StoreOption::requireNoLaterRecords);
+        return from;
+    }
+
+    private static void requireNoLaterRecords(StoreAddress address) {
+        List<String> later = Stores.withLaterObjects(
+                address,
+                LaterRecords.FOLDERS,
+                (store, objects) ->
+                        LaterRecords.describe(new Archive(store).withdrawals().read(), store, objects));
+        if (later.isEmpty()) {
+            return;
+        }
+        List<String> lines = new ArrayList<>();
+        lines.add("as of " + address.asOf() + " the store lacks these later records, so it may offer times that are"
+                + " wrong, and bring back erased documents:");
+        later.stream().limit(LATER_SHOWN).forEach(line -> lines.add("  " + Columns.printable(line)));
+        if (later.size() > LATER_SHOWN) {
+            lines.add("  and " + (later.size() - LATER_SHOWN) + " more");
+        }
+        lines.add("To heed one, give its date as --as-of, if that is before the first damage. To go on without them, as"
+                + " when a thief made them, add " + IGNORE_LATER + ".");
+        throw new Refused(String.join("\n", lines));
+    }
+
     /** With {@code --from} this needs no cluster. */
     public StoreAddress address() {
-        return from().orElseGet(() -> {
+        return checkedFrom().orElseGet(() -> {
             if (!cluster.isGiven()) {
                 throw new WrongUsage("which store? Give --from s3://BUCKET/PREFIX, or --cluster mongodb://MONGOS:PORT");
             }

@@ -8,9 +8,12 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +32,7 @@ final class EarlierStore implements ObjectStore {
 
     private final S3Store bucket;
     private final Instant end;
+    private final Map<String, String> admitted = new ConcurrentHashMap<>();
     private final Cache<String, String> versionIds =
             CacheBuilder.newBuilder().maximumSize(REMEMBERED_VERSIONS).build();
 
@@ -38,6 +42,26 @@ final class EarlierStore implements ObjectStore {
     EarlierStore(S3Store bucket, Instant second) {
         this.bucket = bucket;
         this.end = second.truncatedTo(ChronoUnit.SECONDS).plusSeconds(1);
+    }
+
+    /**
+     * The objects under {@code prefix} that this store lacks because they were written later, even if they have been deleted since.
+     * From now on {@link #get} gives each as it was first written. Listings still leave them out.
+     */
+    List<Listed> admitLater(String prefix) {
+        NavigableMap<String, Version> first = new TreeMap<>();
+        bucket.forVersions(prefix, null, page -> {
+            versionsOn(page)
+                    .filter(version -> version.id() != null && !version.at().isBefore(end))
+                    .filter(version -> !version.key().endsWith("/"))
+                    .forEach(version -> first.merge(version.key(), version, BinaryOperator.minBy(BY_AGE)));
+            return true;
+        });
+        list(prefix).forEach(earlier -> first.remove(earlier.key()));
+        first.forEach((key, version) -> admitted.put(key, Objects.requireNonNull(version.id())));
+        return first.values().stream()
+                .map(version -> new Listed(version.key(), version.size(), version.at()))
+                .toList();
     }
 
     @Override
@@ -76,6 +100,9 @@ final class EarlierStore implements ObjectStore {
     }
 
     private Optional<String> versionId(String key) {
+        if (admitted.containsKey(key)) {
+            return Optional.of(admitted.get(key));
+        }
         if (versionIds.getIfPresent(key) == null) {
             list(key, 1);
         }

@@ -1,7 +1,10 @@
 package cutline.store;
 
+import cutline.store.ObjectStore.Listed;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
+import java.util.function.BiFunction;
 import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
 
 /** Opens the store at an address, with the credentials and the key file of this process. */
@@ -18,6 +21,23 @@ public final class Stores {
         return new MarkedStore(
                 address.asOf() == null ? bucket : new EarlierStore(bucket, address.asOf()),
                 profile.keyFile().orElse(null));
+    }
+
+    /**
+     * For an address with an {@code asOf}. {@code reading} is given the objects that were written in {@code folders} after that
+     * second, and that earlier store, which also gets them but does not list them.
+     */
+    public static <T> T withLaterObjects(
+            StoreAddress address, List<String> folders, BiFunction<ObjectStore, List<Listed>, T> reading) {
+        StoreProfile profile = StoreProfile.read(address.profile());
+        EarlierStore earlier = new EarlierStore(connect(address, profile), Objects.requireNonNull(address.asOf()));
+        try (ObjectStore store = new MarkedStore(earlier, profile.keyFile().orElse(null))) {
+            return reading.apply(
+                    store,
+                    folders.stream()
+                            .flatMap(folder -> earlier.admitLater(folder).stream())
+                            .toList());
+        }
     }
 
     /** Differs once {@link #open} would open the store in another way. Credentials and keys are followed without that. */

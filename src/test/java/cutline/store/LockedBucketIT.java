@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ObjectArrays;
+import cutline.archive.Archive;
+import cutline.archive.Erasure;
+import cutline.archive.Erasures;
+import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
 import cutline.kit.Lab;
@@ -29,6 +33,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.bson.BsonDocument;
 import org.bson.Document;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -195,6 +200,56 @@ class LockedBucketIT {
             assertThat(earlier.get("k/later")).isEmpty();
             assertThatThrownBy(() -> earlier.delete("k/later")).isInstanceOf(Refused.class);
         }
+    }
+
+    @Test
+    void anEarlierStoreIsRefusedWhileItLacksWithdrawalsOrErasures() {
+        Path key = LAB.newFolder().resolve("key.json");
+        new KeyFile(key).create();
+        Cli cli = LAB.cli().with(KeyFile.VARIABLE, key.toString());
+        String[] list = {"list", "--from", "s3://backups/later", "--endpoint", minio.endpoint(), "--as-of"};
+        StoreAddress address = new StoreAddress(BUCKET, "later", minio.endpoint());
+        try (S3Store bucket = new S3Store(address, () -> LocalMinio.ADMINISTRATOR)) {
+            Archive archive = new Archive(new MarkedStore(bucket, new KeyFile(key)));
+            archive.withdrawals().withdraw(withdrawal(10, "known by then"));
+            String first = aSecondThatHasPassed().toString();
+            archive.withdrawals().withdraw(withdrawal(20, "found later"));
+            archive.erasures()
+                    .add(new Erasure(
+                            List.of("shop.customers"),
+                            List.of(),
+                            List.of(BsonDocument.parse("{_id: 'ann@example.com'}")),
+                            ClusterTime.MIN,
+                            ClusterTime.of(30, 0),
+                            Instant.EPOCH));
+            String second = aSecondThatHasPassed().toString();
+            archive.withdrawals().reverse(ClusterTime.of(12, 0), ClusterTime.of(14, 0), null);
+            List<String> keys = bucket.list("").stream().map(Listed::key).toList();
+            replace(bucket, keys, (byte) 1);
+            keys.forEach(bucket::delete);
+
+            Cli.Result refused = cli.run(ObjectArrays.concat(list, first));
+            assertThat(refused.status()).as(refused.toString()).isEqualTo(3);
+            assertThat(refused.err())
+                    .containsPattern("\\dZ  withdrew the whole cluster after .*: found later")
+                    .containsPattern("\\dZ  forgot 1 id of shop.customers")
+                    .contains("--ignore-later-records")
+                    .doesNotContain("known by then", "ann@", "cannot be read");
+            assertThat(cli.run(concat(new String[] {first, "--ignore-later-records"}, list))
+                            .succeeded()
+                            .out())
+                    .doesNotContain("found later");
+            cli.run(ObjectArrays.concat(list, second)).succeeded();
+
+            bucket.putIfAbsent(Erasures.FOLDER + "planted", new byte[1]);
+            assertThat(cli.run(ObjectArrays.concat(list, second)).err())
+                    .contains("wrote erased/planted, which cannot be read");
+        }
+    }
+
+    private static Withdrawal withdrawal(int second, String reason) {
+        return new Withdrawal(
+                ClusterTime.of(second, 0), ClusterTime.of(second + 5, 0), null, reason, Instant.EPOCH, null);
     }
 
     private static void replace(ObjectStore store, List<String> keys, byte content) {
