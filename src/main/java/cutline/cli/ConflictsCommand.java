@@ -1,6 +1,7 @@
 package cutline.cli;
 
 import cutline.base.Refused;
+import cutline.base.Units;
 import cutline.cli.output.Json;
 import cutline.cli.output.Output;
 import cutline.control.Control;
@@ -43,14 +44,19 @@ final class ConflictsCommand implements Runnable {
             Stream<Conflict> conflicts = UndoList.conflicts(control, undo.id()).read();
             Stream<SplitTransaction> splits =
                     UndoList.splits(control, undo.id()).read();
+            long erased = UndoList.conflicts(control, undo.id()).erased()
+                    + UndoList.splits(control, undo.id()).erased();
             PrintWriter out = output.stream();
             if (output.json()) {
                 printArray(out, "{\"conflicts\": [", conflicts.map(ConflictsCommand::json));
                 printArray(out, "], \"splitTransactions\": [", splits.map(ConflictsCommand::json));
-                out.println("]}");
+                out.println("], \"erased\": " + erased + "}");
             } else {
                 conflicts.forEach(conflict -> out.println(UndoReport.line(conflict)));
                 splits.forEach(split -> out.println("transaction at " + UndoReport.line(split)));
+            }
+            if (erased > 0) {
+                output.note("Left out: " + Units.count(erased, "id") + " that 'cutline forget' recorded as erased.");
             }
         }
     }

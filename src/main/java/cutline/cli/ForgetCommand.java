@@ -26,6 +26,7 @@ import cutline.past.ErasedDocuments;
 import cutline.past.Name;
 import cutline.store.ObjectStore;
 import cutline.store.Stores;
+import cutline.undo.UndoList;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -116,15 +117,16 @@ final class ForgetCommand implements Runnable {
         }
         // One may have begun while the question was open, and would not see the record.
         requireNoRestoreOrUndo(cluster.control());
-        archive.erasures()
-                .add(new Erasure(
-                        List.of(chosen.name().toString()),
-                        chosen.subject().collections(),
-                        chosen.ids().stream().map(id -> Fields.of("_id", id)).toList(),
-                        ClusterTime.MIN,
-                        through,
-                        Instant.now()));
+        Erasure erasure = new Erasure(
+                List.of(chosen.name().toString()),
+                chosen.subject().collections(),
+                chosen.ids().stream().map(id -> Fields.of("_id", id)).toList(),
+                ClusterTime.MIN,
+                through,
+                Instant.now());
+        archive.erasures().add(erasure);
         store.post("forget", "Recorded " + what + " as erased");
+        UndoList.erase(cluster.control(), erasure);
         requireStillAbsent(cluster, archive, chosen);
         output.result(
                 Json.object(

@@ -114,7 +114,9 @@ record UndoReport(BsonDocument json, String text) {
                         split.undone(),
                         split.documents(),
                         String.join(", ", split.collections()),
-                        split.ids().stream().map(UndoReport::id).collect(Collectors.joining(", "))));
+                        split.ids().isEmpty()
+                                ? "erased documents"
+                                : split.ids().stream().map(UndoReport::id).collect(Collectors.joining(", "))));
     }
 
     private static String id(BsonDocument id) {

@@ -2,6 +2,7 @@ package cutline.undo;
 
 import cutline.base.ClusterTime;
 import java.util.List;
+import java.util.function.Predicate;
 import org.bson.BsonDocument;
 
 /**
@@ -13,4 +14,10 @@ import org.bson.BsonDocument;
  * @param collections all that it wrote to
  */
 public record SplitTransaction(
-        ClusterTime time, int documents, int undone, List<BsonDocument> ids, List<String> collections) {}
+        ClusterTime time, int documents, int undone, List<BsonDocument> ids, List<String> collections) {
+
+    SplitTransaction keeping(Predicate<BsonDocument> id) {
+        return new SplitTransaction(
+                time, documents, undone, ids.stream().filter(id).toList(), collections);
+    }
+}

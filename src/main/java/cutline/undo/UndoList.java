@@ -1,15 +1,25 @@
 package cutline.undo;
 
+import cutline.archive.Erasure;
 import cutline.base.Records;
+import cutline.bson.RawDocument;
 import cutline.control.Control;
+import cutline.control.Row;
 import cutline.control.Rows;
+import cutline.past.ErasedDocuments;
 import cutline.undo.write.Conflict;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One list that an undo leaves for the operator, in pages of control rows, as it may run to millions. Every leader
@@ -21,7 +31,8 @@ public final class UndoList<T extends Record> {
     private final Rows<Page> pages;
     private final Class<T> type;
 
-    public record Page(List<BsonDocument> entries) {}
+    /** @param erased how many ids {@link #erase} has taken out of it, if any */
+    public record Page(List<BsonDocument> entries, @Nullable Integer erased) {}
 
     private UndoList(Control control, String undo, String list, Class<T> type) {
         this.pages = new Rows<>(control.table(), "undo-list/" + undo + "/" + list + "/", Page.class);
@@ -36,13 +47,64 @@ public final class UndoList<T extends Record> {
         return new UndoList<>(control, undo, "splits", SplitTransaction.class);
     }
 
+    /** Takes the erased ids out of the lists of every undo so far. A filter on reading would not do, as the lists outlast the erasure. */
+    public static void erase(Control control, Erasure erasure) {
+        ErasedDocuments erased = ErasedDocuments.of(erasure.ids());
+        Predicate<BsonDocument> isKept = id -> !erased.contains(RawDocument.of(id));
+        for (Row<UndoState> row : UndoState.rows(control).list()) {
+            UndoState undo = row.value();
+            UndoState.Scope scope = undo.scope();
+            if (scope != null && erasure.concerns(undo.request().namespace(), scope.collection())) {
+                conflicts(control, undo.id())
+                        .rewrite(each -> Optional.of(each).filter(conflict -> isKept.test(conflict.id())), _ -> 1);
+                splits(control, undo.id())
+                        .rewrite(
+                                each -> Optional.of(each.keeping(isKept)),
+                                each -> each.ids().size());
+            }
+        }
+    }
+
     /** It reads each page only when it gets there. */
     public Stream<T> read() {
+        return readPages().flatMap(this::entriesOf);
+    }
+
+    /** How many ids {@link #erase} has taken out. */
+    public long erased() {
+        return readPages().mapToLong(UndoList::erasedFrom).sum();
+    }
+
+    private Stream<Page> readPages() {
         return Stream.iterate(0, number -> number + 1)
                 .map(number -> pages.value(number.toString()))
                 .takeWhile(Optional::isPresent)
-                .flatMap(page -> page.orElseThrow().entries().stream())
-                .map(entry -> Records.fromDocument(entry, type));
+                .map(Optional::orElseThrow);
+    }
+
+    private Stream<T> entriesOf(Page page) {
+        return page.entries().stream().map(entry -> Records.fromDocument(entry, type));
+    }
+
+    private static int erasedFrom(Page page) {
+        return Objects.requireNonNullElse(page.erased(), 0);
+    }
+
+    private void rewrite(Function<T, Optional<T>> remainder, ToIntFunction<T> idCount) {
+        UnaryOperator<Page> change = page -> {
+            List<T> left = entriesOf(page)
+                    .flatMap(entry -> remainder.apply(entry).stream())
+                    .toList();
+            int gone = entriesOf(page).mapToInt(idCount).sum()
+                    - left.stream().mapToInt(idCount).sum();
+            return gone == 0
+                    ? page
+                    : new Page(left.stream().map(Records::toDocument).toList(), erasedFrom(page) + gone);
+        };
+        int number = 0;
+        while (pages.update(Integer.toString(number), change).isPresent()) {
+            number++;
+        }
     }
 
     /** Saves what {@code source} gives to its argument, and returns how many that was. */
@@ -81,7 +143,7 @@ public final class UndoList<T extends Record> {
 
         void flush() {
             if (!page.isEmpty()) {
-                pages.insert(Integer.toString(number++), new Page(page));
+                pages.insert(Integer.toString(number++), new Page(page, null));
                 page = new ArrayList<>();
                 bytes = 0;
             }

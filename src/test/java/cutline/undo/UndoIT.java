@@ -214,6 +214,18 @@ final class UndoIT {
         assertThat(accounts.contents())
                 .map(json -> Document.parse(json).getInteger("balance"))
                 .containsExactly(110, 110, 110, 111, 110, 110, 0, 0);
+
+        accounts.delete("{_id: {$in: [2, 3]}}");
+        sandbox.cli().json("forget", accounts.namespace(), "--id", "2", "--id", "3", "--yes");
+        assertThat(accounts.listed(result, "conflicts"))
+                .extracting(conflict -> conflict.get("_id"))
+                .containsExactly(9);
+        assertThat(sandbox.cli().json("conflicts", result.getString("id"))).containsEntry("erased", 2);
+        assertThat(sandbox.cli()
+                        .run("conflicts", result.getString("id"))
+                        .succeeded()
+                        .err())
+                .contains("Left out: 2 ids");
     }
 
     /** The damage put the document into a range that then left, so its old shard has it as an orphan. */
