@@ -1,5 +1,7 @@
 package cutline.base;
 
+import org.jspecify.annotations.Nullable;
+
 /** A request that was turned down before anything changed. */
 public final class Refused extends Failure {
     /** What a script can act on. */
@@ -24,5 +26,10 @@ public final class Refused extends Failure {
 
     public Kind kind() {
         return kind;
+    }
+
+    /** Null if {@code failure} is no refusal. */
+    public static @Nullable Kind kindOf(Throwable failure) {
+        return failure instanceof Refused refused ? refused.kind : null;
     }
 }

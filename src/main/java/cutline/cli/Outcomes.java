@@ -15,6 +15,7 @@ import cutline.mongo.AnnouncedResult;
 import cutline.mongo.Cluster;
 import cutline.store.StoreAddress;
 import cutline.store.Stores;
+import java.util.Objects;
 import java.util.Optional;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
@@ -100,7 +101,9 @@ public final class Outcomes {
         String state = result.done() ? "done" : result.refused() ? "refused" : "failed";
         BsonDocument json =
                 json(result.id(), state, result.time(), result.reason(), result.bytesRead(), result.bytesStored());
-        return !result.done() && result.refused() ? addRefusal(json, Refused.Kind.OTHER) : json;
+        return !result.done() && result.refused()
+                ? addRefusal(json, Objects.requireNonNullElse(result.refusal(), Refused.Kind.OTHER))
+                : json;
     }
 
     static BsonDocument addRefusal(BsonDocument json, Refused.Kind kind) {

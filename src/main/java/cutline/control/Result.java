@@ -1,6 +1,7 @@
 package cutline.control;
 
 import cutline.base.ClusterTime;
+import cutline.base.Refused;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param reason why it failed, or what the operator should know of its success
  * @param refused whether it turned out to be impossible, and changed nothing
+ * @param refusal why, if it was refused and its agent said
  */
 public record Result(
         String id,
@@ -17,7 +19,8 @@ public record Result(
         @Nullable String reason,
         long bytesRead,
         long bytesStored,
-        boolean refused) {
+        boolean refused,
+        Refused.@Nullable Kind refusal) {
     public Result(
             String id,
             Operation.Kind kind,
@@ -26,7 +29,7 @@ public record Result(
             @Nullable String reason,
             long bytesRead,
             long bytesStored) {
-        this(id, kind, done, time, reason, bytesRead, bytesStored, false);
+        this(id, kind, done, time, reason, bytesRead, bytesStored, false, null);
     }
 
     /** Without the reason. */

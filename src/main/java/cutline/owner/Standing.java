@@ -49,7 +49,8 @@ public record Standing(
 
     /** Ends a copy's backup in its own tables alone: one with the same id may be running in the store's cluster. */
     public static Result refuseBackup(Control control, String id, String reason) {
-        return control.operations().finish(new Result(id, Operation.Kind.BACKUP, false, null, reason, 0, 0, true));
+        return control.operations()
+                .finish(new Result(id, Operation.Kind.BACKUP, false, null, reason, 0, 0, true, Refused.Kind.OTHER));
     }
 
     static Standing toward(Control control, StoreAddress store) {

@@ -106,11 +106,7 @@ public final class RestoreJob implements Job {
         if (context.group().leads()) {
             Hosts hosts = new Hosts(context.cluster(), request.routers(), heldLease::progressed);
             new RestoreFinisher(new MongoTarget(hosts), restores.history())
-                    .fail(
-                            operation,
-                            heldLease.token(),
-                            String.valueOf(failure.getMessage()),
-                            failure instanceof Refused);
+                    .fail(operation, heldLease.token(), String.valueOf(failure.getMessage()), Refused.kindOf(failure));
         } else {
             Worker.fail(heldLease, failure);
         }

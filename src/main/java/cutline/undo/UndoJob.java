@@ -31,7 +31,7 @@ public record UndoJob(AgentContext agent, Operation operation) implements Job {
     public void fail(HeldLease lease, Failure failure) {
         UndoContext context = context(lease);
         String where = agent.group().leads() ? "" : "on " + agent.group().name() + ", ";
-        context.advance(state -> state.stopped(where + failure.getMessage(), failure instanceof Refused));
+        context.advance(state -> state.stopped(where + failure.getMessage(), Refused.kindOf(failure)));
         if (agent.group().leads()) {
             new UndoFinisher(context).finishAnyway();
         }

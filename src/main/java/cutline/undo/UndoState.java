@@ -1,6 +1,7 @@
 package cutline.undo;
 
 import cutline.base.ClusterTime;
+import cutline.base.Refused;
 import cutline.control.Control;
 import cutline.control.Rows;
 import cutline.run.KeyRange;
@@ -50,7 +51,7 @@ public record UndoState(
     /** The ids that one shard's holder sees to, wherever they live. */
     public record Part(String shard, KeyRange range) {}
 
-    public record Stop(String reason, boolean refused) {}
+    public record Stop(String reason, Refused.@Nullable Kind refusal) {}
 
     /**
      * What it did.
@@ -85,10 +86,10 @@ public record UndoState(
         return stop == null ? new UndoState(id, request, scope, true, null, summary) : this;
     }
 
-    UndoState stopped(String reason, boolean refused) {
+    UndoState stopped(String reason, Refused.@Nullable Kind refusal) {
         // Past the scope it may have written, so it can no longer claim to have changed nothing.
         return stop == null && summary == null
-                ? new UndoState(id, request, scope, written, new Stop(reason, refused && scope == null), null)
+                ? new UndoState(id, request, scope, written, new Stop(reason, scope == null ? refusal : null), null)
                 : this;
     }
 

@@ -104,7 +104,7 @@ public final class Undos {
         UndoState state = advance(
                 control,
                 undo,
-                latest -> latest.written() ? latest : latest.stopped("cancelled by " + cancelledBy, false));
+                latest -> latest.written() ? latest : latest.stopped("cancelled by " + cancelledBy, null));
         if (state.scope() == null) {
             return report(control, state);
         }
@@ -164,6 +164,7 @@ public final class Undos {
                         reason,
                         bytesRead,
                         0,
-                        stop != null && stop.refused()));
+                        stop != null && stop.refusal() != null,
+                        stop == null ? null : stop.refusal()));
     }
 }

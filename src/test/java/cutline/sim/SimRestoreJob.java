@@ -59,7 +59,7 @@ record SimRestoreJob(World world, FakeGroup group, SimProcess process, Operation
     @Override
     public void fail(HeldLease heldLease, Failure failure) {
         if (group.group.leads()) {
-            ending(world, process).fail(operation, heldLease.token(), failure.getMessage(), failure instanceof Refused);
+            ending(world, process).fail(operation, heldLease.token(), failure.getMessage(), Refused.kindOf(failure));
         } else {
             Worker.fail(heldLease, failure);
         }

@@ -71,7 +71,7 @@ public final class Leader {
         heldLease.activate();
         if (hasExpired(leadership.state(), heldLease)) {
             leadership.advance(state ->
-                    state.failed("it expired, as no agent led it for " + Units.span(heldLease.unheldFor()), false));
+                    state.failed("it expired, as no agent led it for " + Units.span(heldLease.unheldFor()), null));
         }
         if (!leadership.state().phase().isDecided()) {
             new Leader(heldLease, target, history, leadership, routes.apply(leadership.state())).decide();
@@ -104,9 +104,9 @@ public final class Leader {
             }
         } catch (PastTheBlock failure) {
             String reason = failure.getMessage() + "; " + PastTheBlock.advice(target);
-            leadership.advance(state -> state.failed(reason, false));
+            leadership.advance(state -> state.failed(reason, null));
         } catch (Failure failure) {
-            leadership.advance(state -> state.failed(String.valueOf(failure.getMessage()), failure instanceof Refused));
+            leadership.advance(state -> state.failed(String.valueOf(failure.getMessage()), Refused.kindOf(failure)));
         }
     }
 
@@ -248,7 +248,7 @@ public final class Leader {
         String remarks = Remarks.onSuccess(state(), cleanAt, route.remarks());
         boolean erases = route.erasure().isNeeded(writableHistory);
         leadership.advance(state -> erases
-                ? state.erasing(new State.Verdict(cleanAt, false, remarks, inexact, null))
+                ? state.erasing(new State.Verdict(cleanAt, false, remarks, inexact, null, null))
                 : state.switched(cleanAt, remarks, inexact));
     }
 

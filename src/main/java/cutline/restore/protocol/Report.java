@@ -1,5 +1,6 @@
 package cutline.restore.protocol;
 
+import cutline.base.Refused;
 import cutline.job.HeldLease;
 import java.util.HashMap;
 import java.util.List;
@@ -19,8 +20,9 @@ public record Report(
         List<String> done,
         Map<String, BsonDocument> saved,
         @Nullable String failure,
-        boolean refused) {
-    static final Report NOTHING = new Report(List.of(), Map.of(), null, false);
+        boolean refused,
+        Refused.@Nullable Kind refusal) {
+    static final Report NOTHING = new Report(List.of(), Map.of(), null, false, null);
 
     static void update(HeldLease heldLease, UnaryOperator<Report> change) {
         heldLease.update(Report.class, NOTHING, change);
@@ -29,15 +31,15 @@ public record Report(
     Report saving(String task, BsonDocument progress) {
         Map<String, BsonDocument> updated = new HashMap<>(saved);
         updated.put(task, progress);
-        return new Report(done, updated, failure, refused);
+        return new Report(done, updated, failure, refused, refusal);
     }
 
     Report finishing(String task) {
         return new Report(
-                Stream.concat(done.stream(), Stream.of(task)).distinct().toList(), saved, failure, refused);
+                Stream.concat(done.stream(), Stream.of(task)).distinct().toList(), saved, failure, refused, refusal);
     }
 
-    Report failing(String reason, boolean asRefusal) {
-        return new Report(done, saved, reason, asRefusal);
+    Report failing(String reason, Refused.@Nullable Kind kind) {
+        return new Report(done, saved, reason, kind != null, kind);
     }
 }

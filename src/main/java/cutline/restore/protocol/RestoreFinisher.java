@@ -3,6 +3,7 @@ package cutline.restore.protocol;
 import com.google.common.collect.Maps;
 import com.mongodb.MongoException;
 import cutline.base.Failure;
+import cutline.base.Refused;
 import cutline.control.Control;
 import cutline.control.Operation;
 import cutline.control.Row;
@@ -19,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Acts on a restore's decided outcome. It needs no lease: the leader and any agent may all be at it at once. */
 public final class RestoreFinisher {
@@ -40,8 +42,8 @@ public final class RestoreFinisher {
     }
 
     /** For the leader with {@code token}. It does nothing if a newer one has taken over. */
-    public void fail(Operation operation, long token, String reason, boolean refused) {
-        verdicts.decide(operation, state -> state.token() <= token ? state.failed(reason, refused) : state);
+    public void fail(Operation operation, long token, String reason, Refused.@Nullable Kind refusal) {
+        verdicts.decide(operation, state -> state.token() <= token ? state.failed(reason, refusal) : state);
         complete(operation.id());
     }
 

@@ -1,6 +1,7 @@
 package cutline.restore.protocol;
 
 import cutline.base.ClusterTime;
+import cutline.base.Refused;
 import cutline.control.Control;
 import cutline.control.Rows;
 import cutline.restore.plan.Placement;
@@ -71,7 +72,8 @@ public record State(
             boolean refused,
             String reason,
             @Nullable String inexact,
-            @Nullable Boolean cancelled) {
+            @Nullable Boolean cancelled,
+            Refused.@Nullable Kind refusal) {
         boolean isCancelled() {
             return Boolean.TRUE.equals(cancelled);
         }
@@ -158,7 +160,7 @@ public record State(
     }
 
     State switched(ClusterTime cleanAt, String remarks, @Nullable String inexact) {
-        Verdict done = new Verdict(cleanAt, false, remarks, inexact, null);
+        Verdict done = new Verdict(cleanAt, false, remarks, inexact, null, null);
         return new State(operation, request, token, Phase.DECIDED, placement, tasks, block, frozen, null, done);
     }
 
@@ -169,16 +171,17 @@ public record State(
         return with(lifting).switched(cleanAt, "", "it failed, and the state that it left was accepted");
     }
 
-    State failed(String cause, boolean refused) {
-        return failed(cause, refused, null);
+    /** @param refusal null unless it was refused */
+    State failed(String cause, Refused.@Nullable Kind refusal) {
+        return failed(cause, refusal, null);
     }
 
     State cancelled(String cause) {
-        return failed(cause, false, true);
+        return failed(cause, null, true);
     }
 
     /** The reason that is recorded also says what state the cluster is in. */
-    private State failed(String cause, boolean refused, @Nullable Boolean cancelled) {
+    private State failed(String cause, Refused.@Nullable Kind refusal, @Nullable Boolean cancelled) {
         // Clients may have written to what has its name already, so that is not for a restore to drop.
         String unharmed = isCopy() && phase == Phase.SWITCHING
                 ? "No existing data was changed. Part of the copy may be in "
@@ -189,8 +192,8 @@ public record State(
                 ? unharmed
                 : "The cluster is in a mixed state: " + dirty.describe()
                         + ". Run the restore again, or keep this state with 'cutline accept-dirty'";
-        Verdict failure =
-                new Verdict(null, refused && !phase.changesLiveData(), cause + ". " + cluster, null, cancelled);
+        Refused.Kind kind = phase.changesLiveData() ? null : refusal;
+        Verdict failure = new Verdict(null, kind != null, cause + ". " + cluster, null, cancelled, kind);
         Dirty left = dirty != null && phase == Phase.SWITCHING ? dirty.switchingTo(request.time()) : dirty;
         return new State(operation, request, token, Phase.DECIDED, placement, tasks, block, frozen, left, failure);
     }

@@ -165,7 +165,9 @@ public final class TaskDispatcher {
     private static void raiseFailure(String shard, Report report) {
         if (report.failure() != null) {
             String reason = "on " + shard + ", " + report.failure();
-            throw report.refused() ? new Refused(reason) : new Failure(reason);
+            throw report.refused()
+                    ? new Refused(Objects.requireNonNullElse(report.refusal(), Refused.Kind.OTHER), reason)
+                    : new Failure(reason);
         }
     }
 }

@@ -45,7 +45,7 @@ public record Verdicts(Control control) {
         if (hasWaitedTooLong(operation.id())
                 && control.leases().of(operation.id()).stream()
                         .noneMatch(row -> row.value().group().leads())) {
-            decide(operation, state -> state.token() == 0 ? state.failed(NOT_BEGUN, true) : state);
+            decide(operation, state -> state.token() == 0 ? state.failed(NOT_BEGUN, Refused.Kind.OTHER) : state);
             reportUntidied(operation.id());
         }
     }
@@ -126,7 +126,8 @@ public record Verdicts(Control control) {
                         verdict.describe() + note,
                         bytesRead,
                         0,
-                        verdict.refused()));
+                        verdict.refused(),
+                        verdict.refusal()));
         if (state.request().users()) {
             control.operations().announce(result);
         }

@@ -17,7 +17,7 @@ public final class Worker {
     /** Leaves {@code failure} for the leader to act on. */
     public static void fail(HeldLease heldLease, Failure failure) {
         Report.update(
-                heldLease, report -> report.failing(String.valueOf(failure.getMessage()), failure instanceof Refused));
+                heldLease, report -> report.failing(String.valueOf(failure.getMessage()), Refused.kindOf(failure)));
     }
 
     public static void run(Control control, HeldLease heldLease, Clock clock, Function<State, Route> routes) {

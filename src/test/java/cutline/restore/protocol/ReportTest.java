@@ -2,14 +2,17 @@ package cutline.restore.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import cutline.archive.Group;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
+import cutline.base.Refused;
 import cutline.control.Control;
 import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
 import cutline.control.Operation;
+import cutline.control.Result;
 import cutline.control.Row;
 import cutline.control.Silence;
 import cutline.control.Table;
@@ -62,6 +65,23 @@ public class ReportTest {
         assertThatThrownBy(() -> dispatcher.saved(TASK, Found.class))
                 .isInstanceOf(Failure.class)
                 .hasMessageContaining("report is lost");
+    }
+
+    @Test
+    void theKindOfAShardsRefusalReachesTheResult() {
+        TaskDispatcher dispatcher = dispatcher();
+        Worker.fail(heldLease, new Refused(Refused.Kind.TIME, "that time is withdrawn"));
+        Throwable raised = catchThrowable(() -> dispatcher.run(TASK));
+
+        Verdicts verdicts = new Verdicts(control);
+        verdicts.decide(
+                control.operations().running().orElseThrow(),
+                state -> state.failed(raised.getMessage(), Refused.kindOf(raised)));
+        verdicts.reportUntidied(RESTORE);
+
+        Result result = control.operations().result(RESTORE).orElseThrow();
+        assertThat(result.refused()).isTrue();
+        assertThat(result.refusal()).isEqualTo(Refused.Kind.TIME);
     }
 
     private TaskDispatcher dispatcher() {

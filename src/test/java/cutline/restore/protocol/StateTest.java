@@ -48,7 +48,7 @@ class StateTest {
         return State.begin("restore" + second, request(second, Method.LOAD), Placement.NONE, previous)
                 .changing(new State.Frozen(1, 0, ClusterTime.MIN, false))
                 .in(phase)
-                .failed("an error", false);
+                .failed("an error", null);
     }
 
     private static Request request(int second, Method method) {
