@@ -318,3 +318,56 @@ All 77 test files that were changed or deleted between e7d4c2e and 6867576 were 
 | `LostOrderIT` | It took the full backup that it used to wait for. The agents had stopped starting it, and no record says why | **Open.** Found by reading. On such a store, backups are done and their restores fail on the order until someone takes a full one |
 | `FailedRestoreIT`, `PastTheBlockIT` | Both had failed a rewind while it rewrote, and repaired it with a rewind. The product now survives both faults, which left that path untested | A client that keeps writing to staging brings it about |
 | The simulation's `ExactOrFailed` | A restore from another store needed no dirty span at all when it changed data | It needs one in the ledger or in the control tables |
+
+## The seventh pass
+
+It added `undo`, `changes`, `diff`, `find`, `forget` and kept backups. The rules come from the manual. The product was read for the shape of its
+JSON, to break builds, and to mend the two defects below, so those two fixes and their checks have one author.
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| What should an undo leave? | A model of the three-way merge; replay the clients' good writes alone | The replay. It shares nothing with the product. Every write sets a value that is never used again, so "written since" needs no reasoning about values |
+| How does a lost write show, if a later one sets the same field? | Compare last values; a counter; a list of write ids in each document | The list. It also tells whether a write with no answer was made. It replaced a step that had only a counter, and so no conflicts, deletes or shard keys |
+| What stops a build from listing everything? | Nothing, as "undone or listed" allows that; a listing needs a cause in the clients' record | The cause. That rule found the first defect |
+| How does a fault meet an undo that writes for seconds? | Random timing; wait for a client to see a repaired document | Both. Seven orders in eight have no writer, so only the undo can change them |
+| How are erased documents kept from spoiling the exports' comparison? | Teach every rule about them; make and delete them between two snapshot reads | The second |
+
+No loser was built.
+
+### Broken builds
+
+| Break | Seed and step | Reported as |
+|---|---|---|
+| An undo merges with the store's last state in place of the live document, so it overwrites only what is written while it runs | 312, `undo` | `LATER_WRITES`: 550 of 1,200 orders after the first run, and 803 after the second. Both had reported success |
+| A second undo takes the first one's writes for a client's | 312, `undo` | `UNDONE_OR_LISTED`: 8,921 orders after the second run, with counters subtracted from twice. The build also still had defect E, and showed it |
+| No guard: the ballast is 1 MB smaller | 303, `files_swap` without an agent | `EVERY_MEMBER`: 9 direct reads that differed from a peer's, one with 2 documents of 3,988, and the member's abort 3 s later. Seed 301 showed nothing, as it drew a cancel and so nothing was switched in |
+| An unfenced command: `applyOps` carries no token | 302, `late_commands` | `LIVE_DATA`: a late `collMod` put a TTL back on one shard, and a late update forbade migrations. Also `STORE_ALONE`, for that index |
+
+### Runs
+
+On MongoDB 8.0.23 and a shared 32-core machine, at load averages of 70 to 200.
+
+| Seed | Build | `--for` | Steps that ran | Faults | Operations checked | Result |
+|---|---|---|---|---|---|---|
+| 311 | Before both fixes | 3m | One bad deploy, undone twice | 56 | 24,620 | Clean |
+| 313 | The same | 10m | Five bad deploys, 10 undos | 110 | 115,882 | **E**, twice |
+| 321 | The same | 4m | `search`, `forget`, `--keep-daily` | 53 | 25,874 | **F** |
+| 313 | With both | 7m | The same five | 103 | 128,076 | Clean |
+| 321 | With both | 4m | As before | 49 | 32,333 | Clean |
+
+Two more runs, of seed 321 and of a broken build, were stopped before their verdicts to free the machine. No run in this table lost a write or subtracted twice.
+
+**E: a false reason.** Six orders stayed damaged and were listed as held by another document's unique value, in a collection with no unique
+index. Each had a damaged shard key, and its range had since moved. Its old shard still had it as an orphan, and a shard's `_id` index holds
+orphans too, so the way back was refused as a duplicate. The undo's own tests had deleted orphans at once. Waiting would hold the lock for
+`orphanCleanupDelaySecs`, and deleting an orphan is MongoDB's business, so such a document is still listed, now with the true reason and
+the remedy. Any other refusal on that second try had been given the same false reason. The checker accepts the new reason only for an order
+whose damage changed its shard key or deleted it. In the repeat it was given 25 times, and the old one never.
+
+**F: `history` passed over kept backups.** `list` offered a kept backup's time, and `history` began at the log. For a document that only
+such a backup held, it would have said that there was none at any time kept. The rule that found this is as old as the checker, and needed only the option.
+
+**A wrong guess.** I expected defects where an undo races with clients and faults. Both were where two features meet, and needed no fault.
+
+**Thin.** Of the five bad deploys after the fixes, one was undone by a span with deletes, and the one cancel arrived before the first write.
+The new steps have not run on 7.0 or 8.3, or mixed with the other steps. `copy`, exclusion and `--reverse` have no step.
