@@ -6,6 +6,7 @@ import com.mongodb.ConnectionString;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoCollection;
 import cutline.archive.Archive;
+import cutline.archive.ArchiveView;
 import cutline.archive.GroupView;
 import cutline.archive.LogState;
 import cutline.base.ClusterTime;
@@ -15,6 +16,7 @@ import cutline.bson.SortKey;
 import cutline.chain.ChainWriter;
 import cutline.kit.Lab;
 import cutline.lab.judge.Judge;
+import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Checkout;
 import cutline.lab.sandbox.Child;
 import cutline.lab.sandbox.Cli;
@@ -37,6 +39,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -219,7 +222,9 @@ class RecordsIT {
     @Order(3)
     void theComparisonNoticesSoundObjectsWithTheWrongContent() {
         try (ObjectStore opened = open()) {
-            Archive copy = copyOf(opened);
+            Archive copy = Await.value(
+                    "a log with unmerged slices",
+                    () -> Optional.of(copyOf(opened)).filter(RecordsIT::endsInUnmergedSlices));
             GroupView shard = copy.view().groupsAt(end).stream()
                     .filter(group -> group.group().shard().equals("shard0"))
                     .findAny()
@@ -281,6 +286,14 @@ class RecordsIT {
                 Cluster.connect(new ConnectionString(sandbox.cluster().uri()))) {
             return new LiveComparison(archive, cluster.config(), new SystemClock(), 100_000).run(_ -> {});
         }
+    }
+
+    /** A reader looks at no slice for a time that the layers reach, and so would miss one that is forged with an old time. */
+    private static boolean endsInUnmergedSlices(Archive archive) {
+        ArchiveView view = archive.view();
+        ClusterTime newest = view.window().spans().getLast().to();
+        return view.groupsAt(newest).stream()
+                .allMatch(group -> newest.isAfter(group.layers().reached()));
     }
 
     private static Archive copyOf(ObjectStore store) {
