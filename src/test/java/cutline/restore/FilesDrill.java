@@ -31,14 +31,14 @@ final class FilesDrill {
     final ReplicaSet set;
     private final Restoring files;
     private final Snapshot good;
-    private final Path heldLease;
+    private final Path startsHeld;
 
     /** {@code sandbox} has no agents yet. */
     FilesDrill(Sandbox sandbox) {
         this.sandbox = sandbox;
         this.set = sandbox.cluster().config();
         this.files = new Restoring(sandbox, "files");
-        this.heldLease = sandbox.logs().resolveSibling("hold");
+        this.startsHeld = sandbox.logs().resolveSibling("hold");
         sandbox.startAgents(this::agentSpec);
         Menagerie.run(files.client(), DB, "{createIndexes: 'orders', indexes: [{key: {tags: 1}, name: 'tags'}]}");
         Menagerie.insert(files.client(), DB, "orders", ORDERS, i -> "{_id: %d, tags: ['a', %d]}".formatted(i, i));
@@ -49,7 +49,7 @@ final class FilesDrill {
 
     /** Its start command waits while starts are {@linkplain #holdStarts held}. */
     AgentSpec agentSpec(Node member) {
-        String command = "while [ -e '%s' ]; do sleep 0.05; done; %s".formatted(heldLease, member.startCommand());
+        String command = "while [ -e '%s' ]; do sleep 0.05; done; %s".formatted(startsHeld, member.startCommand());
         return AgentSpec.beside(member).with("CUTLINE_START_COMMAND", command);
     }
 
@@ -59,11 +59,11 @@ final class FilesDrill {
 
     /** The next restore gets as far as the first member's swap, with the tripwire laid and the others not yet stopped. */
     void holdStarts() {
-        Folders.write(heldLease, "");
+        Folders.write(startsHeld, "");
     }
 
     void releaseStarts() {
-        Folders.delete(heldLease);
+        Folders.delete(startsHeld);
     }
 
     Node awaitStopped() {
