@@ -371,3 +371,8 @@ such a backup held, it would have said that there was none at any time kept. The
 
 **Thin.** Of the five bad deploys after the fixes, one was undone by a span with deletes, and the one cancel arrived before the first write.
 The new steps have not run on 7.0 or 8.3, or mixed with the other steps. `copy`, exclusion and `--reverse` have no step.
+
+Those runs came before `undo` stopped following a document whose shard key changes while it runs, which it gave up so as never to change another shard's
+document with the same `_id`. Seed 313 with `break_undo` alone was run once more after that. No write was lost, but `UNDONE_OR_LISTED` failed for 41 orders and then
+for 3. The 8 that it printed were listed as "its _id now has another shard key; run the undo again", a reason that the checker does not accept. The checker was left
+as it is: either the undo should run those ids again by itself, from the log, or the rule should allow it.

@@ -136,7 +136,9 @@ class FilesFaultsIT {
 
         Node other = set.secondaries().getFirst();
         // Until then its agent would take a stop for its own late request, and start it again.
-        Await.until("the other's restart to be over", () -> FilesDrill.sideFiles(other).findAny().isEmpty());
+        Await.until(
+                "the other's restart to be over",
+                () -> FilesDrill.sideFiles(other).findAny().isEmpty());
         away.process().start();
         Await.until("the arm to stop it", () -> !away.process().isAlive());
         other.stop();

@@ -100,10 +100,10 @@ public final class BenchCommand implements Callable<Integer>, LabTool {
     public Integer call() {
         BenchJob job = job();
         List<Contender> contenders = contenders();
-        Scoreboard controlSnapshot = new Scoreboard(shards, output::note);
+        Scoreboard scoreboard = new Scoreboard(shards, output::note);
         Path folder = Folders.createTemporary(parent.toAbsolutePath(), "run");
         output.note("Logs are in " + folder + " until the run ends well.");
-        contenders.forEach(contender -> contender.run(job, folder.resolve(contender.name()), controlSnapshot));
+        contenders.forEach(contender -> contender.run(job, folder.resolve(contender.name()), scoreboard));
 
         String title = "%s: %,d shipments, %,d writes; %d shards of %d, MongoDB %s, %d MiB cache; %d cores"
                 .formatted(
@@ -116,11 +116,11 @@ public final class BenchCommand implements Callable<Integer>, LabTool {
                         cacheBytes / MIB,
                         Runtime.getRuntime().availableProcessors());
         List<BsonDocument> figures =
-                controlSnapshot.figures().stream().map(BenchCommand::toJson).toList();
+                scoreboard.figures().stream().map(BenchCommand::toJson).toList();
         output.result(
-                Json.object("job", title, "figures", figures, "remarks", controlSnapshot.remarks()),
-                title + "\n" + controlSnapshot.table());
-        if (!controlSnapshot.figures().stream().allMatch(Figure::isRight)) {
+                Json.object("job", title, "figures", figures, "remarks", scoreboard.remarks()),
+                title + "\n" + scoreboard.table());
+        if (!scoreboard.figures().stream().allMatch(Figure::isRight)) {
             return ExitStatus.FAILED;
         }
         Folders.delete(folder);

@@ -7,5 +7,5 @@ public interface Contender {
     String name();
 
     /** Starts a cluster in {@code folder}, takes the job's steps that this tool can, and stops everything. */
-    void run(BenchJob job, Path folder, Scoreboard controlSnapshot);
+    void run(BenchJob job, Path folder, Scoreboard scoreboard);
 }

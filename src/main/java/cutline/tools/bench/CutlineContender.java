@@ -39,9 +39,9 @@ public final class CutlineContender implements Contender {
     }
 
     @Override
-    public void run(BenchJob job, Path folder, Scoreboard controlSnapshot) {
+    public void run(BenchJob job, Path folder, Scoreboard scoreboard) {
         try (Sandbox sandbox = Sandbox.start(job.cluster(), folder)) {
-            Trial trial = new Trial(NAME, job, sandbox.cluster(), controlSnapshot);
+            Trial trial = new Trial(NAME, job, sandbox.cluster(), scoreboard);
             // After the seeding, or the first backup would pay for logging and compacting all of that.
             sandbox.init();
             trial.account(sandbox.agents(), List.of(sandbox.store().process()));
@@ -51,7 +51,7 @@ public final class CutlineContender implements Contender {
             if (backup.isEmpty()) {
                 return;
             }
-            controlSnapshot.remark("cutline stored %,d bytes for %,d read."
+            scoreboard.remark("cutline stored %,d bytes for %,d read."
                     .formatted(
                             backup.get("bytesStored", Number.class).longValue(),
                             backup.get("bytesRead", Number.class).longValue()));
@@ -64,7 +64,7 @@ public final class CutlineContender implements Contender {
             sandbox.awaitRestorable(ClusterTime.of(written.time()));
             look(trial, cli, sandbox.cluster().client(), written);
             restore(trial, cli, sandbox.cluster().client(), backup.getString("id"), written);
-            backUpUnderWrites(trial, cli, sandbox.cluster().client(), controlSnapshot);
+            backUpUnderWrites(trial, cli, sandbox.cluster().client(), scoreboard);
         }
     }
 
@@ -135,7 +135,7 @@ public final class CutlineContender implements Contender {
         }
     }
 
-    private static void backUpUnderWrites(Trial trial, Cli cli, MongoClient client, Scoreboard controlSnapshot) {
+    private static void backUpUnderWrites(Trial trial, Cli cli, MongoClient client, Scoreboard scoreboard) {
         if (!trial.wants(Step.BACKUP_BUSY)) {
             return;
         }
@@ -146,11 +146,11 @@ public final class CutlineContender implements Contender {
             Uninterruptibles.sleepUninterruptibly(WARM_UP);
             traffic.report();
             Uninterruptibles.sleepUninterruptibly(QUIET_SAMPLE);
-            controlSnapshot.remark("Before backup-busy: " + traffic.report());
+            scoreboard.remark("Before backup-busy: " + traffic.report());
             trial.time(Step.BACKUP_BUSY, () -> {
                 traffic.report();
                 cli.json("backup", "--full");
-                controlSnapshot.remark("During backup-busy: " + traffic.report());
+                scoreboard.remark("During backup-busy: " + traffic.report());
             });
         }
     }

@@ -22,12 +22,12 @@ public final class DumpContender implements Contender {
     }
 
     @Override
-    public void run(BenchJob job, Path folder, Scoreboard controlSnapshot) {
+    public void run(BenchJob job, Path folder, Scoreboard scoreboard) {
         Cli mongodump = program("mongodump", folder);
         Cli mongorestore = program("mongorestore", folder);
         Path dump = folder.resolve("dump");
         try (LocalCluster cluster = LocalCluster.start(job.cluster(), folder)) {
-            Trial trial = new Trial(NAME, job, cluster, controlSnapshot);
+            Trial trial = new Trial(NAME, job, cluster, scoreboard);
             String uri = "--uri=" + cluster.uri();
             trial.time(Step.BACKUP, () -> mongodump.run(uri, "--out=" + dump).succeeded());
             cluster.client().getDatabase(Tollmere.DATABASE).drop();

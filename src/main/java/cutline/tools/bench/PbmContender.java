@@ -42,7 +42,7 @@ public final class PbmContender implements Contender {
     }
 
     @Override
-    public void run(BenchJob job, Path folder, Scoreboard controlSnapshot) {
+    public void run(BenchJob job, Path folder, Scoreboard scoreboard) {
         Path store = Folders.create(folder.resolve("store"));
         List<Child> agents = new ArrayList<>();
         try (LocalCluster cluster = LocalCluster.start(job.cluster(), folder)) {
@@ -54,7 +54,7 @@ public final class PbmContender implements Contender {
             cluster.members().forEach(member -> agents.add(startAgent(member, cluster.logs())));
             Path settings = Folders.write(folder.resolve("pbm.yaml"), settings(store));
             pbm.run("config", "--file", settings.toString()).succeeded();
-            Trial trial = new Trial(NAME, job, cluster, controlSnapshot);
+            Trial trial = new Trial(NAME, job, cluster, scoreboard);
             trial.account(agents, List.of());
             Await.until("PBM's agents", () -> healthyAgents(pbm) == agents.size() && isIdle(pbm));
             compete(trial, pbm, cluster);

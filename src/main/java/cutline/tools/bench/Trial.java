@@ -34,21 +34,21 @@ final class Trial {
     private final BenchJob job;
     private final LocalCluster cluster;
     private final Judge judge;
-    private final Scoreboard controlSnapshot;
+    private final Scoreboard scoreboard;
     private final Snapshot seeded;
     private final List<Child> agents = new ArrayList<>();
     private final List<Child> stores = new ArrayList<>();
 
-    Trial(String tool, BenchJob job, LocalCluster cluster, Scoreboard controlSnapshot) {
+    Trial(String tool, BenchJob job, LocalCluster cluster, Scoreboard scoreboard) {
         this.tool = tool;
         this.job = job;
         this.cluster = cluster;
         this.judge = new Judge(cluster.client());
-        this.controlSnapshot = controlSnapshot;
-        controlSnapshot.progress(tool + ": seeding");
+        this.scoreboard = scoreboard;
+        scoreboard.progress(tool + ": seeding");
         Seeder.seed(cluster.client(), job.data());
         this.seeded = judge.now();
-        controlSnapshot.progress(tool + ": seeded " + seeded);
+        scoreboard.progress(tool + ": seeded " + seeded);
     }
 
     BenchJob job() {
@@ -81,7 +81,7 @@ final class Trial {
                 .withBatch(batch);
         try (Traffic traffic = Traffic.start(cluster.client(), job.data(), spec)) {
             Await.until("the writes", NO_HURRY, () -> traffic.writes() >= job.writes());
-            controlSnapshot.progress(tool + ": " + traffic.stop());
+            scoreboard.progress(tool + ": " + traffic.stop());
         }
         return judge.at(
                 ClusterTime.endOfSecond(ClusterTime.of(judge.time()).instant()).bson());
@@ -117,7 +117,7 @@ final class Trial {
         long peakRss = Usage.peakRssBytes(agents);
         List<String> problems = new ArrayList<>(failure.isEmpty() ? problemsOf(check) : failure);
         agents.stream().filter(agent -> !agent.isAlive()).forEach(agent -> problems.add(agent + " has exited"));
-        controlSnapshot.add(new Figure(tool, step, seeded.bytes(), wall, toolCpu, serverCpu, peakRss, problems));
+        scoreboard.add(new Figure(tool, step, seeded.bytes(), wall, toolCpu, serverCpu, peakRss, problems));
     }
 
     private static List<String> problemsOf(Supplier<List<String>> action) {
