@@ -56,7 +56,7 @@ public final class TtlSettlement {
         ClusterTime time = job.request().time();
         ListMultimap<UUID, Pause> atTheTime = Multimaps.index(
                 job.request().from() == null
-                        ? pauses.at(time)
+                        ? pauses.at(time, job.source().store())
                         : TtlPauses.storedAt(job.source().store(), time),
                 Pause::collection);
         List<Change> setNow = new ArrayList<>();

@@ -88,10 +88,22 @@ public final class TtlPauses {
     }
 
     /** Those that were running at {@code time}. */
-    public List<Pause> at(ClusterTime time) {
+    public List<Pause> at(ClusterTime time, ObjectStore own) {
         // In this order, so that one which ends meanwhile is not missed.
         List<Pause> open = running().stream().map(Row::value).toList();
-        return at(time, open, ended.list().stream().map(Row::value).toList());
+        List<Ended> over = ended.list().stream().map(Row::value).toList();
+        // The store outlasts the rows: it keeps backups from before the floor, and survives an uninstall.
+        Set<String> known = Stream.concat(open.stream(), over.stream().map(Ended::pause))
+                .map(TtlPauses::identity)
+                .collect(Collectors.toSet());
+        return Stream.concat(
+                        at(time, open, over).stream(),
+                        storedAt(own, time).stream().filter(pause -> !known.contains(identity(pause))))
+                .toList();
+    }
+
+    private static String identity(Pause pause) {
+        return pause.collection() + "/" + pause.operation();
     }
 
     /** The same for the cluster whose store {@code source} is. */

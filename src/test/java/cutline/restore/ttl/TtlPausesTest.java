@@ -1,0 +1,53 @@
+package cutline.restore.ttl;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import cutline.base.ClusterTime;
+import cutline.control.Control;
+import cutline.control.ManualClock;
+import cutline.control.MemoryTable;
+import cutline.control.Silence;
+import cutline.control.TtlPauseCopies;
+import cutline.past.Name;
+import cutline.restore.ttl.TtlPauses.Pause;
+import cutline.store.MemoryStore;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+class TtlPausesTest {
+    private final MemoryStore store = new MemoryStore();
+    private final Control control = emptyControl();
+    private final TtlPauses pauses = new TtlPauses(control);
+    private final Pause pause = new Pause(
+            UUID.randomUUID(), List.of(), new Name("shop", "carts"), "restore", at(10), TtlPauses.Until.ASKED);
+
+    @Test
+    void aPauseThatOnlyTheStoreRemembersCountsForItsTimes() {
+        pauses.begin(pause);
+        pauses.end(pauses.running().getFirst(), at(20));
+        new TtlPauseCopies(store).copyFrom(control.table());
+
+        TtlPauses reinstalled = new TtlPauses(emptyControl());
+        assertThat(reinstalled.at(at(15), store)).containsExactly(pause);
+        assertThat(reinstalled.at(at(25), store)).isEmpty();
+    }
+
+    @Test
+    void theRowsCountWhereTheStoreTrailsThem() {
+        pauses.begin(pause);
+        new TtlPauseCopies(store).copyFrom(control.table());
+        pauses.end(pauses.running().getFirst(), at(20));
+
+        assertThat(pauses.at(at(15), store)).containsExactly(pause);
+        assertThat(pauses.at(at(25), store)).isEmpty();
+    }
+
+    private static ClusterTime at(long second) {
+        return ClusterTime.of(second, 0);
+    }
+
+    private static Control emptyControl() {
+        return new Control(new MemoryTable(new ManualClock()), new Silence());
+    }
+}
