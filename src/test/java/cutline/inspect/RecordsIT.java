@@ -224,7 +224,10 @@ class RecordsIT {
         try (ObjectStore opened = open()) {
             Archive copy = Await.value(
                     "a log with unmerged slices",
-                    () -> Optional.of(copyOf(opened)).filter(RecordsIT::endsInUnmergedSlices));
+                    () -> Optional.of(new Archive(opened))
+                            .filter(RecordsIT::endsInUnmergedSlices)
+                            .map(_ -> copyOf(opened))
+                            .filter(RecordsIT::endsInUnmergedSlices));
             GroupView shard = copy.view().groupsAt(end).stream()
                     .filter(group -> group.group().shard().equals("shard0"))
                     .findAny()
