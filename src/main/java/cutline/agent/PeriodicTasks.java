@@ -1,6 +1,8 @@
 package cutline.agent;
 
 import com.google.common.collect.Comparators;
+import cutline.backup.AbandonedBackups;
+import cutline.backup.LeaderWatch;
 import cutline.backup.Reimage;
 import cutline.backup.Ticks;
 import cutline.base.Units;
@@ -63,9 +65,13 @@ final class PeriodicTasks implements AutoCloseable {
         if (context.group().leads()) {
             Ticks ticks = new Ticks(context.control(), context.member().host());
             every(OFTEN, "start scheduled backups", () -> tick(ticks));
+            LeaderWatch leaderWatch = new LeaderWatch(context.control(), context.clock());
+            every(SOMETIMES, "watch the running backup's leader", () -> watchLeader(leaderWatch, reader));
+            every(SOMETIMES, "tell the store of abandoned backups", this::settleAbandonedBackups);
             Restores restores = new Restores(context.cluster(), context.archives(), context.clock());
             StoreApproval approval = context.cluster().storeApproval();
             every(SOMETIMES, "record which store is approved", () -> approval.beginWith(this::savedStore));
+            every(SOMETIMES, "void old requests for the lock", context.control().operations()::voidOldRequests);
             every(SOMETIMES, "shorten the retention", this::shortenRetentionIfDue);
             every(SOMETIMES, "tidy up after a restore", restores::repair);
             every(SOMETIMES.multipliedBy(4), "forget pauses of TTL expiry", restores::tidyExpiryPauses);
@@ -121,6 +127,17 @@ final class PeriodicTasks implements AutoCloseable {
     private void tick(Ticks ticks) {
         ControlSnapshot controlSnapshot = context.controlSnapshot().get();
         controlSnapshot.store().ifPresent(store -> ticks.startIfDue(controlSnapshot, context.archive(store)));
+    }
+
+    private static void watchLeader(LeaderWatch watch, ControlReader reader) {
+        watch.look(reader.isInContact() ? reader.controlSnapshot() : ControlSnapshot.EMPTY);
+    }
+
+    /** Holding the log shows that the store is this cluster's, and that it is back. */
+    private void settleAbandonedBackups() {
+        if (jobScheduler.holds(Lease.LOG)) {
+            new AbandonedBackups(context.control()).settle(context::archive);
+        }
     }
 
     private void reimage(Reimage reimage) {

@@ -90,7 +90,7 @@ public record RequiredJobs(AgentContext context, BooleanSupplier inCluster) {
         Class<? extends Record> request = switch (operation.kind()) {
             case BACKUP -> BackupRequest.class;
             case UNDO -> UndoRequest.class;
-            case RESTORE, UNKNOWN -> Request.class;
+            case RESTORE, VACANCY, UNKNOWN -> Request.class;
         };
         operation.requestAs(request);
     }

@@ -22,6 +22,12 @@ public record BackupFinisher(Control control, Archive archive) {
         return control.operations().finish(resultOf(outcome));
     }
 
+    /** The same, for a backup that may not have had a leader to enter it in the ledger. */
+    public Result fail(Outcome failed) {
+        archive.begin(failed.id());
+        return end(failed);
+    }
+
     public static Result resultOf(Outcome outcome) {
         return new Result(
                 outcome.id(),

@@ -24,6 +24,7 @@ import cutline.job.Job;
 import cutline.job.PollBackoff;
 import cutline.selfcheck.DamageSearch;
 import cutline.selfcheck.FillSourceCheck;
+import cutline.store.StoreUnavailable;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -32,6 +33,9 @@ import java.util.function.Supplier;
 /** One group's part of a backup. The leading group's holder goes on to choose the cut and end the backup. */
 public record BackupJob(Operation operation, Source source, Control control, Archive archive, Clock clock)
         implements Job {
+    /** A backup blocks no client, and may have hours of copying to lose. */
+    static final Duration LONGEST_STORE_OUTAGE = Duration.ofMinutes(30);
+
     @Override
     public void run(HeldLease heldLease) {
         Optional<Outcome> earlier = archive.outcome(operation.id());
@@ -48,13 +52,17 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
     public void fail(HeldLease heldLease, Failure failure) {
         heldLease.renew();
         String reason = source.group().name() + ": " + failure.getMessage();
-        new BackupFinisher(control, archive).end(Outcome.failed(operation.id(), reason, clock.now()));
+        Outcome failed = Outcome.failed(operation.id(), reason, clock.now());
+        try {
+            new BackupFinisher(control, archive).end(failed);
+        } catch (StoreUnavailable _) {
+            new AbandonedBackups(control).abandon(failed);
+        }
     }
 
-    /** A backup blocks no client, and may have hours of copying to lose. */
     @Override
     public Duration patienceWith(FailedAttempts attempts) {
-        return attempts.metStoreOutage() ? Duration.ofMinutes(30) : Job.super.patienceWith(attempts);
+        return attempts.metStoreOutage() ? LONGEST_STORE_OUTAGE : Job.super.patienceWith(attempts);
     }
 
     private void lead(HeldLease heldLease) {

@@ -22,18 +22,22 @@ public final class Backups {
 
     /** Takes the lock, or throws {@link Refused}. It may be repeated with the same operation after any other error. */
     public static void start(Control control, Operation backup) {
+        prepare(control);
+        control.operations().start(backup);
+    }
+
+    /** What {@link #start} does before it takes the lock. */
+    public static void prepare(Control control) {
         Standing.requireNoRefusal(control);
         requireClean(control);
         if (!control.requireSettings().keepLog()) {
             control.settings().update(Rows.ONLY, Settings::keepingLog);
         }
-        control.operations().start(backup);
     }
 
     /** The result is done if the backup finished first. */
     public static Result cancel(Control control, Archive archive, String id, String cancelledBy, Instant now) {
-        archive.begin(id);
-        return new BackupFinisher(control, archive).end(Outcome.cancelledBy(id, cancelledBy, now));
+        return new BackupFinisher(control, archive).fail(Outcome.cancelledBy(id, cancelledBy, now));
     }
 
     static void requireClean(Control control) {

@@ -17,10 +17,12 @@ import cutline.archive.Outcome;
 import cutline.archive.Window;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
+import cutline.base.Fenced;
 import cutline.control.Lease;
 import cutline.control.Row;
 import cutline.job.HeldLease;
 import cutline.job.PollBackoff;
+import cutline.job.SharedProgress;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -58,7 +60,9 @@ final class Cut {
         ClusterTime time = parts.stream()
                 .map(part -> partOf(part).readyAt())
                 .reduce(job.source().freshTime(), ClusterTime::max);
-        job.control().operations().publishCut(id, time);
+        if (!job.control().operations().publishCut(id, time)) {
+            throw new Fenced("backup " + id + " has ended", 0);
+        }
         heldLease.post("cutting at " + time.describe());
 
         List<Base> bases = parts.stream()
@@ -88,10 +92,13 @@ final class Cut {
 
     private List<Row<Lease>> awaitParts() {
         PollBackoff backoff = new PollBackoff(heldLease, job.clock());
+        SharedProgress progress = new SharedProgress(heldLease);
         while (true) {
             List<String> missing = new ArrayList<>(job.source().shards());
             missing.remove(Group.CONFIG_SHARD);
-            List<Row<Lease>> done = job.control().leases().of(id).stream()
+            List<Row<Lease>> leases = job.control().leases().of(id);
+            progress.note(leases);
+            List<Row<Lease>> done = leases.stream()
                     .filter(row -> row.value().state() == Lease.State.DONE
                             && row.value().saved() != null
                             && missing.contains(row.value().group().shard()))
@@ -162,7 +169,8 @@ final class Cut {
                 job.control().leases().reopen(part);
             }
         }
-        job.control().operations().publishCut(id, null);
+        // Nobody hurries for this time, and it still shows that there has been a cut.
+        job.control().operations().publishCut(id, ClusterTime.MIN);
     }
 
     private void countRecopy(Group group) {

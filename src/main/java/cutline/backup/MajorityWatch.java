@@ -1,21 +1,26 @@
 package cutline.backup;
 
+import com.mongodb.MongoException;
 import cutline.archive.Archive;
 import cutline.archive.Group;
 import cutline.archive.Outcome;
 import cutline.base.Clock;
 import cutline.control.Control;
+import cutline.control.Leases;
 import cutline.store.StoreUnavailable;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
- * Fails a backup that can no longer finish. A group is lost once probes have found it unable to work, and its log chain
- * has stood still, for {@link #LOST_AFTER}. A watcher that is itself cut off sees the chain move, and does nothing.
+ * Fails a backup that can no longer finish. A group is lost once probes have found it unable to work for {@link
+ * #LOST_AFTER}, while its log chain stood still or nobody held its part. A watcher that is itself cut off from a group
+ * sees that group's chain move and its lease renewed, and does nothing.
  */
 public final class MajorityWatch {
     public static final Duration LOST_AFTER = Duration.ofSeconds(35);
@@ -41,7 +46,7 @@ public final class MajorityWatch {
         this.clock = clock;
     }
 
-    /** Call it every few seconds. A group is probed only while its chain stands still. */
+    /** Call it every few seconds. A group is probed only while it shows no sign of work. */
     public void look(List<Watched> groups) {
         try {
             probe(groups);
@@ -57,18 +62,42 @@ public final class MajorityWatch {
         // The time is taken before the chains are read, so that a pause here cannot count as stillness.
         Duration now = clock.uptime();
         List<Long> appends = archive.store().each(groups, watched -> appends(watched, known));
+        Set<String> unattended = unattended(groups);
         for (int i = 0; i < groups.size(); i++) {
             Watched watched = groups.get(i);
             Sighting before = sightings.get(watched.name());
             boolean still = before != null && before.appends() == appends.get(i);
-            Optional<String> trouble = still ? watched.trouble().get() : Optional.empty();
+            boolean deserted =
+                    !still && watched.shard().filter(unattended::contains).isPresent();
+            Optional<String> trouble = still || deserted ? watched.trouble().get() : Optional.empty();
             if (before == null || trouble.isEmpty()) {
                 sightings.put(watched.name(), new Sighting(appends.get(i), clock.uptime()));
             } else if (now.minus(before.lastWell()).compareTo(LOST_AFTER) >= 0) {
-                fail(watched.name() + " " + trouble.get() + ", and its log has stood still for "
+                fail(watched.name() + " " + trouble.get()
+                        + (still ? ", and its log has stood still for " : ", and nobody has worked on its part for ")
                         + now.minus(before.lastWell()).toSeconds() + " s");
                 return;
             }
+        }
+    }
+
+    /** The shards among {@code groups} whose part is neither done nor held. A log goes on without the config group. */
+    private Set<String> unattended(List<Watched> groups) {
+        Set<String> shards = new HashSet<>();
+        groups.forEach(watched -> watched.shard().ifPresent(shards::add));
+        try {
+            if (!shards.isEmpty()) {
+                control.leases().of(backup).stream()
+                        .filter(row -> !Leases.isFree(row))
+                        .forEach(row -> shards.remove(row.value().group().shard()));
+            }
+            if (!shards.isEmpty()) {
+                // A primary that cannot commit still answers reads, in which every lease grows old.
+                control.awaitCommits();
+            }
+            return shards;
+        } catch (MongoException noFaultOfTheShards) {
+            return Set.of();
         }
     }
 
@@ -80,7 +109,6 @@ public final class MajorityWatch {
     }
 
     private void fail(String reason) {
-        archive.begin(backup);
-        new BackupFinisher(control, archive).end(Outcome.failed(backup, reason, clock.now()));
+        new BackupFinisher(control, archive).fail(Outcome.failed(backup, reason, clock.now()));
     }
 }

@@ -49,10 +49,12 @@ final class BackupCommand implements Callable<Integer> {
         Control control = cluster.control();
         Instant now = Instant.now();
         Operation backup = Backups.operation(Operation.newId(now), User.on(cluster), now, request);
-        return Failovers.outlast(() -> {
-            Backups.start(control, backup);
-            return backup.id();
+        Failovers.outlast(() -> {
+            Backups.prepare(control);
+            return backup;
         });
+        Orders.place(control, backup, "");
+        return backup.id();
     }
 
     @Override

@@ -3,6 +3,7 @@ package cutline.cli;
 import cutline.agent.RequiredJobs;
 import cutline.archive.Archive;
 import cutline.archive.Outcome;
+import cutline.backup.AbandonedBackups;
 import cutline.backup.Backups;
 import cutline.base.NewerRelease;
 import cutline.base.Refused;
@@ -17,6 +18,7 @@ import cutline.owner.Standing;
 import cutline.owner.StoreOwnership;
 import cutline.restore.Restores;
 import cutline.store.StoreAddress;
+import cutline.store.StoreUnavailable;
 import cutline.undo.Undos;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -69,14 +71,7 @@ final class CancelCommand implements Runnable {
         }
         // A copy of a cluster has the original's operation, which must go on there.
         return switch (operation.kind()) {
-            case BACKUP -> {
-                StoreAddress own = control.requireSettings().store();
-                yield new StoreOwnership(connected, own, stores.apply(own))
-                                .refusal()
-                                .isPresent()
-                        ? Standing.refuseBackup(control, operation.id(), "cancelled by " + User.on(connected))
-                        : cancelBackup(operation.id(), connected, stores.apply(own));
-            }
+            case BACKUP -> cancelBackup(operation.id(), connected, stores);
             case RESTORE ->
                 new Restores(
                                 connected,
@@ -84,11 +79,30 @@ final class CancelCommand implements Runnable {
                                 new SystemClock())
                         .cancel(operation, User.on(connected));
             case UNDO -> Undos.cancel(control, operation, User.on(connected), new SystemClock());
-            case UNKNOWN -> throw new IllegalStateException("no release understands " + operation.describe());
+            case VACANCY, UNKNOWN -> throw new IllegalStateException("no release understands " + operation.describe());
         };
     }
 
-    private static Result cancelBackup(String id, Cluster connected, Archive archive) {
+    private static Result cancelBackup(String id, Cluster connected, OpenStores stores) {
+        Control control = connected.control();
+        StoreAddress own = control.requireSettings().store();
+        try {
+            return new StoreOwnership(connected, own, stores.apply(own))
+                            .refusal()
+                            .isPresent()
+                    ? Standing.refuseBackup(control, id, "cancelled by " + User.on(connected))
+                    : cancelInStore(id, connected, stores.apply(own));
+        } catch (StoreUnavailable away) {
+            return new AbandonedBackups(control)
+                    .abandon(Outcome.cancelledBy(id, User.on(connected), Instant.now()))
+                    .orElseThrow(() -> new UnknownOutcome(
+                            id,
+                            "it is stopped and the lock is free, but it had reached its cut, and only the store can"
+                                    + " tell whether it finished first: " + away.getMessage()));
+        }
+    }
+
+    private static Result cancelInStore(String id, Cluster connected, Archive archive) {
         Result result = Backups.cancel(connected.control(), archive, id, User.on(connected), Instant.now());
         if (archive.outcome(id).filter(Outcome::failedByItself).isPresent()) {
             throw new Refused("backup " + id + " failed first: " + result.reason());

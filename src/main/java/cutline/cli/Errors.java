@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.bson.BsonDocument;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.UnmatchedArgumentException;
 
@@ -42,7 +41,7 @@ final class Errors {
             wrong.getCommandLine().usage(err);
             return ExitStatus.WRONG_USAGE;
         }
-        report(null, withoutTypedPasswords(wrong));
+        report(wrong, withoutTypedPasswords(wrong));
         if (!UnmatchedArgumentException.printSuggestions(wrong, err) && isStrayWord(wrong)) {
             err.println("A value that has spaces or a * in it goes in quotes.");
         }
@@ -54,7 +53,7 @@ final class Errors {
         if (System.getenv(DEBUG_VARIABLE) != null) {
             err.print(withoutPasswords(Throwables.getStackTraceAsString(thrown)));
         }
-        report(thrown instanceof Refused refused ? refused.kind() : null, explain(thrown));
+        report(thrown, explain(thrown));
         return switch (thrown) {
             case Refused _ -> ExitStatus.REFUSED;
             case WrongUsage _, InvalidFilter _ -> ExitStatus.WRONG_USAGE;
@@ -138,10 +137,13 @@ final class Errors {
         return wrong instanceof UnmatchedArgumentException unmatched && !unmatched.isUnknownOption();
     }
 
-    private void report(Refused.@Nullable Kind refusal, String message) {
+    private void report(Throwable thrown, String message) {
+        Refused.Kind refusal = Refused.kindOf(thrown);
         String reason = withoutPasswords(message);
         err.println("cutline: " + (refusal == null ? "" : "refused: ") + reason);
-        BsonDocument outcome = Outcomes.json(null, refusal == null ? "failed" : "refused", null, reason, 0, 0);
+        BsonDocument outcome = thrown instanceof UnknownOutcome unknown
+                ? Outcomes.json(unknown.id(), "unknown", null, reason, 0, 0)
+                : Outcomes.json(null, refusal == null ? "failed" : "refused", null, reason, 0, 0);
         if (refusal != null) {
             Outcomes.addRefusal(outcome, refusal);
         }

@@ -122,14 +122,21 @@ public final class Main {
                 .setExpandAtFiles(false)
                 .setParameterExceptionHandler((wrong, ignored) -> errors.wrongUsage(wrong))
                 .setExecutionExceptionHandler((thrown, ignored, parsed) -> errors.ended(thrown));
+        int status;
         try {
-            return command.execute(args);
+            status = command.execute(args);
         } catch (Error fatal) {
-            return errors.ended(fatal);
-        } finally {
-            standardOut.flush();
-            err.flush();
+            status = errors.ended(fatal);
         }
+        // It flushes, and is the only way to learn of a write that failed.
+        if (standardOut.checkError()) {
+            err.println(
+                    "cutline: standard output could not be written in full; the disk may be full, or the pipe closed."
+                            + " Whatever the command changed stays changed.");
+            status = ExitStatus.FAILED;
+        }
+        err.flush();
+        return status;
     }
 
     /** The release's number and the commit that was built. */

@@ -41,13 +41,21 @@ public final class Outcomes {
             result = new Waiter(cluster.control(), Stores::open, new SystemClock(), progress, id).await(store);
         } catch (MongoException refusedLogin) {
             result = announced
-                    .orElseThrow(() -> refusedLogin)
+                    .orElseThrow(() -> new UnknownOutcome(id, Errors.explain(refusedLogin)))
                     .await()
-                    .orElseThrow(() -> Waiter.lostTrack(id, "it has removed your login"));
+                    .orElseThrow(() -> new UnknownOutcome(id, "it has removed your login"));
         }
         return result.kind() == Operation.Kind.UNDO
-                ? ended(output, result, UndoReport.of(cluster.control(), id))
+                ? ended(output, result, undoReport(cluster, id))
                 : ended(output, result);
+    }
+
+    private static UndoReport undoReport(Cluster cluster, String id) {
+        try {
+            return Failovers.outlast(() -> UndoReport.of(cluster.control(), id));
+        } catch (MongoException e) {
+            throw new UnknownOutcome(id, Errors.explain(e));
+        }
     }
 
     /** Such a restore may remove the login that waits for it. */

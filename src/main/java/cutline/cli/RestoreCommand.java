@@ -273,13 +273,11 @@ final class RestoreCommand implements Callable<Integer> {
         Cluster cluster = restores.cluster();
         Failovers.outlast(() -> {
             restores.requireAgents();
+            cluster.offerRouters();
             return request;
         });
         Operation restore = Restores.operation(request, User.on(cluster), Instant.now());
-        Failovers.outlast(() -> {
-            cluster.control().operations().start(restore, request.describe());
-            return restore;
-        });
+        Orders.place(cluster.control(), restore, request.describe());
         if (noWait) {
             return Outcomes.running(output, restore.id(), request.time());
         }

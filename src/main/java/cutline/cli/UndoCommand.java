@@ -190,9 +190,9 @@ final class UndoCommand implements Callable<Integer> {
         Operation undo = Undos.operation(request, User.on(cluster), Instant.now());
         Failovers.outlast(() -> {
             restores.requireAgents();
-            cluster.control().operations().start(undo, UndoPlanScreen.describe(request));
             return undo;
         });
+        Orders.place(cluster.control(), undo, UndoPlanScreen.describe(request));
         if (noWait) {
             return Outcomes.running(output, undo.id(), null);
         }

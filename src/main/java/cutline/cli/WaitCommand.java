@@ -3,6 +3,7 @@ package cutline.cli;
 import cutline.archive.Archive;
 import cutline.archive.Outcome;
 import cutline.backup.BackupFinisher;
+import cutline.backup.LogStillness;
 import cutline.base.Clock;
 import cutline.base.Failure;
 import cutline.base.SystemClock;
@@ -51,12 +52,16 @@ final class WaitCommand implements Callable<Integer> {
 
     private static Outcome awaitOutcome(Archive archive, String backup) {
         Clock clock = new SystemClock();
+        LogStillness stillness = new LogStillness(clock);
         while (true) {
             boolean begun = archive.ledger().read().undecided().contains(backup);
             Optional<Outcome> outcome = archive.outcome(backup);
             if (outcome.isPresent() || !begun) {
                 return outcome.orElseThrow(
                         () -> new Failure("this store has no backup '" + backup + "'; 'cutline list' shows the ids"));
+            }
+            if (stillness.hasLasted(archive)) {
+                throw new UnknownOutcome(backup, LogStillness.describe() + ", so the cluster or its agents are down");
             }
             clock.sleep(STORE_POLL);
         }

@@ -2,7 +2,10 @@ package cutline.cli;
 
 import com.mongodb.MongoException;
 import cutline.archive.Archive;
+import cutline.archive.Outcome;
+import cutline.backup.AbandonedBackups;
 import cutline.backup.BackupFinisher;
+import cutline.backup.LogStillness;
 import cutline.base.Clock;
 import cutline.base.Failure;
 import cutline.base.Units;
@@ -30,7 +33,7 @@ final class Waiter {
     /** Looking at intervals of a hundredth of the time so far adds at most that share to the wait. */
     private static final int LOOKS = 100;
 
-    /** Longer than any election. A backup's outcome is in the store too, and there it is followed for as long as that answers. */
+    /** Longer than any election. A backup's outcome is in the store too, and there it is followed for as long as that answers and the log moves. */
     private static final Duration LONGEST_SILENCE = Duration.ofSeconds(75);
 
     private static final Duration CHECK_EXPIRY_EVERY = Duration.ofSeconds(5);
@@ -46,11 +49,13 @@ final class Waiter {
     private boolean configAnswers = true;
     private Duration lastHeard;
     private Duration expiryCheckedAt;
+    private LogStillness stillness;
 
     Waiter(Control control, Function<StoreAddress, ObjectStore> stores, Clock clock, ProgressLine progress, String id) {
         this.control = control;
         this.lastHeard = clock.uptime();
         this.expiryCheckedAt = lastHeard;
+        this.stillness = new LogStillness(clock);
         this.stores = stores;
         this.clock = clock;
         this.progress = progress;
@@ -83,11 +88,13 @@ final class Waiter {
                 throw e;
             }
             if (clock.since(lastHeard).compareTo(LONGEST_SILENCE) > 0) {
-                throw lostTrack(id, "the cluster has not answered at this address for " + Units.span(LONGEST_SILENCE));
+                throw new UnknownOutcome(
+                        id, "the cluster has not answered at this address for " + Units.span(LONGEST_SILENCE));
             }
             if (configAnswers) {
                 progress.say("The config group does not answer; still waiting for " + id + ".");
                 configAnswers = false;
+                stillness = new LogStillness(clock);
             }
             return askStoreIfUp();
         }
@@ -98,7 +105,7 @@ final class Waiter {
         if (store.isEmpty()) {
             store = control.settings().value(Rows.ONLY).map(Settings::store);
         }
-        Optional<Operation> running = running();
+        Optional<Operation> running = running().or(this::runningOnceRequestsAreVoid);
         begun = running.isPresent();
         if (begun) {
             isBackup = running.get().kind() == Operation.Kind.BACKUP;
@@ -111,6 +118,16 @@ final class Waiter {
                         + "'; 'cutline list' and 'cutline events' show the ids")));
     }
 
+    /** "There is no such operation" has to stay true, and only a write shows that a read is not stale. */
+    private Optional<Operation> runningOnceRequestsAreVoid() {
+        if (control.operations().hasEnded(id)) {
+            return Optional.empty();
+        }
+        control.awaitCommits();
+        control.operations().voidRequests();
+        return running();
+    }
+
     private Optional<Result> askControl() {
         Optional<Result> result = control.operations().result(id);
         if (result.isEmpty() && progress.due()) {
@@ -119,18 +136,16 @@ final class Waiter {
                 progress.update(now.doing(), now.bytesDone(), now.bytesTotal());
             });
         }
-        if (result.isEmpty() && !isBackup && clock.since(expiryCheckedAt).compareTo(CHECK_EXPIRY_EVERY) > 0) {
+        if (result.isEmpty() && clock.since(expiryCheckedAt).compareTo(CHECK_EXPIRY_EVERY) > 0) {
             expiryCheckedAt = clock.uptime();
             running()
                     .filter(operation -> operation.kind() == Operation.Kind.RESTORE)
                     .ifPresent(new Verdicts(control)::expireIfUnclaimed);
+            if (isBackup && new AbandonedBackups(control).awaitsStore(id)) {
+                throw new UnknownOutcome(id, "it was stopped at its cut while the store was away");
+            }
         }
         return result;
-    }
-
-    static Failure lostTrack(String id, String why) {
-        return new Failure("the outcome of " + id + " is not known, as " + why
-                + ". It goes on, or has ended; ask with another login or router: cutline wait " + id);
     }
 
     private Optional<Operation> running() {
@@ -139,7 +154,7 @@ final class Waiter {
 
     private Optional<Result> askStoreIfUp() {
         try {
-            Optional<Result> result = askStore();
+            Optional<Result> result = askStore().or(this::failIfClusterIsGone);
             if (isBackup && store.isPresent()) {
                 lastHeard = clock.uptime();
             }
@@ -149,10 +164,25 @@ final class Waiter {
         }
     }
 
+    /** No agent is left to do it. The first outcome stands, so this is safe whatever the truth is. */
+    private Optional<Result> failIfClusterIsGone() {
+        return inStore(archive -> {
+            if (!isBackup || !stillness.hasLasted(archive)) {
+                return Optional.empty();
+            }
+            return Optional.of(archive.decide(
+                    Outcome.failed(id, LogStillness.describe() + ", and the cluster does not answer", clock.now())));
+        });
+    }
+
     private Optional<Result> askStore() {
+        return inStore(archive -> archive.outcome(id));
+    }
+
+    private Optional<Result> inStore(Function<Archive, Optional<Outcome>> ask) {
         return store.flatMap(address -> {
             try (ObjectStore opened = stores.apply(address)) {
-                return new Archive(opened).outcome(id).map(BackupFinisher::resultOf);
+                return ask.apply(new Archive(opened)).map(BackupFinisher::resultOf);
             }
         });
     }

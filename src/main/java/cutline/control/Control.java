@@ -64,7 +64,11 @@ public record Control(Table table, CappedTables cappedTables) {
         return new ControlSnapshot(
                 Iterables.getFirst(settings().among(rows), null),
                 ruleRows().among(rows).stream().map(Row::value).findAny().orElse(BackupRules.NONE),
-                lock.among(rows).stream().map(Row::value).findAny().orElse(null),
+                lock.among(rows).stream()
+                        .map(Row::value)
+                        .filter(Operation::holdsLock)
+                        .findAny()
+                        .orElse(null),
                 leases().rows().among(rows));
     }
 }

@@ -33,6 +33,8 @@ public record Operation(
         BACKUP,
         RESTORE,
         UNDO,
+        /** No operation, and no hold on the lock: the row that the next operation replaces. */
+        VACANCY,
         /** Any that a later release adds. */
         UNKNOWN;
 
@@ -46,6 +48,15 @@ public record Operation(
         public String label() {
             return this == UNKNOWN ? "operation" : name().toLowerCase(Locale.ROOT);
         }
+    }
+
+    /** Earlier releases take it for an operation of a later one, which they leave alone. */
+    static Operation vacancyFor(Operation next) {
+        return new Operation("vacancy", Kind.VACANCY, next.startedBy, next.startedAt, new BsonDocument(), null);
+    }
+
+    boolean holdsLock() {
+        return kind != Kind.VACANCY;
     }
 
     public static String newId(Instant now) {
@@ -66,7 +77,7 @@ public record Operation(
         return Rows.decode(what, request, type);
     }
 
-    public Operation withCut(@Nullable ClusterTime time) {
+    public Operation withCut(ClusterTime time) {
         return new Operation(id, kind, startedBy, startedAt, request, time);
     }
 

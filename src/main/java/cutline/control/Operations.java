@@ -8,11 +8,12 @@ import java.util.Optional;
 import org.bson.BsonDocument;
 import org.bson.json.JsonMode;
 import org.bson.json.JsonWriterSettings;
-import org.jspecify.annotations.Nullable;
 
 /** The operation lock, and the results of the operations that have held it. */
 public final class Operations {
     private static final Duration RESULTS_KEPT = Duration.ofDays(14);
+    /** Longer than a command tries to take the lock. */
+    private static final Duration VACANCY_LASTS = Duration.ofSeconds(30);
 
     private final Rows<Operation> lock;
     private final Rows<Result> results;
@@ -25,25 +26,23 @@ public final class Operations {
     }
 
     /**
-     * Takes the lock, or is refused with the name of what holds it. Repeating a call is harmless: an operation that
-     * finds its own result releases the lock without running.
+     * Takes the lock, or is refused with the name of what holds it. Repeating a call is harmless: an operation that is
+     * running or has ended is not started again.
      */
     public void start(Operation operation) {
-        start(operation, "");
+        start(operation, "", () -> {});
     }
 
-    /** {@code what} says in the events what was asked for, and must quote no document. */
-    public void start(Operation operation, String what) {
-        while (lock.insert(Rows.ONLY, operation).isEmpty()) {
-            Optional<Operation> other = running();
-            if (other.isEmpty()) {
-                continue;
-            }
-            if (other.get().id().equals(operation.id())) {
-                break;
-            }
-            requireEnded(other.get());
-            release(other.get().id());
+    /**
+     * A request can arrive long after its sender gave up, and an insert would succeed whenever the lock is free. So what is
+     * inserted is only a vacancy, and the operation replaces that very row.
+     *
+     * @param what says in the events what was asked for, and must quote no document
+     * @param sending is run before each write that could start the operation
+     */
+    public void start(Operation operation, String what, Runnable sending) {
+        while (!tryStart(operation, sending)) {
+            // The row has changed under it.
         }
         cappedTables.ring("start " + operation.id());
         cappedTables.audit(
@@ -53,8 +52,42 @@ public final class Operations {
                 null);
     }
 
+    private boolean tryStart(Operation operation, Runnable sending) {
+        Row<Operation> row = lock.insert(Rows.ONLY, Operation.vacancyFor(operation))
+                .or(() -> lock.get(Rows.ONLY))
+                .orElse(null);
+        if (row == null) {
+            return false;
+        }
+        Operation other = row.value();
+        // The result is read after the lock, because it is written before the lock is released.
+        if (other.id().equals(operation.id()) || hasEnded(operation.id())) {
+            if (!other.holdsLock()) {
+                lock.delete(row);
+            }
+            return true;
+        }
+        if (other.holdsLock()) {
+            requireEnded(other);
+            release(other.id());
+            return false;
+        }
+        sending.run();
+        return lock.replace(row, operation).isPresent();
+    }
+
+    /** After this, no request that is on its way can start an operation. A command that is still trying tries again. */
+    public void voidRequests() {
+        lock.deleteIf(Rows.ONLY, operation -> !operation.holdsLock());
+    }
+
+    /** The same, for requests whose senders have given up. */
+    public void voidOldRequests() {
+        lock.deleteAll(row -> !row.value().holdsLock() && row.age().compareTo(VACANCY_LASTS) > 0);
+    }
+
     public Optional<Operation> running() {
-        return lock.value(Rows.ONLY);
+        return lock.value(Rows.ONLY).filter(Operation::holdsLock);
     }
 
     public boolean isRunning(String id) {
@@ -86,10 +119,24 @@ public final class Operations {
         return results;
     }
 
-    /** Publishes or withdraws the time that log holders should hurry to reach. */
-    public void publishCut(String id, @Nullable ClusterTime time) {
-        lock.update(Rows.ONLY, running -> running.id().equals(id) ? running.withCut(time) : running);
+    /** Publishes the time that log holders should hurry to reach. False if the operation does not hold the lock. */
+    public boolean publishCut(String id, ClusterTime time) {
+        Optional<Operation> holder =
+                lock.update(Rows.ONLY, running -> running.id().equals(id) ? running.withCut(time) : running);
         cappedTables.ring("cut " + id);
+        return holder.filter(running -> running.id().equals(id)).isPresent();
+    }
+
+    /** Frees the lock with no result, and returns the operation as it last was. Empty if it did not hold the lock. */
+    public Optional<Operation> evict(String id) {
+        while (true) {
+            Optional<Row<Operation>> row =
+                    lock.get(Rows.ONLY).filter(held -> held.value().id().equals(id));
+            if (row.isEmpty() || lock.delete(row.get())) {
+                cappedTables.ring("end " + id);
+                return row.map(Row::value);
+            }
+        }
     }
 
     /** Records the result, unless there is one, and then releases the lock. Returns the result that stands. */

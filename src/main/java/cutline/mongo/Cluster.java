@@ -1,5 +1,6 @@
 package cutline.mongo;
 
+import com.google.common.collect.Streams;
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoException;
 import com.mongodb.client.model.Filters;
@@ -7,6 +8,7 @@ import cutline.archive.Group;
 import cutline.base.Refused;
 import cutline.control.Control;
 import cutline.control.Row;
+import cutline.control.Rows;
 import cutline.control.StoreApproval;
 import java.time.Duration;
 import java.util.Collections;
@@ -24,6 +26,10 @@ public final class Cluster implements AutoCloseable {
     private static final Duration PROBE = Duration.ofSeconds(2);
     private static final String PROOFS = "proof/";
     private static final Duration PROOFS_KEPT = Duration.ofHours(1);
+    /** One that is gone costs a probe each time. */
+    private static final int ROUTERS_KEPT = 4;
+
+    public record UsedRouters(List<String> addresses) {}
 
     private final Connector connector;
     private final Server config;
@@ -125,7 +131,8 @@ public final class Cluster implements AutoCloseable {
 
     /**
      * Where a client's commands go: a router that answers and reaches this config group, or a plain set's primary.
-     * {@code hints} are tried first, then the routers that have reported to the config group.
+     * {@code hints} are tried first, then the addresses that commands have used, then the routers that have reported to
+     * the config group.
      */
     public Server router(List<String> hints) {
         if (!sharded) {
@@ -139,7 +146,8 @@ public final class Cluster implements AutoCloseable {
                 .insert(PROOFS + UUID.randomUUID(), new BsonDocument())
                 .orElseThrow();
         try {
-            return Stream.concat(hints.stream(), reported)
+            return Streams.concat(hints.stream(), usedRouters().stream(), reported)
+                    .distinct()
                     .map(connector::direct)
                     .filter(candidate -> shows(candidate, proof))
                     .findFirst()
@@ -147,6 +155,32 @@ public final class Cluster implements AutoCloseable {
         } finally {
             control.table().delete(proof);
         }
+    }
+
+    /**
+     * Tells the agents where this command reached a router. A router reports only its host name, which they may be unable
+     * to resolve, or which its certificate may lack.
+     */
+    public void offerRouters() {
+        if (!sharded || !isRouter(config.run(Server.ADMIN, Server.command("hello")))) {
+            return;
+        }
+        List<String> known = usedRouters();
+        List<String> latestFirst = Stream.concat(connector.hosts().stream(), known.stream())
+                .distinct()
+                .limit(ROUTERS_KEPT)
+                .toList();
+        if (!latestFirst.equals(known)) {
+            routerRows().put(Rows.ONLY, new UsedRouters(latestFirst));
+        }
+    }
+
+    private List<String> usedRouters() {
+        return routerRows().value(Rows.ONLY).map(UsedRouters::addresses).orElse(List.of());
+    }
+
+    private Rows<UsedRouters> routerRows() {
+        return new Rows<>(control.table(), "routers", UsedRouters.class);
     }
 
     /** Removes the rows that processes left behind which died while they looked for a router. */

@@ -32,6 +32,8 @@ public record MemberStatus(
         @Nullable ClusterTime majorityApplied,
         List<String> peers,
         List<MemberSettings> settings) {
+    private static final Duration TWO_HEARTBEATS = Duration.ofSeconds(4);
+
     /** Asks {@code server}. Only the members that acknowledge writes count towards its majority. */
     public static MemberStatus of(Server server, Duration limit) {
         List<MemberSettings> settings = MemberSettings.of(server, limit);
@@ -43,7 +45,7 @@ public record MemberStatus(
         return parse(status, List.of());
     }
 
-    private static MemberStatus parse(BsonDocument status, List<MemberSettings> settings) {
+    static MemberStatus parse(BsonDocument status, List<MemberSettings> settings) {
         List<BsonDocument> members =
                 status.getArray("members").stream().map(BsonValue::asDocument).toList();
         BsonDocument self = members.stream()
@@ -55,8 +57,13 @@ public record MemberStatus(
                 .filter(member -> member.getNumber("health").intValue() == 1)
                 .collect(Collectors.toMap(
                         member -> member.getString("name").getValue(), member -> timeOf(member, "optime")));
+        ClusterTime committed = timeOf(optimes, "lastCommittedOpTime");
+        List<String> replicating = members.stream()
+                .filter(member -> isReplicating(member, committed))
+                .map(member -> member.getString("name").getValue())
+                .toList();
         List<ClusterTime> reachable = settings.stream()
-                .filter(member -> member.acknowledgesWrites() && applied.containsKey(member.host()))
+                .filter(member -> member.acknowledgesWrites() && replicating.contains(member.host()))
                 .map(member -> applied.getOrDefault(member.host(), ClusterTime.MIN))
                 .sorted(Comparator.reverseOrder())
                 .toList();
@@ -65,7 +72,7 @@ public record MemberStatus(
                 self.getString("name").getValue(),
                 self.getString("stateStr").getValue(),
                 timeOf(optimes, "appliedOpTime"),
-                timeOf(optimes, "lastCommittedOpTime"),
+                committed,
                 Collections.max(applied.values()),
                 reachable.size() < majority ? null : reachable.get(majority - 1),
                 members.stream()
@@ -74,6 +81,20 @@ public record MemberStatus(
                         .map(member -> member.getString("name").getValue())
                         .toList(),
                 settings);
+    }
+
+    /**
+     * A member that has fallen off the oplog or is syncing answers heartbeats and votes, and acknowledges nothing. One in
+     * maintenance is RECOVERING too, but it keeps up.
+     */
+    private static boolean isReplicating(BsonDocument member, ClusterTime committed) {
+        return member.getNumber("health").intValue() == 1
+                && switch (member.getString("stateStr").getValue()) {
+                    case "PRIMARY", "SECONDARY" -> true;
+                    case "RECOVERING" ->
+                        between(timeOf(member, "optime"), committed).compareTo(TWO_HEARTBEATS) <= 0;
+                    default -> false;
+                };
     }
 
     /** See {@link MemberSettings#unlikeItsGroup}. {@code member} is this one or a peer. */

@@ -191,6 +191,7 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
 
     /** Has the agents take the mixed state for a proper one, and waits for them. */
     public void acceptDirty(String acceptedBy) {
+        cluster.offerRouters();
         Acceptance.ask(control(), acceptedBy, clock);
     }
 
@@ -202,6 +203,7 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
     /** Lets the documents of the {@code chosen} collections expire again. Returns those on which expiry was paused. */
     public List<Name> resumeExpiry(Predicate<Name> chosen) {
         requireIdle();
+        cluster.offerRouters();
         return expiry().askAndAwait(chosen, clock);
     }
 

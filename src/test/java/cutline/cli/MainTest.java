@@ -8,13 +8,18 @@ import cutline.base.Refused;
 import cutline.cli.input.WrongUsage;
 import cutline.cli.output.Json;
 import cutline.cli.output.Output;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.bson.BsonDocument;
+import org.bson.BsonString;
 import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -62,6 +67,29 @@ class MainTest {
                 .isEqualTo(1);
 
         assertThat(out.toString().strip()).isEqualTo("{\"ok\": false}");
+    }
+
+    @Test
+    void anAnswerThatCouldNotBeWrittenIsAFailure() throws IOException {
+        CommandLine command =
+                Main.commandLine("").addSubcommand(new Probe(output -> output.result(Json.object("ok", true), "yes")));
+
+        try (PrintStream full = new PrintStream(new FileOutputStream("/dev/full"))) {
+            PrintWriter stdout = new PrintWriter(full, true, StandardCharsets.UTF_8);
+            assertThat(Main.run(command, stdout, new PrintWriter(err), "probe")).isEqualTo(1);
+        }
+
+        assertThat(err.toString()).contains("standard output could not be written");
+    }
+
+    @Test
+    void anOperationThatMayBeRunningIsNamedAndNotCalledFailed() {
+        assertThat(run(throwing(new UnknownOutcome("r1", "why")), "probe", "--json"))
+                .isEqualTo(1);
+
+        assertThat(BsonDocument.parse(out.toString()))
+                .containsEntry("id", new BsonString("r1"))
+                .containsEntry("state", new BsonString("unknown"));
     }
 
     @Test

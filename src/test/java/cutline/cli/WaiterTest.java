@@ -10,6 +10,7 @@ import cutline.archive.Outcome;
 import cutline.base.Clock;
 import cutline.base.Failure;
 import cutline.cli.output.ProgressLine;
+import cutline.compaction.ModelGroup;
 import cutline.control.Control;
 import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
@@ -23,6 +24,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Random;
 import java.util.function.LongConsumer;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.BeforeEach;
@@ -74,6 +76,29 @@ class WaiterTest {
 
         assertThat(result.done()).isFalse();
         assertThat(result.reason()).contains("no primary");
+    }
+
+    @Test
+    void failsABackupWhoseWholeClusterIsGone() {
+        configDown = true;
+
+        Result result = await("b1", millis -> assertThat(millis).isLessThan(125_000));
+
+        assertThat(result.reason()).contains("stood still");
+        assertThat(new Archive(store).outcome("b1")).map(Outcome::isDone).contains(false);
+    }
+
+    @Test
+    void followsOneWhoseLogMovesThoughItsOwnRouterIsGone() {
+        ModelGroup group = new ModelGroup(new Archive(store), ModelGroup.PLAIN, new Random(1), 10);
+
+        Result result = await("b1", millis -> {
+            configDown = millis < 200_000;
+            group.advance(1, 0);
+            finishAfter(millis, 200_000);
+        });
+
+        assertThat(result).isEqualTo(DONE);
     }
 
     @Test

@@ -9,6 +9,8 @@ import cutline.lab.sandbox.Await;
 import cutline.store.server.Fault;
 import cutline.store.server.FaultyStoreProxy.Rule;
 import cutline.store.server.StoreCall;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Random;
@@ -47,6 +49,21 @@ class StoreOutageIT {
 
         drill.requireExact(backup);
         drill.requireExact(beforeTheLogResumes);
+    }
+
+    @Test
+    void cancelFreesTheLockWhileTheStoreIsAway() {
+        String backup = drill.startSlowBackup();
+        drill.awaitHalfCopied(backup, SHARD);
+
+        try (Rule _ = drill.store.inject(_ -> true, Fault.FORBIDDEN)) {
+            assertThat(drill.cli().json("cancel")).containsEntry("id", backup).containsEntry("state", "failed");
+            assertThat(drill.cli().run("cancel").err()).contains("no backup or restore is running");
+        }
+
+        Path outcome = drill.sandbox.store().bucketFolder().resolve("tollmere/outcomes/" + backup);
+        Await.until("the outcome in the store", () -> Files.exists(outcome));
+        assertThat(drill.await(backup).getString("state")).isEqualTo("failed");
     }
 
     @Test

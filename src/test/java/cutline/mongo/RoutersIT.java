@@ -1,12 +1,15 @@
 package cutline.mongo;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.mongodb.ConnectionString;
+import com.mongodb.client.MongoDatabase;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalCluster;
 import cutline.lab.sandbox.Node;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.bson.BsonDocument;
@@ -37,6 +40,26 @@ class RoutersIT {
                 }
             }
             assertThat(read).isEqualTo(DOCUMENTS);
+        }
+    }
+
+    @Test
+    void anAgentFindsTheRouterThatACommandUsedThoughNoneReportsAUsableName(@TempDir Path folder) {
+        try (LocalCluster servers = LocalCluster.start(ClusterSpec.sharded(1).members(1), folder);
+                Cluster command = Cluster.connect(everyRouter(servers));
+                Cluster agent = Cluster.connect(new ConnectionString(
+                        "mongodb://" + servers.config().primary().address()))) {
+            MongoDatabase config = servers.config().primary().client().getDatabase("config");
+            // No report passes this, so the list stays empty.
+            config.getCollection("mongos").insertOne(new Document());
+            config.runCommand(Document.parse("{collMod: 'mongos', validator: {never: true}}"));
+            config.getCollection("mongos").deleteMany(new Document());
+            assertThatThrownBy(() -> agent.router(List.of())).hasMessageContaining("no mongos");
+
+            command.offerRouters();
+
+            assertThat(Cluster.isRouter(agent.router(List.of()).run(Server.ADMIN, Server.command("hello"))))
+                    .isTrue();
         }
     }
 

@@ -167,6 +167,10 @@ public final class RestoreSimulation {
                 if (operation.kind() == Operation.Kind.BACKUP) {
                     Backups.start(client.control, operation);
                 } else {
+                    // The last release's command inserts the row itself, and its request can arrive a second time.
+                    if (world.strikes(0.5)) {
+                        client.control.operations().lock().insert(Rows.ONLY, operation);
+                    }
                     client.control.operations().start(operation);
                 }
                 return true;

@@ -7,7 +7,6 @@ import cutline.base.Records;
 import cutline.control.Control;
 import cutline.control.Lease;
 import cutline.control.MemoryTable;
-import cutline.control.Operation;
 import cutline.control.Row;
 import cutline.control.Silence;
 import cutline.restore.protocol.State;
@@ -166,7 +165,7 @@ final class World implements Clock {
         } else if (row.id().equals(State.rows(control).prefix())) {
             exactOrFailed.stateWritten(Records.fromDocument(row.value(), State.class));
         } else if (row.id().equals("lock")) {
-            oneOperationAtATime.locked(Records.fromDocument(row.value(), Operation.class));
+            control.operations().running().ifPresent(oneOperationAtATime::locked);
         }
     }
 }

@@ -11,6 +11,7 @@ import cutline.control.Leases;
 import cutline.control.Row;
 import cutline.job.HeldLease;
 import cutline.job.PollBackoff;
+import cutline.job.SharedProgress;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -113,7 +114,7 @@ public final class TaskDispatcher {
     private Map<String, Report> await(String task, BiPredicate<String, Report> enough) {
         PollBackoff backoff = new PollBackoff(heldLease, clock);
         Map<String, Duration> lastHeld = new HashMap<>();
-        long bytesBefore = Long.MAX_VALUE;
+        SharedProgress progress = new SharedProgress(heldLease);
         while (true) {
             List<Row<Lease>> leases = control.leases().of(leadership.state().operation());
             Map<String, Report> reports = reports(leases);
@@ -125,13 +126,7 @@ public final class TaskDispatcher {
                 return reports;
             }
             requireAttended(behind, leases, lastHeld);
-            long bytes = leases.stream()
-                    .mapToLong(row -> row.value().progress().bytesDone())
-                    .sum();
-            if (bytes > bytesBefore) {
-                heldLease.advanced(); // While it waits, the shards' progress is the leader's.
-            }
-            bytesBefore = bytes;
+            progress.note(leases);
             backoff.pause("waiting for " + Units.some(behind) + " to " + task);
             leadership.check();
         }

@@ -41,6 +41,8 @@ public final class Worker {
                 new TaskRun(heldLease, state.get().tasks().get(served++)).serve(route);
                 backoff = new PollBackoff(heldLease, clock);
                 continue;
+            } else {
+                heldLease.advanced(); // With nothing left to do, a holder that dies has held nothing up.
             }
             backoff.pause(""); // Status shows what the leader is doing instead.
         }

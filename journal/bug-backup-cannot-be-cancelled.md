@@ -1,0 +1,10 @@
+# A backup kept the lock for as long as its store was away
+
+Found by a model that wrote none of the code.
+
+- **How it showed.** `cancel` failed, and the restore from the second store was refused as a conflict.
+- **Cause.** Every way to end a backup began by writing its outcome to the store.
+- **Fix.** Without the store, the lock row is deleted by compare-and-set. A leader needs that row to publish its cut, so a backup that had none has failed for good. Otherwise the lock is freed and the store decides later. A backup that nobody can lead ends this way after 30 minutes.
+- **Test.** `BackupEndingTest`, `StoreOutageIT.cancelFreesTheLockWhileTheStoreIsAway`.
+
+Recording "failed" at once in every case is wrong: a leader's "done" may be on its way to the store.
