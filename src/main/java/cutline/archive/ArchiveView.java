@@ -5,6 +5,7 @@ import cutline.base.ClusterTime;
 import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.store.ObjectStore;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -111,6 +112,23 @@ public final class ArchiveView {
                 .toList();
     }
 
+    /** The times that {@code bad} would withdraw. */
+    public Optional<Span> spoiledBy(BadHistory bad) {
+        return Optional.of(Withdrawals.ended(
+                        new Withdrawal(bad.after(), ClusterTime.MAX, null, "", Instant.EPOCH, bad), this))
+                .filter(ended -> !ended.isEmpty())
+                .map(Withdrawal::span);
+    }
+
+    /** One that keeps some of {@code span} from this view's reader. */
+    public Optional<Withdrawal> withdrawnIn(Span span) {
+        return withdrawnOnRecord().stream()
+                .filter(heeded)
+                .filter(each ->
+                        each.after().isBefore(span.to()) && !each.through().isBefore(span.from()))
+                .findFirst();
+    }
+
     /** A missing object of the log does not, as a kept backup has bases of its own. */
     boolean spoilsKeptBackup(Withdrawal ended) {
         return !ended.isForDamage()
@@ -154,12 +172,12 @@ public final class ArchiveView {
 
     /** See {@link Withdrawals#awaitingImage}. */
     public List<Withdrawal> awaitingImage(GroupView group) {
-        return Withdrawals.awaitingImage(withdrawals.get(), group, ledger.floor());
+        return Withdrawals.awaitingImage(withdrawals.get(), group);
     }
 
     /** If the group's history is bad, the time after which a new image must start. */
     public Optional<ClusterTime> imageWantedAfter(GroupView group) {
-        return Withdrawals.imageWantedAfter(withdrawals.get(), group, ledger.floor());
+        return Withdrawals.imageWantedAfter(withdrawals.get(), group);
     }
 
     public ObjectStore store() {

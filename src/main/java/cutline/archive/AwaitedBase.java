@@ -54,7 +54,7 @@ public record AwaitedBase(String operation, Kind kind, String group, ClusterTime
     public boolean withholdsPresentOf(GroupView stored) {
         return kind == Kind.IMPORT
                 && group.equals(stored.group().id())
-                && missing().mendedAt(stored, ClusterTime.MIN).isEmpty();
+                && missing().mendedAt(stored).isEmpty();
     }
 
     /** Withdraws the times from {@code first} until the group has been copied again, and lets go of the source. */

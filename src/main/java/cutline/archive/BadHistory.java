@@ -21,16 +21,23 @@ public record BadHistory(String group, Kind kind, ClusterTime after, ClusterTime
         WRONG
     }
 
-    /** The time of the first image that does not depend on the bad part. */
-    public Optional<ClusterTime> mendedAt(GroupView stored, ClusterTime floor) {
-        // The copy that mended it expires once a compacted image has taken its place at the floor.
-        return stored.storedBases().stream()
-                .filter(base -> base.from().isAfter(latest))
-                .filter(base -> kind == Kind.DAMAGED
-                        || !stored.isCompacted(base)
-                        || !base.time().isAfter(floor))
+    /** The time from which no image depends on the bad part. */
+    public Optional<ClusterTime> mendedAt(GroupView stored) {
+        // A copy takes a while, so it can start before a compacted base and still take over from it.
+        return stored.succession().reversed().stream()
+                .takeWhile(base -> (kind == Kind.DAMAGED ? base.from() : stored.lineOf(base)).isAfter(latest))
                 .map(Base::time)
                 .min(Comparator.naturalOrder());
+    }
+
+    /** Whether an object that cannot be read is needed by any of the times that {@code base} serves. */
+    public boolean damages(Base base, GroupView stored) {
+        return kind == Kind.DAMAGED
+                && group.equals(base.group())
+                && !base.from().isAfter(latest)
+                && stored.succession().stream()
+                        .map(Base::time)
+                        .noneMatch(next -> next.isAfter(base.time()) && !next.isAfter(after.next()));
     }
 
     boolean includes(BadHistory other) {

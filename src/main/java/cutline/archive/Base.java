@@ -1,6 +1,7 @@
 package cutline.archive;
 
 import cutline.base.ClusterTime;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An image of one group. Folded with the logged changes after {@code from}, it gives the state at any time from
@@ -9,6 +10,7 @@ import cutline.base.ClusterTime;
  * @param from the time of its catalog; no document was read earlier
  * @param time no document was read later
  * @param manifest the key of its {@link Manifest}
+ * @param line for a compacted base, the {@code from} of the copy that it descends from; null from an older release
  */
 public record Base(
         String group,
@@ -17,4 +19,17 @@ public record Base(
         ClusterTime time,
         String manifest,
         long rawBytes,
-        long storedBytes) {}
+        long storedBytes,
+        @Nullable ClusterTime line) {
+    /** A copy from the database, which starts a line, or a kept backup's base, which stands alone. */
+    public Base(
+            String group,
+            long epoch,
+            ClusterTime from,
+            ClusterTime time,
+            String manifest,
+            long rawBytes,
+            long storedBytes) {
+        this(group, epoch, from, time, manifest, rawBytes, storedBytes, null);
+    }
+}

@@ -6,9 +6,12 @@ import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.chain.Link;
 import cutline.run.RunRef;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -23,6 +26,7 @@ public final class GroupView {
     private final Link<Layers, RunRef> layersTail;
     private final Link<LogState, RunRef> logTail;
     private final List<Base> bases;
+    private final Lines lines;
     private final ClusterTime floor;
     private final Supplier<KeptList> kept;
     private final Supplier<List<RunRef>> unmergedSlices;
@@ -51,6 +55,7 @@ public final class GroupView {
                 .filter(base -> base.group().equals(group.id()))
                 .sorted(Comparator.comparing(Base::time))
                 .toList();
+        this.lines = new Lines(bases, backups, layers);
         this.unmergedSlices = Suppliers.memoize(() -> Slice.after(layers, archive.log(group.id()), logTail).stream()
                 .flatMap(slice -> slice.runs().stream())
                 .toList());
@@ -83,9 +88,9 @@ public final class GroupView {
         return logTail;
     }
 
-    /** Those whose log is still kept, oldest first. */
+    /** Those that no copy overrules and whose log is still kept, oldest first. */
     public List<Base> bases() {
-        return bases.stream()
+        return lines.standing().stream()
                 .filter(base -> !base.from().isBefore(layers.expired()))
                 .toList();
     }
@@ -93,6 +98,38 @@ public final class GroupView {
     /** Every base that the ledger or the layers name. Of two with one time, compaction's comes last. */
     public List<Base> storedBases() {
         return bases;
+    }
+
+    /** The bases that times are or were read from, oldest first. Each takes over from the one before. */
+    public List<Base> succession() {
+        Map<ClusterTime, Base> byTime = new TreeMap<>();
+        lines.standing().forEach(base -> byTime.put(base.time(), base));
+        return List.copyOf(byTime.values());
+    }
+
+    /** The start of the copy from the database that {@code base} descends from. */
+    public ClusterTime lineOf(Base base) {
+        return lines.of(base);
+    }
+
+    /** Oldest first. A base that an older release compacted may be all that is left of a copy, so it has one too. */
+    public List<Seam> seams() {
+        Coverage coverage = coverage();
+        List<Seam> seams = new ArrayList<>();
+        for (Base after : succession()) {
+            coverage.baseFor(after.time().previous())
+                    .filter(before -> before.epoch() == after.epoch())
+                    .filter(before -> after.line() == null || !lineOf(before).equals(lineOf(after)))
+                    .filter(_ -> coverage.baseFor(after.time()).equals(Optional.of(after)))
+                    .ifPresent(before -> seams.add(
+                            new Seam(new Seam.Id(after.time(), lineOf(before), lineOf(after)), before, after)));
+        }
+        return seams;
+    }
+
+    /** What the earlier line and the log give for the seam's time. */
+    public Sources sourcesBefore(Seam seam) {
+        return sources(seam.before(), seam.time());
     }
 
     /** Otherwise a backup copied it from the database. */

@@ -34,6 +34,11 @@ public record Withdrawal(
         return cause != null && cause.kind() == BadHistory.Kind.DAMAGED;
     }
 
+    /** See {@link BadHistory#damages}. */
+    public boolean damages(Base base, GroupView stored) {
+        return cause != null && cause.damages(base, stored);
+    }
+
     public Span span() {
         return new Span(after.next(), through);
     }

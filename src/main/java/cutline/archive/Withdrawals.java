@@ -83,25 +83,25 @@ public final class Withdrawals {
     }
 
     /** If the group needs a new image, the time after which that must start. */
-    public Optional<ClusterTime> imageWantedAfter(GroupView group, ClusterTime floor) {
-        return imageWantedAfter(read(), group, floor);
+    public Optional<ClusterTime> imageWantedAfter(GroupView group) {
+        return imageWantedAfter(read(), group);
     }
 
     /** Those that last until the group has a new image, whether or not an operator has put their times back. */
-    public List<Withdrawal> awaitingImage(GroupView group, ClusterTime floor) {
-        return awaitingImage(read(), group, floor);
+    public List<Withdrawal> awaitingImage(GroupView group) {
+        return awaitingImage(read(), group);
     }
 
-    public static List<Withdrawal> awaitingImage(List<Withdrawal> all, GroupView group, ClusterTime floor) {
+    public static List<Withdrawal> awaitingImage(List<Withdrawal> all, GroupView group) {
         return all.stream()
                 .filter(each -> each.cause() != null
                         && each.cause().group().equals(group.group().id())
-                        && each.cause().mendedAt(group, floor).isEmpty())
+                        && each.cause().mendedAt(group).isEmpty())
                 .toList();
     }
 
-    static Optional<ClusterTime> imageWantedAfter(List<Withdrawal> all, GroupView group, ClusterTime floor) {
-        return awaitingImage(all, group, floor).stream()
+    static Optional<ClusterTime> imageWantedAfter(List<Withdrawal> all, GroupView group) {
+        return awaitingImage(all, group).stream()
                 .map(Withdrawal::cause)
                 .filter(Objects::nonNull)
                 .map(BadHistory::latest)
@@ -115,7 +115,7 @@ public final class Withdrawals {
             return withdrawal;
         }
         ClusterTime end = view.group(bad.group())
-                .map(group -> bad.mendedAt(group, view.ledger().floor())
+                .map(group -> bad.mendedAt(group)
                         .map(ClusterTime::previous)
                         .orElse(group.log().settled()))
                 .orElse(ClusterTime.MIN);

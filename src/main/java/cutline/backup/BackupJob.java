@@ -88,14 +88,14 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
         source.requireRestorable(heldLease);
         ClusterTime fresh = source.freshTime();
         List<Base> bases = stored.coverage().basesIn(epoch);
-        Optional<ClusterTime> badUntil = archive.withdrawals().imageWantedAfter(stored, ledger.floor());
+        Optional<ClusterTime> badUntil = archive.withdrawals().imageWantedAfter(stored);
         // A full backup needs nothing earlier, but the times before it must not stay on offer if they are lost.
         if (!bases.isEmpty() && badUntil.isEmpty()) {
             check(heldLease, () -> {
                 List<String> missing = missingSince(bases.getLast());
                 return missing.isEmpty() && !request.full() ? source.compareCatalog() : missing;
             });
-            badUntil = archive.withdrawals().imageWantedAfter(stored, ledger.floor());
+            badUntil = archive.withdrawals().imageWantedAfter(stored);
         }
 
         boolean lacksRestoredDocuments =

@@ -52,7 +52,7 @@ public final class Reimage {
         LedgerState ledger = archive.contents();
         GroupView view = archive.group(group, ledger);
         if (!view.coverage().basesIn(open.get()).isEmpty()
-                && archive.withdrawals().imageWantedAfter(view, ledger.floor()).isEmpty()) {
+                && archive.withdrawals().imageWantedAfter(view).isEmpty()) {
             covered = look;
             last = null;
         } else if (ledger.lastDone().isPresent() && mayStart(ledger)) {

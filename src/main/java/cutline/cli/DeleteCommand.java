@@ -1,9 +1,6 @@
 package cutline.cli;
 
 import cutline.archive.Archive;
-import cutline.archive.ArchiveView;
-import cutline.archive.KeptBackup;
-import cutline.archive.LedgerState;
 import cutline.archive.Span;
 import cutline.base.Units;
 import cutline.cli.input.Times;
@@ -50,42 +47,26 @@ final class DeleteCommand implements Runnable {
         try (ObjectStore opened = store.openToChange()) {
             Archive archive = new Archive(opened);
             Deletion deletion = new Deletion(archive, id.strip());
-            ArchiveView before = archive.view();
-            // Read now, while the backup is still listed.
-            List<Span> restorable = before.restorable();
-            List<Span> own = before.keptBelowFloor().stream()
-                    .filter(backup -> backup.id().equals(deletion.id()))
-                    .map(KeptBackup::span)
-                    .toList();
             if (dryRun || !yes) {
-                LedgerState after = deletion.without(before.ledger());
-                Effect planned = effect(
-                        restorable,
-                        Span.without(new ArchiveView(archive, after).restorable(), own),
-                        Removal.predictOfBackup(archive, after, deletion.id()));
+                Deletion.Plan plan = deletion.plan(archive.contents());
+                Effect planned = effect(plan, Removal.predictOfBackup(archive, plan.rest(), deletion.id()));
                 if (dryRun) {
                     output.result(json(planned), text("Would delete", planned));
                     return;
                 }
                 Consent.require(output, text("Would delete", planned));
             }
-            LedgerState after = deletion.apply();
-            store.post(
-                    "delete",
-                    "deleted backup " + deletion.id() + ", giving up "
-                            + describe(Span.without(restorable, new ArchiveView(archive, after).restorable())));
-            Effect done = effect(
-                    restorable,
-                    Span.without(new ArchiveView(archive, after).restorable(), own),
-                    Removal.ofBackup(archive, deletion.id()));
+            Deletion.Plan plan = deletion.apply();
+            store.post("delete", "deleted backup " + deletion.id() + ", giving up " + describe(plan.givenUp()));
+            Effect done = effect(plan, Removal.ofBackup(archive, deletion.id()));
             output.result(json(done), text("Deleted", done));
         }
     }
 
     private record Effect(long bytesFreed, List<Span> lost, List<Span> kept) {}
 
-    private static Effect effect(List<Span> before, List<Span> after, Removal removal) {
-        return new Effect(removal.bytes(), Span.without(before, after), after);
+    private static Effect effect(Deletion.Plan plan, Removal removal) {
+        return new Effect(removal.bytes(), plan.givenUp(), plan.restorable());
     }
 
     /** Those that can be typed as a time of day, which means the end of a second. */

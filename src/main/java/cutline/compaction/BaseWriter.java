@@ -7,6 +7,7 @@ import cutline.archive.Group;
 import cutline.archive.GroupView;
 import cutline.archive.Layer;
 import cutline.archive.LedgerState;
+import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Refused;
@@ -74,10 +75,8 @@ public final class BaseWriter {
         Optional<Plan> plan = (pending.isPresent()
                         ? planFor(pending.get(), view)
                         : planByRule(needs, view).or(() -> planAtFloor(ledger.floor(), view)))
-                // A base folded from bad history could take the place of the image that is to mend it.
-                .filter(_ -> archive.withdrawals()
-                        .imageWantedAfter(view, ledger.floor())
-                        .isEmpty());
+                // A base folded from bad history would be of no use, and an older release would read it.
+                .filter(_ -> archive.withdrawals().imageWantedAfter(view).isEmpty());
         if (plan.isEmpty()) {
             rewrite = null;
             writer.commit(state -> state.withBaseDraft(null), List.of());
@@ -102,14 +101,16 @@ public final class BaseWriter {
                 .map(base -> new Plan(base, pending.time()));
     }
 
-    /** Newest first, so that a damaged old base holds up nothing after the next full backup. */
+    /** Newest first, so that an old base with damage that is not known yet holds up nothing after the next full backup. */
     private Optional<Plan> planByRule(Needs needs, GroupView view) {
+        List<Withdrawal> withdrawn = archive.withdrawals().read();
         return needs.bases().reversed().stream()
+                .filter(base -> withdrawn.stream().noneMatch(each -> each.damages(base, view)))
                 .flatMap(base -> planAfter(base, view).stream())
                 .findFirst();
     }
 
-    /** Not from history that was found bad: a base at the floor would count as having mended it. */
+    /** Not from history that was found bad: to an older release, a base at the floor has mended it. */
     private Optional<Plan> planAtFloor(ClusterTime floor, GroupView view) {
         return view.coverage()
                 .baseFor(floor)
@@ -159,7 +160,8 @@ public final class BaseWriter {
                     plan.time(),
                     written.manifest(),
                     RunRef.rawBytes(written.runs()),
-                    RunRef.storedBytes(written.runs()));
+                    RunRef.storedBytes(written.runs()),
+                    view.lineOf(plan.source()));
             writer.commit(state -> state.withBase(base), written.objects());
         } else {
             writer.commit(state -> state.withBaseDraft(current.draft(written)), written.objects());

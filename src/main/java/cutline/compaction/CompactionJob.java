@@ -1,9 +1,11 @@
 package cutline.compaction;
 
+import com.google.common.collect.Comparators;
 import cutline.archive.Archive;
 import cutline.base.Budget;
 import cutline.base.Failure;
 import cutline.base.Parallel;
+import cutline.compaction.Duties.Duty;
 import cutline.control.Row;
 import cutline.control.Settings;
 import cutline.job.AgentContext;
@@ -17,7 +19,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -72,19 +73,22 @@ public final class CompactionJob implements Job {
                         .cappedTables()
                         .audit("retention", context.member().host(), event, null));
         SelfCheck check = new SelfCheck(context, initial.store(), heldLease, this::retain);
+        SeamJudge seams = new SeamJudge(reporting, context.group(), writer);
+        List<Duty> images = List.of(
+                new Duty("write a new image", bases::step),
+                new Duty("write a kept backup's image", kept::step),
+                new Duty("compare a copy with the log", seams::step));
         List<Runnable> loops = new ArrayList<>(List.of(
-                () -> repeat(heldLease, check, "merge the log", () -> merger.step(tiers()), () -> tiers().small()),
                 () -> repeat(
                         heldLease,
                         check,
-                        "write a new image",
-                        () -> bases.step() || kept.step(),
+                        List.of(new Duty("merge the log", () -> merger.step(tiers()))),
                         () -> tiers().small()),
+                () -> repeat(heldLease, check, images, () -> tiers().small()),
                 () -> repeat(
                         heldLease,
                         check,
-                        "remove old objects",
-                        () -> retain(retention, check),
+                        List.of(new Duty("remove old objects", () -> retain(retention, check))),
                         () -> tiers().grace())));
         loops.addAll(check.loops());
         Parallel.forEach(loops.size(), loops, Runnable::run);
@@ -111,17 +115,14 @@ public final class CompactionJob implements Job {
     }
 
     /** Takes steps while they find work, and rests in between. Damage that stops one loop must not stop the others. */
-    private void repeat(
-            HeldLease heldLease, SelfCheck check, String task, BooleanSupplier step, Supplier<Duration> rest) {
+    private void repeat(HeldLease heldLease, SelfCheck check, List<Duty> inOrder, Supplier<Duration> rest) {
+        Duties duties = new Duties(inOrder, context.clock(), () -> tiers().medium(), (duty, failure) -> {
+            heldLease.post("cannot " + duty.task() + ": " + failure.getMessage());
+            check.followUp(failure);
+        });
         while (true) {
-            try {
-                if (!heldLease.waiting(() -> heldLease.watched(step::getAsBoolean))) {
-                    rest(heldLease, rest);
-                }
-            } catch (Failure failure) {
-                heldLease.post("cannot " + task + ": " + failure.getMessage());
-                check.followUp(failure);
-                rest(heldLease, () -> tiers().medium());
+            if (!duties.step(step -> heldLease.waiting(() -> heldLease.watched(step::getAsBoolean)))) {
+                rest(heldLease, duties.hasFailed() ? () -> Comparators.min(rest.get(), tiers().medium()) : rest);
             }
         }
     }

@@ -17,6 +17,8 @@ import cutline.oplog.Namespaces;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Sharding;
+import cutline.past.Seams;
+import cutline.past.Seams.Doubt;
 import cutline.run.Cursor;
 import cutline.run.KeyRange;
 import cutline.run.RunReader;
@@ -94,10 +96,31 @@ public final class CollectionHistory {
         findGenerations();
     }
 
-    /** Refuses a start that cannot be restored, and a gap in the log. */
+    /** Refuses a start that cannot be restored, a gap in the log, and a span for which there is an {@link #obstacle}. */
     public static CollectionHistory read(ArchiveView view, RunReader reader, String db, String name, Span span) {
+        return new CollectionHistory(trustedLog(view, reader, db + "." + name, span), db, name);
+    }
+
+    /** The log for a reader of one {@code DB.COLLECTION}. It refuses as {@link #read} does. */
+    public static ClusterLog trustedLog(ArchiveView view, RunReader reader, String namespace, Span span) {
         view.groupsAt(span.from());
-        return new CollectionHistory(ClusterLog.of(view, reader, span), db, name);
+        ClusterLog log = ClusterLog.of(view, reader, span);
+        obstacle(view, reader, namespace, span).ifPresent(doubt -> {
+            throw new Refused(
+                    Refused.Kind.TIME,
+                    "the log does not tell what %s held throughout: %s; start at %s or later"
+                            .formatted(namespace, doubt.reason(), doubt.time()));
+        });
+        return log;
+    }
+
+    /** The latest reason why the state at the span's start and the log after it may not give what the collection held. */
+    public static Optional<Doubt> obstacle(ArchiveView view, RunReader reader, String namespace, Span span) {
+        Optional<Doubt> withdrawn = view.about(List.of(namespace))
+                .withdrawnIn(span)
+                .map(each ->
+                        new Doubt(each.through().next(), "some of those times are withdrawn (" + each.reason() + ")"));
+        return withdrawn.or(() -> new Seams(view, reader).about(namespace, span));
     }
 
     /**

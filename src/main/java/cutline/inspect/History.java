@@ -17,6 +17,7 @@ import cutline.fold.Folded;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.ErasedDocuments;
+import cutline.past.Seams;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.RunReader;
@@ -73,9 +74,24 @@ public final class History {
             if (!view.window().contains(span.from())) {
                 replayKeptBackup(ClusterAt.of(view, span.from(), reader), out);
             } else {
-                replay(CollectionHistory.read(view, reader, db, name, span), span, out);
+                view.groupsAt(span.from());
+                for (Span part : betweenSeams(span)) {
+                    replay(new CollectionHistory(ClusterLog.of(view, reader, part), db, name), part, out);
+                }
             }
         }
+    }
+
+    /** Neighbours share a time, so that a write at it is told from what a copy changed. */
+    private List<Span> betweenSeams(Span span) {
+        List<Span> parts = new ArrayList<>();
+        ClusterTime from = span.from();
+        for (ClusterTime seam : new Seams(view, reader).unproven(db + "." + name, span)) {
+            parts.add(new Span(from, seam));
+            from = seam;
+        }
+        parts.add(new Span(from, span.to()));
+        return parts;
     }
 
     /** Reports all that the window holds. It passes over the times at which the collection was excluded, and does not refuse them. */
@@ -85,6 +101,7 @@ public final class History {
             view.groups().forEach(group -> group.bases().forEach(base -> copies.add(base.time())));
         }
         for (Span kept : view.window().spans()) {
+            copies.addAll(new Seams(view, reader).unproven(db + "." + name, kept));
             for (ClusterTime from = kept.from(); from != null && !from.isAfter(kept.to()); from = copies.higher(from)) {
                 ClusterTime next = copies.higher(from);
                 Span span = new Span(from, next == null ? kept.to() : kept.to().min(next.previous()));

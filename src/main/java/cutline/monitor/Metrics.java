@@ -152,7 +152,7 @@ public final class Metrics {
             addChecks(
                     view,
                     withdrawn,
-                    Withdrawals.awaitingImage(withdrawn, view, ledger.floor()),
+                    Withdrawals.awaitingImage(withdrawn, view),
                     Checks.progressOf(
                             view,
                             state.controlSnapshot().leases().stream()

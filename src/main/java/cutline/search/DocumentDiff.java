@@ -43,7 +43,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The documents of one name that differ between two times. It reads the log between them. Where there is a gap in that, or
+ * The documents of one name that differ between two times. It reads the log between them. Where that has a gap or is in doubt, or
  * the name has passed to another collection, it reads every document at both times.
  */
 public final class DocumentDiff implements AutoCloseable {
@@ -90,9 +90,13 @@ public final class DocumentDiff implements AutoCloseable {
 
     /** False if there was no such collection at either time. */
     public boolean compare(Span span) {
-        if (ClusterLog.storedParts(view, span).equals(List.of(span))) {
+        if (ClusterLog.storedParts(view, span).equals(List.of(span))
+                && CollectionHistory.obstacle(view, reader, name.toString(), span)
+                        .isEmpty()) {
+            view.groupsAt(span.from());
             view.groupsAt(span.to());
-            CollectionHistory history = CollectionHistory.read(view, reader, name.db(), name.collection(), span);
+            CollectionHistory history =
+                    new CollectionHistory(ClusterLog.of(view, reader, span), name.db(), name.collection());
             if (history.generations().size() == 1) {
                 Optional<DocumentWrites> writes =
                         history.writes(history.generations().getFirst());

@@ -72,8 +72,7 @@ public final class DocumentSearch implements AutoCloseable {
 
     /** Adds those that stopped matching in {@code span}, or went with their collection. False if there never was one. */
     public boolean searchBefore(Span span) {
-        view.groupsAt(span.from());
-        ClusterLog log = ClusterLog.of(view, reader, span);
+        ClusterLog log = CollectionHistory.trustedLog(view, reader, name.toString(), span);
         CollectionHistory history = new CollectionHistory(log, name.db(), name.collection());
         for (Generation generation : history.generations()) {
             history.writes(generation).ifPresent(this::search);

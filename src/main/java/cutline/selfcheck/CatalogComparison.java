@@ -2,7 +2,7 @@ package cutline.selfcheck;
 
 import cutline.fold.CatalogEntry;
 import cutline.fold.Definitions;
-import cutline.oplog.Namespaces;
+import cutline.past.Comparables;
 import cutline.past.GroupAt;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,7 +31,7 @@ public final class CatalogComparison {
             return; // Only a member's own tables have none.
         }
         CatalogEntry live = CatalogEntry.fromListCatalog(listing);
-        if (counts(live)) {
+        if (Comparables.isRestored(live)) {
             listed.add(live.uuid());
             stored.collection(live.uuid())
                     .map(folded -> difference(live, folded))
@@ -43,17 +43,9 @@ public final class CatalogComparison {
     /** A sentence about each collection that differs. Ask once all have been added. */
     public Map<UUID, String> differences() {
         stored.catalog().stream()
-                .filter(folded -> counts(folded) && !listed.contains(folded.uuid()))
+                .filter(folded -> Comparables.isRestored(folded) && !listed.contains(folded.uuid()))
                 .forEach(folded -> differences.put(folded.uuid(), folded.namespace() + " is only in the store"));
         return differences;
-    }
-
-    /** Whether a restore brings it back. */
-    static boolean counts(CatalogEntry collection) {
-        return !collection.isTemporary()
-                && (Namespaces.isUserCollection(collection.db(), collection.name())
-                        || (Namespaces.isUserDatabase(collection.db())
-                                && collection.name().equals("system.views")));
     }
 
     private static Optional<String> difference(CatalogEntry live, CatalogEntry folded) {

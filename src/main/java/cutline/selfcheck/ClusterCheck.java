@@ -12,6 +12,7 @@ import cutline.fold.CatalogEntry;
 import cutline.job.AgentContext;
 import cutline.mongo.Release;
 import cutline.oplog.Namespaces;
+import cutline.past.Comparables;
 import cutline.run.Key;
 import cutline.selfcheck.RecentWrites.Written;
 import java.time.Duration;
@@ -74,7 +75,7 @@ final class ClusterCheck {
                 .map(Fill::collection)
                 .collect(Collectors.toSet());
         this.collections = moment.state().catalog().stream()
-                .filter(ClusterCheck::counts)
+                .filter(Comparables::hasExactDocuments)
                 .filter(collection -> !collection.isExcluded() && !inAnotherStore.contains(collection.uuid()))
                 .filter(collection -> readsCapped || !collection.isCapped())
                 .filter(collection -> withdrawn.stream().noneMatch(known -> isWithdrawn(collection, known)))
@@ -181,14 +182,6 @@ final class ClusterCheck {
         return Namespaces.isUserCollection(collection.db(), collection.name())
                 ? Withdrawal.visible(collection.namespace())
                 : collection.db();
-    }
-
-    /** Users, roles and the routing tables count too, but not the servers' notes on themselves and their work. */
-    static boolean counts(CatalogEntry collection) {
-        return CatalogComparison.counts(collection)
-                || (!Namespaces.isUserDatabase(collection.db())
-                        && !collection.name().startsWith("system.version")
-                        && !collection.name().startsWith("system.sharding"));
     }
 
     private static boolean isWithdrawn(CatalogEntry collection, Withdrawal known) {

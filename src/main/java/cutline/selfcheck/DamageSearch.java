@@ -1,6 +1,7 @@
 package cutline.selfcheck;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import cutline.archive.Archive;
 import cutline.archive.BadHistory;
@@ -100,6 +101,7 @@ public record DamageSearch(Archive archive, Group group, Clock clock) {
                         .filter(damage -> named.contains(damage.owner()))
                         .toList();
                 if (lasting.size() == found.size() || searches == MOST_SEARCHES) {
+                    askForAnotherCopy(bases.apply(after), lasting, after);
                     return report(lasting, after);
                 }
             }
@@ -121,6 +123,22 @@ public record DamageSearch(Archive archive, Group group, Clock clock) {
         return news;
     }
 
+    /** A compacted base can seem to mend the log that a running backup's image still needs. */
+    private void askForAnotherCopy(List<Base> bases, List<Damage> found, GroupView view) {
+        for (Base running : Iterables.filter(bases, base -> !view.storedBases().contains(base))) {
+            found.stream()
+                    .filter(damage -> damage.spoils().kind() == BadHistory.Kind.DAMAGED
+                            && endOf(damage.spoils(), view).isPresent())
+                    .findFirst()
+                    .ifPresent(damage -> archive.withdrawals()
+                            .report(
+                                    new BadHistory(group.id(), BadHistory.Kind.WRONG, ClusterTime.MAX, running.from()),
+                                    null,
+                                    "in " + group.name() + ", " + damage.problem(),
+                                    clock.now()));
+        }
+    }
+
     private GroupView view() {
         return archive.group(group, archive.contents());
     }
@@ -133,7 +151,7 @@ public record DamageSearch(Archive archive, Group group, Clock clock) {
     }
 
     private static Optional<ClusterTime> endOf(BadHistory bad, GroupView view) {
-        return bad.mendedAt(view, ClusterTime.MIN);
+        return bad.mendedAt(view);
     }
 
     /** One look at everything that some bases need. It holds a few pages of a manifest at a time. */

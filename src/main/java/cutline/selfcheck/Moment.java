@@ -78,7 +78,7 @@ record Moment(Archive archive, GroupView view, RunReader reader, Base base, Sour
         return view.coverage().basesIn(epoch).stream()
                 .filter(copy -> !view.isCompacted(copy) && !copy.time().isAfter(time()))
                 .map(Base::time)
-                .reduce(epoch.start(), ClusterTime::max);
+                .reduce(epoch.start().max(view.lineOf(base)), ClusterTime::max);
     }
 
     private ClusterTime settled() {

@@ -6,6 +6,7 @@ import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
 import cutline.fold.CatalogEntry;
 import cutline.fold.Fold;
+import cutline.past.Comparables;
 import cutline.run.Key;
 import java.time.Duration;
 import java.util.List;
@@ -19,15 +20,14 @@ final class Renames {
 
     private Renames() {}
 
-    static void follow(Moment now, ClusterTime floor) {
+    static void follow(Moment now) {
         GroupView view = now.view();
         for (Withdrawal known : now.archive().withdrawals().read()) {
             BadHistory bad = known.cause();
             if (bad != null
                     && known.only() != null
                     && bad.group().equals(view.group().id())) {
-                ClusterTime end =
-                        bad.mendedAt(view, floor).map(ClusterTime::previous).orElse(now.time());
+                ClusterTime end = bad.mendedAt(view).map(ClusterTime::previous).orElse(now.time());
                 if (now.time().seconds() - end.seconds() < FOLLOWED_AFTER_MENDING.toSeconds()) {
                     otherNames(known.only(), now.earlier(bad.latest()), now.earlier(end))
                             .forEach(name ->
@@ -50,7 +50,7 @@ final class Renames {
                 .map(Fold.State::document)
                 .filter(Objects::nonNull)
                 .map(CatalogEntry::fromBytes)
-                .filter(CatalogComparison::counts)
+                .filter(Comparables::isRestored)
                 .map(ClusterCheck::scopeOf)
                 .filter(other -> other != null && !other.equals(name))
                 .distinct()

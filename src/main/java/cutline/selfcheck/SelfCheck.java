@@ -15,6 +15,7 @@ import cutline.fold.CatalogEntry;
 import cutline.fold.Unfoldable;
 import cutline.job.AgentContext;
 import cutline.job.HeldLease;
+import cutline.past.Comparables;
 import cutline.run.Key;
 import cutline.run.RunReader;
 import cutline.selfcheck.CheckProgress.Place;
@@ -159,10 +160,10 @@ public final class SelfCheck {
                         save(now, UnaryOperator.identity()).comparedAt())
                 .orElse(ClusterTime.MIN)
                 .max(ClusterTime.of(now.seconds() - OLDEST_RECENT_WRITE.toSeconds(), 0));
-        ClusterTime floor = archive.ledger().read().floor();
-        List<Withdrawal> known = archive.withdrawals().awaitingImage(moment.view(), floor);
+
+        List<Withdrawal> known = archive.withdrawals().awaitingImage(moment.view());
         new ClusterCheck(context, moment, known).run(after, this::announce);
-        Renames.follow(moment, floor);
+        Renames.follow(moment);
         save(now, saved -> saved.compared(now));
     }
 
@@ -176,7 +177,7 @@ public final class SelfCheck {
                             ? Optional.empty()
                             : moment.state().collection(key.collection());
                     ClusterTime lastGood = collection
-                            .filter(ClusterCheck::counts)
+                            .filter(Comparables::hasExactDocuments)
                             .map(_ -> Onset.beforeLastWholeVersions(moment, List.of(key), new TreeSet<>())
                                     .max(moment.base().time().previous()))
                             .orElse(ClusterTime.MAX);

@@ -16,6 +16,7 @@ public final class Compactor {
     private final LayerMerger merger;
     private final BaseWriter bases;
     private final KeptBaseWriter keptBases;
+    private final SeamJudge seams;
     private final Retention retention;
 
     public Compactor(Archive archive, Group group, long token) {
@@ -37,6 +38,7 @@ public final class Compactor {
         merger = new LayerMerger(archive, group.id(), writer, pieceBytes);
         bases = new BaseWriter(archive, group, writer, pieceBytes, piecesAtOnce, otherStores);
         keptBases = new KeptBaseWriter(archive, group, () -> {}, pieceBytes, piecesAtOnce);
+        seams = new SeamJudge(archive, group, writer);
         retention = new Retention(archive, group);
     }
 
@@ -50,6 +52,13 @@ public final class Compactor {
 
     public boolean writeKeptBase() {
         return keptBases.step();
+    }
+
+    public void judgeSeams() {
+        boolean more = true;
+        while (more) {
+            more = seams.step();
+        }
     }
 
     public void retain() {

@@ -42,6 +42,7 @@ import java.util.UUID;
 import org.bson.BsonBinary;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
+import org.bson.BsonValue;
 
 /** A group with no database behind it. It stores a log and images as agents do, and remembers what was true when. */
 public final class ModelGroup {
@@ -153,6 +154,31 @@ public final class ModelGroup {
         }
         digests.put(now.next(), digest);
         slice(1, versions);
+    }
+
+    /** Replaces one document with nothing in the log, as on a member that runs on its own. Returns its id. */
+    public BsonValue changeUnlogged() {
+        Key key = documents.keySet().iterator().next();
+        BsonInt32 id = RawDocument.of(documents.get(key)).decode().getInt32("_id");
+        set(key, document(id.getValue()));
+        slice(1, List.of());
+        digests.put(now, digest);
+        return id;
+    }
+
+    /** Logs a large document that comes and goes, which soon makes a base due and leaves the others alone. */
+    public void churn(int seconds) {
+        Key key = Runs.documentKey(live, -1);
+        byte[] payload = new byte[1_000 * ids];
+        random.nextBytes(payload);
+        byte[] large = RawDocument.of(
+                        new BsonDocument("_id", new BsonInt32(-1)).append("payload", new BsonBinary(payload)))
+                .copy();
+        slice(
+                seconds,
+                List.of(
+                        new Version(key, now.next(), 0, Kind.INSERT, large),
+                        new Version(key, now.next(), 1, Kind.DELETE, new byte[0])));
     }
 
     /** Copies the documents as they are now, in storage order, so that the chunks overlap. */

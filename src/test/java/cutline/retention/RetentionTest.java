@@ -250,7 +250,8 @@ class RetentionTest {
         group.done("second", group.copy("second", 2));
         List<Listed> before = store.list("");
         Deletion deletion = new Deletion(archive, "first");
-        Removal predicted = Removal.predictOfBackup(archive, deletion.without(archive.contents()), "first");
+        Removal predicted = Removal.predictOfBackup(
+                archive, deletion.plan(archive.contents()).rest(), "first");
         assertThat(store.list("")).isEqualTo(before);
 
         deletion.apply();

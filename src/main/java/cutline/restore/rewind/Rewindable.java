@@ -3,14 +3,17 @@ package cutline.restore.rewind;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.Group;
+import cutline.archive.Span;
 import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
 import cutline.diff.ClusterAtHorizon;
 import cutline.past.ClusterAt;
+import cutline.past.Seams;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Request;
 import cutline.run.RunReader;
+import java.util.function.Predicate;
 
 /** Tells whether a restore can take the rewind route at all. */
 public final class Rewindable {
@@ -34,6 +37,7 @@ public final class Rewindable {
         ClusterAtHorizon present =
                 ClusterAtHorizon.at(view.window().spans().getLast().to(), view, new RunReader(view.store()));
         requireWholeLog(present, desired.past());
+        requireTrustedLog(present, desired.past());
         for (String shard : desired.placement().targets()) {
             if (present.cluster().groups().stream().noneMatch(group -> isLogged(view, group, shard))) {
                 throw cannot("shard " + shard + " has no image and log yet");
@@ -46,6 +50,19 @@ public final class Rewindable {
         present.groupWithGapSince(past).ifPresent(group -> {
             throw cannot("the log of " + group.name() + " has a gap since then");
         });
+    }
+
+    /** A rewind visits only what the log names, so it would miss whatever a copy has found besides. */
+    private static void requireTrustedLog(ClusterAtHorizon present, ClusterAt past) {
+        Predicate<String> isRestored = namespace -> {
+            int dot = namespace.indexOf('.');
+            return !past.isExcluded(namespace.substring(0, dot), namespace.substring(dot + 1));
+        };
+        new Seams(present.view(), present.reader())
+                .aboutAny(isRestored, new Span(past.time(), present.horizon()))
+                .ifPresent(doubt -> {
+                    throw cannot(doubt.reason());
+                });
     }
 
     static Refused cannot(String reason) {

@@ -1,0 +1,89 @@
+package cutline.archive;
+
+import cutline.base.ClusterTime;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Which copy from the database each base of a group descends from. A copy can hold what the log lacks, so it overrules every
+ * later base of an older line. Compaction writes such bases while the copy's backup is still running.
+ */
+final class Lines {
+    private final Map<Base, ClusterTime> lines = new LinkedHashMap<>();
+    private final List<Outcome> backups;
+    private final Layers layers;
+
+    /** {@code stored} is in order of time. */
+    Lines(List<Base> stored, List<Outcome> backups, Layers layers) {
+        this.backups = backups;
+        this.layers = layers;
+        ClusterTime newest = ClusterTime.MIN;
+        Base copy = null;
+        Base overtaker = null;
+        for (Base base : stored) {
+            ClusterTime line = base.line();
+            if (!layers.bases().contains(base)) {
+                copy = base;
+                overtaker = null;
+                line = base.from();
+            } else if (line == null
+                    && copy != null
+                    && copy.epoch() == base.epoch()
+                    && (mayHaveOvertaken(base, copy) || (overtaker != null && follows(base, overtaker, copy)))) {
+                overtaker = base;
+                continue;
+            }
+            if (line == null || !line.isBefore(newest)) {
+                newest = Objects.requireNonNullElse(line, newest);
+                lines.put(base, newest);
+            }
+        }
+    }
+
+    /** The bases that no copy overrules, in order of time. */
+    List<Base> standing() {
+        return List.copyOf(lines.keySet());
+    }
+
+    /** Where an older release wrote no line, this is the newest that is known to come before the base. */
+    ClusterTime of(Base standing) {
+        return Objects.requireNonNull(lines.get(standing));
+    }
+
+    private boolean mayHaveOvertaken(Base unmarked, Base copy) {
+        return unmarked.time().isAfter(copy.time())
+                && backups.stream()
+                        .filter(backup -> backup.bases().contains(copy))
+                        .map(backup -> cutOf(backup).max(ClusterTime.endOfSecond(backup.endedAt())))
+                        .anyMatch(end -> !unmarked.time().isAfter(end));
+    }
+
+    /**
+     * Whether it was folded from {@code overtaker} and the log alone. It must stand if it may be all that is left of a later
+     * copy, or of the source of a restore by files.
+     */
+    private boolean follows(Base unmarked, Base overtaker, Base copy) {
+        boolean mayHoldAFill = layers.layers().stream()
+                .filter(Layer::changesCatalog)
+                .anyMatch(layer -> layer.newest().isAfter(overtaker.time())
+                        && !layer.oldest().isAfter(unmarked.time()));
+        ClusterTime lastCut = copy.time();
+        for (Outcome backup : backups) {
+            if (cutOf(backup).isAfter(lastCut)) {
+                boolean mayHaveLostItsCopy = backup.bytesRead() > 0
+                        && backup.bases().stream().map(Base::group).noneMatch(copy.group()::equals);
+                if (mayHaveLostItsCopy && unmarked.time().isAfter(lastCut)) {
+                    return false;
+                }
+                lastCut = cutOf(backup);
+            }
+        }
+        return !mayHoldAFill;
+    }
+
+    private static ClusterTime cutOf(Outcome backup) {
+        return Objects.requireNonNullElse(backup.time(), ClusterTime.MIN);
+    }
+}
