@@ -7,7 +7,8 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * Removes garbage from every group at an operator's request, with no grace period.
+ * Removes garbage from every group at an operator's request, with no grace period. Like the agents, it deletes only what
+ * two looks agree on.
  *
  * @param laterBytes what has to wait for a running restore, or for a group's compactor to let go of it
  */
@@ -24,7 +25,7 @@ public record Removal(long bytes, long laterBytes) {
     public static Removal ofGarbage(Archive archive) {
         return inEachGroup(archive, archive.contents(), archive.keptBackups()::read, sweep -> {
             Sweep.Found found = sweep.find(archive::contents);
-            return delete(archive, found.now())
+            return delete(archive, found.now(), sweep::find)
                     .plus(new Removal(0, found.later().bytes(archive.store())));
         });
     }
@@ -35,8 +36,8 @@ public record Removal(long bytes, long laterBytes) {
                 archive,
                 archive.contents(),
                 archive.keptBackups()::read,
-                sweep -> delete(archive, sweep.findOfBackup(backup, archive::contents))
-                        .plus(delete(archive, sweep.findOfKept(backup))));
+                sweep -> delete(archive, () -> sweep.findOfBackup(backup, archive::contents))
+                        .plus(delete(archive, () -> sweep.findOfKept(backup))));
     }
 
     /** What {@link #ofBackup(Archive, String)} would remove if the ledger were {@code ledger}. */
@@ -58,7 +59,12 @@ public record Removal(long bytes, long laterBytes) {
                 .reduce(new Removal(0, 0), Removal::plus);
     }
 
-    private static Removal delete(Archive archive, Garbage garbage) {
+    private static Removal delete(Archive archive, Supplier<Garbage> look) {
+        return delete(archive, look.get(), look);
+    }
+
+    private static Removal delete(Archive archive, Garbage seen, Supplier<Garbage> secondLook) {
+        Garbage garbage = seen.isEmpty() ? seen : seen.alsoIn(secondLook.get());
         long size = garbage.bytes(archive.store());
         return garbage.tryDelete(archive, DeletePace.ofCommand()) ? new Removal(size, 0) : new Removal(0, size);
     }

@@ -35,6 +35,7 @@ final class S3Clients {
                 .overrideConfiguration(calls -> calls.appId(clientName())
                         .retryStrategy(retries())
                         .addExecutionInterceptor(new HangUpAfterRefusal())
+                        .addExecutionInterceptor(new WholeListings())
                         .apiCallAttemptTimeout(ATTEMPT_TIMEOUT));
         if (endpoint != null) {
             builder.endpointOverride(URI.create(endpoint)).forcePathStyle(true);

@@ -13,7 +13,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 final class S3Errors {
     private S3Errors() {}
 
-    static RuntimeException explain(StoreAddress address, String action, SdkException e) {
+    static RuntimeException explain(StoreAddress address, String action, RuntimeException e) {
         if (e instanceof AbortedException) {
             return Parallel.cancelled();
         }
@@ -63,9 +63,9 @@ final class S3Errors {
         };
     }
 
-    private static String unanswered(SdkException e) {
-        if (e instanceof StoreCredentials.Unavailable) {
-            return e.rawMessage();
+    private static String unanswered(RuntimeException e) {
+        if (e instanceof StoreCredentials.Unavailable noCredentials) {
+            return noCredentials.rawMessage();
         }
         if (Throwables.getCausalChain(e).stream().anyMatch(SSLException.class::isInstance)) {
             return "TLS failed (" + Throwables.getRootCause(e).getMessage() + "). If the store has a private"

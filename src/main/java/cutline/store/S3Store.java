@@ -1,5 +1,6 @@
 package cutline.store;
 
+import java.io.UncheckedIOException;
 import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Ints;
 import cutline.store.ObjectStore.Listed;
@@ -71,7 +72,7 @@ public final class S3Store implements ObjectStore {
                     RequestBody.fromContentProvider(
                             () -> new ByteArrayInputStream(bytes), bytes.length, "application/octet-stream"));
             return true;
-        } catch (SdkException e) {
+        } catch (SdkException | UncheckedIOException e) {
             if (hasStatus(e, HttpURLConnection.HTTP_PRECON_FAILED)) {
                 return false;
             }
@@ -129,7 +130,7 @@ public final class S3Store implements ObjectStore {
                     .limit(limit)
                     .map(object -> new Listed(keyOf(object.key()), object.size(), object.lastModified()))
                     .toList();
-        } catch (SdkException e) {
+        } catch (SdkException | UncheckedIOException e) {
             throw S3Errors.explain(address, "list " + prefix + "*", e);
         }
     }
@@ -146,7 +147,7 @@ public final class S3Store implements ObjectStore {
                     return;
                 }
             }
-        } catch (SdkException e) {
+        } catch (SdkException | UncheckedIOException e) {
             throw S3Errors.explain(address, "list the versions of " + prefix + "*", e);
         }
     }
@@ -165,7 +166,7 @@ public final class S3Store implements ObjectStore {
             client.deleteObject(request -> request.bucket(address.bucket())
                     .key(root + key)
                     .overrideConfiguration(call -> call.apiCallAttemptTimeout(SMALL_CALL_TIMEOUT)));
-        } catch (SdkException e) {
+        } catch (SdkException | UncheckedIOException e) {
             throw S3Errors.explain(address, "delete the object '" + key + "'", e);
         }
     }
@@ -181,7 +182,7 @@ public final class S3Store implements ObjectStore {
                     request.bucket(address.bucket()).key(root + key).build(), S3Store::readBody));
         } catch (NoSuchKeyException e) {
             return Optional.empty();
-        } catch (SdkException e) {
+        } catch (SdkException | UncheckedIOException e) {
             if (e instanceof S3Exception answer
                     && "NoSuchVersion".equals(answer.awsErrorDetails().errorCode())) {
                 return Optional.empty();
@@ -198,6 +199,10 @@ public final class S3Store implements ObjectStore {
         try {
             Long length = response.contentLength();
             if (length == null) {
+                if (response.sdkHttpResponse().firstMatchingHeader("Transfer-Encoding").isEmpty()) {
+                    // A cut would pass for the end, and a sound object for a damaged one or a plug.
+                    throw RetryableException.create("the reply does not say how long the object is");
+                }
                 return body.readAllBytes();
             }
             byte[] bytes = new byte[Math.toIntExact(length)];
@@ -219,7 +224,7 @@ public final class S3Store implements ObjectStore {
         return Base64.getEncoder().encodeToString(Ints.toByteArray((int) crc.getValue()));
     }
 
-    private static boolean hasStatus(SdkException e, int status) {
+    private static boolean hasStatus(RuntimeException e, int status) {
         return e instanceof S3Exception answer && answer.statusCode() == status;
     }
 }

@@ -108,7 +108,7 @@ final class BucketListing {
 
     private void readFolder(String folder) throws IOException {
         Path path = folder.isEmpty() ? bucket : DataFolder.resolve(bucket, folder.substring(0, folder.length() - 1));
-        if (!Files.isDirectory(path)) {
+        if (!DataFolder.is(path, BasicFileAttributes::isDirectory)) {
             return;
         }
         try (DirectoryStream<Path> children = Files.newDirectoryStream(path)) {

@@ -1,5 +1,9 @@
 package cutline.store.server;
 
+import java.util.function.Predicate;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.attribute.BasicFileAttributes;
 import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
 import com.google.common.util.concurrent.Striped;
@@ -76,6 +80,20 @@ final class DataFolder {
         return uploads.resolve(UUID.randomUUID().toString());
     }
 
+    /** Unlike the tests of {@link Files}, it takes no I/O error or lack of permission for absence. */
+    static boolean is(Path path, Predicate<BasicFileAttributes> kind) throws IOException {
+        try {
+            return kind.test(Files.readAttributes(path, BasicFileAttributes.class));
+        } catch (NoSuchFileException absent) {
+            return false;
+        } catch (FileSystemException e) {
+            if (is(parent(path), BasicFileAttributes::isDirectory)) {
+                throw e;
+            }
+            return false; // A folder of the key is itself a key.
+        }
+    }
+
     /** Gives a synced upload its name. Returns false if the name is taken and may not be replaced. */
     boolean publish(Path upload, Path file, boolean onlyIfAbsent) throws IOException {
         return locked(file, () -> {
@@ -87,7 +105,7 @@ final class DataFolder {
 
     FileChannel open(Path file) throws IOException {
         return locked(file, () -> {
-            if (!Files.isRegularFile(file)) {
+            if (!is(file, BasicFileAttributes::isRegularFile)) {
                 throw new S3Error(HttpStatus.NOT_FOUND_404, "NoSuchKey", "there is no such key");
             }
             return FileChannel.open(file, StandardOpenOption.READ, LinkOption.NOFOLLOW_LINKS);
@@ -96,7 +114,7 @@ final class DataFolder {
 
     void delete(Path bucket, Path file) throws IOException {
         boolean deleted = locked(file, () -> {
-            if (!Files.isRegularFile(file)) {
+            if (!is(file, BasicFileAttributes::isRegularFile)) {
                 return false;
             }
             // Opened first, as another delete may remove the folder once it is empty.

@@ -17,6 +17,10 @@ public sealed interface Fault {
     Fault LOSE_REPLY = Wire.REPLY_LOST;
     /** The client gets half of the answer's body. */
     Fault CUT_REPLY = Wire.REPLY_CUT;
+    /** The client gets a 200 with no length and no body, as from a hop that ends its answers by closing. */
+    Fault EMPTY_REPLY = Wire.REPLY_EMPTIED;
+    /** The client gets the answer's head alone. */
+    Fault HEAD_ONLY = Wire.BODY_LOST;
     /** The client gets the whole answer, and then its connection closes with no notice. */
     Fault HANG_UP = Wire.HUNG_UP;
     /** The call waits until its rule is closed. Then it reaches the store, even if its client has gone. */
@@ -37,6 +41,8 @@ public sealed interface Fault {
         UPLOAD_CORRUPTED,
         REPLY_LOST,
         REPLY_CUT,
+        REPLY_EMPTIED,
+        BODY_LOST,
         HUNG_UP,
         HELD
     }

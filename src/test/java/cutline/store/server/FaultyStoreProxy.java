@@ -158,6 +158,13 @@ public final class FaultyStoreProxy implements AutoCloseable {
             } else if (fault.equals(Fault.CUT_REPLY)) {
                 reply.write(client.getOutputStream(), reply.body().length / 2);
                 client.close();
+            } else if (fault.equals(Fault.HEAD_ONLY)) {
+                reply.write(client.getOutputStream(), 0);
+                client.close();
+            } else if (fault.equals(Fault.EMPTY_REPLY)) {
+                new HttpMessage("HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n", new byte[0])
+                        .write(client.getOutputStream());
+                client.close();
             } else {
                 reply.write(client.getOutputStream());
                 if (fault.equals(Fault.HANG_UP)) {

@@ -1,5 +1,6 @@
 package cutline.store.server;
 
+import org.junit.jupiter.params.provider.EnumSource;
 import static cutline.store.StoreContract.randomBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -104,6 +105,18 @@ class StoreFaultsIT {
         assertThat(store.list("")).hasSize(1);
         proxy.inject(StoreCall::isGet, Fault.CUT_REPLY);
         assertThatThrownBy(() -> store.getRange("key", 10, 1000)).isInstanceOf(StoreUnavailable.class);
+        assertThatThrownBy(() -> store.list("")).isInstanceOf(StoreUnavailable.class);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"REPLY_EMPTIED", "BODY_LOST"})
+    void aReplyWithNoBodyIsNeverTakenForAnEmptyAnswer(Fault.Wire fault) {
+        store.create("key", BYTES);
+        proxy.inject(StoreCall::isGet, fault, 1);
+        assertThat(store.list("")).hasSize(1);
+        proxy.inject(StoreCall::isGet, fault, 1);
+        assertThat(store.require("key")).isEqualTo(BYTES);
+        proxy.inject(StoreCall::isGet, fault);
         assertThatThrownBy(() -> store.list("")).isInstanceOf(StoreUnavailable.class);
     }
 
