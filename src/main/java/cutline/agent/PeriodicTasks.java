@@ -1,6 +1,7 @@
 package cutline.agent;
 
 import com.google.common.collect.Comparators;
+import cutline.log.Rejoining;
 import cutline.backup.AbandonedBackups;
 import cutline.backup.LeaderWatch;
 import cutline.backup.Reimage;
@@ -62,7 +63,9 @@ final class PeriodicTasks implements AutoCloseable {
         every(SOMETIMES, "watch the running backup", new MajorityProbe(context, reader, state)::look);
         every(SOMETIMES, "delete ended leases", this::deleteEndedLeases);
         every(SOMETIMES, "start a new image", () -> reimage(reimage));
-        if (context.group().leads()) {
+        if (!context.group().leads()) {
+            every(SOMETIMES.multipliedBy(3), "see whether its shard has joined again", () -> noticeRejoining(shardMembership));
+        } else {
             Ticks ticks = new Ticks(context.control(), context.member().host());
             every(OFTEN, "start scheduled backups", () -> tick(ticks));
             LeaderWatch leaderWatch = new LeaderWatch(context.control(), context.clock());
@@ -137,6 +140,15 @@ final class PeriodicTasks implements AutoCloseable {
     private void settleAbandonedBackups() {
         if (jobScheduler.holds(Lease.LOG)) {
             new AbandonedBackups(context.control()).settle(context::archive);
+        }
+    }
+
+    private void noticeRejoining(ShardMembership shardMembership) {
+        Optional<StoreAddress> store = context.controlSnapshot().get().store();
+        if (store.isPresent()
+                && jobScheduler.holds(Lease.LOG)
+                && Rejoining.outdatesEpochOf(context.group(), context.archive(store.get()))) {
+            shardMembership.noteRemoval();
         }
     }
 

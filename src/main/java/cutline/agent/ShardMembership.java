@@ -42,7 +42,7 @@ final class ShardMembership implements BooleanSupplier {
         return known;
     }
 
-    void checkIfDue() {
+    synchronized void checkIfDue() {
         if (context.clock().uptime().compareTo(nextCheck) < 0) {
             return;
         }
@@ -61,6 +61,12 @@ final class ShardMembership implements BooleanSupplier {
         nextCheck = context.clock().uptime().plus(listed ? WHILE_LISTED : WHILE_UNLISTED);
         known = true;
         wake.run();
+    }
+
+    /** The shard counts as removed until the next look, so that its log ends the epoch. */
+    synchronized void noteRemoval() {
+        listed = false;
+        nextCheck = context.clock().uptime().plus(WHILE_UNLISTED);
     }
 
     private List<String> hostsUnderItsName() {

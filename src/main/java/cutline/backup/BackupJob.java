@@ -71,11 +71,11 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
         new Orphans(this, heldLease).endOperations();
         // The log's holder may not have got that far, if the store was away during a restore.
         new DirtySpans(control).copyTo(archive.ledger());
-        Multiset<Group> recopied = HashMultiset.create();
+        Cut cut = new Cut(this, heldLease);
         Optional<Outcome> outcome;
         do {
             doPart(heldLease);
-            outcome = new Cut(this, heldLease, recopied).attempt();
+            outcome = cut.attempt();
         } while (outcome.isEmpty());
         new BackupFinisher(control, archive).end(outcome.get());
     }

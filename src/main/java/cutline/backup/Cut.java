@@ -1,5 +1,9 @@
 package cutline.backup;
 
+import java.time.Duration;
+import com.google.common.collect.HashMultiset;
+import cutline.job.SharedProgress;
+import cutline.base.Fenced;
 import static cutline.base.Units.some;
 
 import com.google.common.collect.Multiset;
@@ -17,12 +21,10 @@ import cutline.archive.Outcome;
 import cutline.archive.Window;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
-import cutline.base.Fenced;
 import cutline.control.Lease;
 import cutline.control.Row;
 import cutline.job.HeldLease;
 import cutline.job.PollBackoff;
-import cutline.job.SharedProgress;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,20 +33,23 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** The leader's one try at choosing the backup's time, and at seeing every group's log stored through it. */
+/** The leader's tries at choosing the backup's time, and at seeing every group's log stored through it. */
 final class Cut {
     private static final int MOST_RECOPIES = 5;
+    /** A second apart, which leaves a shard that has joined again the time to notice. */
+    private static final int MOST_FRUITLESS_TRIES = 120;
 
     private final BackupJob job;
     private final String id;
     private final Archive archive;
     private final HeldLease heldLease;
-    private final Multiset<Group> recopied;
-    private final Map<String, LogState> logs = new HashMap<>();
+    /** How often each group had to be copied again. */
+    private final Multiset<Group> recopied = HashMultiset.create();
 
-    /** {@code recopied} counts, over all of a leader's tries, how often each group had to be copied again. */
-    Cut(BackupJob job, HeldLease heldLease, Multiset<Group> recopied) {
-        this.recopied = recopied;
+    private final Map<String, LogState> logs = new HashMap<>();
+    private int fruitlessTries;
+
+    Cut(BackupJob job, HeldLease heldLease) {
         this.job = job;
         this.id = job.operation().id();
         this.archive = job.archive();
@@ -86,7 +91,11 @@ final class Cut {
             throw new Failure(
                     "a restore left the cluster in a mixed state; run it again, or run 'cutline accept-dirty'");
         }
+        int recopiesBefore = recopied.size();
         reopenUncovered(shardParts, window, time);
+        if (recopied.size() == recopiesBefore) {
+            countFruitlessTry(time);
+        }
         return archive.outcome(id);
     }
 
@@ -171,6 +180,14 @@ final class Cut {
         }
         // Nobody hurries for this time, and it still shows that there has been a cut.
         job.control().operations().publishCut(id, ClusterTime.MIN);
+    }
+
+    private void countFruitlessTry(ClusterTime time) {
+        if (++fruitlessTries > MOST_FRUITLESS_TRIES) {
+            throw new Failure("every group is stored through " + time.describe()
+                    + ", but that time does not become restorable; see 'cutline status'");
+        }
+        heldLease.pause(Duration.ofSeconds(1));
     }
 
     private void countRecopy(Group group) {

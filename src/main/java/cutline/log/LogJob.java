@@ -125,6 +125,7 @@ public final class LogJob implements Job {
     }
 
     private void read(Tail tail, Slicer slicer, Coordinators coordinators, SliceTimer pace, HeldLease heldLease) {
+        boolean removed = false;
         while (true) {
             List<byte[]> entries = tail.batch();
             if (context.group().leads() && entries.stream().anyMatch(LogJob::mayChangeDirtySpans)) {
@@ -144,10 +145,12 @@ public final class LogJob implements Job {
             slicer.learnFrom(coordinators);
             heldLease.progressed();
             pace.step(slicer, !entries.isEmpty());
-            if (!inCluster.getAsBoolean() && entries.isEmpty()) {
-                throw new Gap("the shard was removed from the cluster");
-            }
             if (entries.stream().mapToInt(entry -> entry.length).sum() < BACKLOG_BYTES) {
+                // This batch was read after the removal was known, and one that has joined again may never be idle.
+                if (removed) {
+                    throw new Gap("the shard was removed from the cluster");
+                }
+                removed = !inCluster.getAsBoolean();
                 pace.pause(heldLease);
                 tail.reviewSource();
             }

@@ -83,7 +83,7 @@ class BackupEndingTest {
                 part.renew();
                 return List.of(SHARD.shard());
             });
-            Cut cut = new Cut(new BackupJob(backup, source, control, archive, clock), leader, HashMultiset.create());
+            Cut cut = new Cut(new BackupJob(backup, source, control, archive, clock), leader);
 
             assertThatThrownBy(cut::attempt).isInstanceOf(NoSuchElementException.class);
             clock.sleep(Duration.ofMinutes(1));

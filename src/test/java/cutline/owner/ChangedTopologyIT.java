@@ -49,6 +49,28 @@ class ChangedTopologyIT {
     }
 
     @Test
+    void aShardThatLeavesAndJoinsAgainUnseenIsCopiedAgain() {
+        Shop shop = new Shop(LAB.sandbox(ClusterSpec.sharded(2).members(1).withoutLogins()));
+        LocalCluster cluster = shop.sandbox().cluster();
+        cluster.admin(new Document("enableSharding", Shop.DATABASE).append("primaryShard", "shard0"));
+        Shop.open(shop.sandbox());
+        Node member = cluster.shard(1).members().getFirst();
+        Child agent = shop.sandbox().agent(member);
+        agent.stop();
+        Await.until(
+                "the shard to go",
+                () -> cluster.admin(new Document("removeShard", "shard1"))
+                        .getString("state")
+                        .equals("completed"));
+        cluster.admin(new Document("addShard", "shard1/" + member.address()));
+        agent.start();
+
+        shop.order("after the shard is back");
+
+        shop.assertBacksUpExactly();
+    }
+
+    @Test
     @Tag("soak")
     void aNewShardWithARemovedShardsNameIsTheOneThatIsBackedUp() {
         Shop shop = new Shop(LAB.sandbox(ClusterSpec.sharded(2).members(1).withoutLogins()));

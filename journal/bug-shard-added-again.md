@@ -1,0 +1,10 @@
+# A shard that left and joined again ended all protection
+
+Found by a model that wrote none of the code.
+
+- **How it showed.** After `removeShard` and `addShard` of one replica set within 30 s, or while its agents were stopped, no later time was restorable and every backup looped with the lock.
+- **Cause.** An epoch counts only for the membership that it began in, and it ended only if a poll happened to see the shard unlisted.
+- **Fix.** The log's holder compares its epoch with the memberships in the config group's stored log every 15 s, and ends an epoch that is older. The agents then copy the shard unasked. A cut that gets nowhere now pauses, and fails after 120 tries.
+- **Test.** `ChangedTopologyIT.aShardThatLeavesAndJoinsAgainUnseenIsCopiedAgain`.
+
+The `topologyTime` in `config.shards` looked like a cheaper sign, but removing one shard raises another's. Ending the epoch directly was wrong too: a replaced set with the same name would begin a new one before its next poll. So the shard counts as removed until it is seen listed again.
