@@ -1,7 +1,6 @@
 package cutline.agent;
 
 import com.google.common.collect.Comparators;
-import cutline.log.Rejoining;
 import cutline.backup.AbandonedBackups;
 import cutline.backup.LeaderWatch;
 import cutline.backup.Reimage;
@@ -14,6 +13,7 @@ import cutline.control.Rows;
 import cutline.control.Settings;
 import cutline.control.StoreApproval;
 import cutline.job.AgentContext;
+import cutline.log.Rejoining;
 import cutline.restore.Restores;
 import cutline.store.StoreAddress;
 import cutline.undo.FrozenHolderWatch;
@@ -64,7 +64,10 @@ final class PeriodicTasks implements AutoCloseable {
         every(SOMETIMES, "delete ended leases", this::deleteEndedLeases);
         every(SOMETIMES, "start a new image", () -> reimage(reimage));
         if (!context.group().leads()) {
-            every(SOMETIMES.multipliedBy(3), "see whether its shard has joined again", () -> noticeRejoining(shardMembership));
+            every(
+                    SOMETIMES.multipliedBy(3),
+                    "see whether its shard has joined again",
+                    () -> noticeRejoining(shardMembership));
         } else {
             Ticks ticks = new Ticks(context.control(), context.member().host());
             every(OFTEN, "start scheduled backups", () -> tick(ticks));

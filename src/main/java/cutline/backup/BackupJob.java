@@ -1,12 +1,9 @@
 package cutline.backup;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import cutline.archive.Archive;
 import cutline.archive.AwaitedBase;
 import cutline.archive.Base;
 import cutline.archive.Epoch;
-import cutline.archive.Group;
 import cutline.archive.GroupView;
 import cutline.archive.LedgerState;
 import cutline.archive.Outcome;

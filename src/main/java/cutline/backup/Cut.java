@@ -1,11 +1,8 @@
 package cutline.backup;
 
-import java.time.Duration;
-import com.google.common.collect.HashMultiset;
-import cutline.job.SharedProgress;
-import cutline.base.Fenced;
 import static cutline.base.Units.some;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
@@ -21,10 +18,13 @@ import cutline.archive.Outcome;
 import cutline.archive.Window;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
+import cutline.base.Fenced;
 import cutline.control.Lease;
 import cutline.control.Row;
 import cutline.job.HeldLease;
 import cutline.job.PollBackoff;
+import cutline.job.SharedProgress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -7,6 +7,7 @@ import cutline.archive.GroupView;
 import cutline.archive.LogPosition;
 import cutline.archive.LogState;
 import cutline.base.ClusterTime;
+import cutline.bson.Fields;
 import cutline.image.ImageCopy;
 import cutline.image.ImageRequest;
 import cutline.job.AgentContext;
@@ -45,17 +46,17 @@ public record MongoSource(AgentContext context, Archive archive) implements Sour
     @Override
     public void requireRestorable(HeldLease heldLease) {
         BsonDocument list = BsonDocument.parse("{aggregate: 1, pipeline: [{$listCatalog: {}}], cursor: {}}");
+        ExcludedNames excluded = archive.exclusions().read();
         try (RawCursor catalog = context.place().primary().open(Server.ADMIN, list)) {
             catalog.forEach(listed -> {
-                Unsupported.refuse(new RawBsonDocument(listed));
+                Unsupported.refuse(new RawBsonDocument(listed), excluded);
                 heldLease.progressed();
             });
         }
         if (group().role() == Group.Role.CONFIG
                 && !Release.of(context.place().primary()).shardsDollarSeries()) {
-            context.place()
-                    .primary()
-                    .find(Server.CONFIG, "collections", SHARDED_SERIES)
+            context.place().primary().find(Server.CONFIG, "collections", SHARDED_SERIES).stream()
+                    .filter(series -> !excluded.contains(Fields.text(series, "_id")))
                     .forEach(Unsupported::refuseDollarSeries);
         }
     }

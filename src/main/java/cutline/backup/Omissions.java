@@ -11,6 +11,7 @@ import cutline.bson.Fields;
 import cutline.fold.CatalogEntry;
 import cutline.mongo.RawCursor;
 import cutline.mongo.Server;
+import cutline.oplog.LeftOut;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -29,7 +30,8 @@ import org.bson.RawBsonDocument;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What applications rely on and no restore puts back: search indexes, query settings, the cluster's defaults and broken validators. Each
+ * What applications rely on and no restore puts back: search indexes, query settings, the cluster's defaults, broken validators, and
+ * collections in the server's own databases. Each
  * backup names those in use, as the reason of its outcome, so that a plan can name them once the cluster is gone.
  */
 public final class Omissions {
@@ -47,13 +49,17 @@ public final class Omissions {
             {aggregate: 1, cursor: {}, pipeline: [{$listCatalog: {}},
               {$match: {'md.options.validator': {$exists: true}, 'md.options.timeseries': {$exists: false}}}]}""");
 
+    private static final BsonDocument NAMES = BsonDocument.parse("""
+            {aggregate: 1, cursor: {}, pipeline: [{$listCatalog: {}},
+              {$match: {'md.options.temp': {$ne: true}}}, {$project: {db: 1, name: 1}}]}""");
+
     /** A bad value, a failed parse, a wrong type, an unknown expression, and a bad regular expression. */
     private static final Set<Integer> SYNTAX_ERRORS = Set.of(2, 9, 14, 168, 51091);
 
     /** The ledger holds a week of these. */
     private static final int MOST_CHARS_EACH = 200;
 
-    private static final int MOST_NAMED = 10;
+    private static final int MOST_NAMED = 20;
 
     private Omissions() {}
 
@@ -66,6 +72,7 @@ public final class Omissions {
         }
         searchIndexes(primary).ifPresent(found::add);
         brokenValidators(primary, found);
+        leftOutCollections(primary, found);
         return found.stream()
                 .map(phrase -> Ascii.truncate(phrase, MOST_CHARS_EACH, "..."))
                 .toList();
@@ -74,11 +81,16 @@ public final class Omissions {
     /** Null if there are none. */
     static @Nullable String sentence(List<String> excluded, Collection<String> phrases) {
         Stream<String> first = excluded.isEmpty() ? Stream.of() : Stream.of(EXCLUDED + String.join(", ", excluded));
-        List<String> distinct = Stream.concat(first, phrases.stream())
-                .distinct()
-                .limit(MOST_NAMED)
-                .toList();
-        return distinct.isEmpty() ? null : OPENING + String.join(BETWEEN, distinct);
+        List<String> distinct =
+                Stream.concat(first, phrases.stream()).distinct().toList();
+        return distinct.isEmpty() ? null : OPENING + String.join(BETWEEN, atMostNamed(distinct, "other things"));
+    }
+
+    private static List<String> atMostNamed(List<String> phrases, String rest) {
+        return phrases.size() <= MOST_NAMED
+                ? phrases
+                : Stream.concat(phrases.stream().limit(MOST_NAMED), Stream.of(phrases.size() - MOST_NAMED + " " + rest))
+                        .toList();
     }
 
     /** The phrases of the backups on either side of {@code time}. A restore finds out for itself what was excluded. */
@@ -128,6 +140,23 @@ public final class Omissions {
                 found.add("the cluster parameter " + name);
             }
         }
+    }
+
+    private static void leftOutCollections(Server primary, List<String> found) {
+        Set<String> names = new TreeSet<>();
+        try (RawCursor catalog = primary.open(Server.ADMIN, NAMES)) {
+            catalog.forEach(raw -> {
+                BsonDocument listed = new RawBsonDocument(raw);
+                if (LeftOut.mayBeAUsers(Fields.text(listed, "db"), Fields.text(listed, "name"))) {
+                    names.add(Fields.text(listed, "db") + "." + Fields.text(listed, "name"));
+                }
+            });
+        }
+        found.addAll(atMostNamed(
+                names.stream()
+                        .map(name -> name + ", which is among the server's own")
+                        .toList(),
+                "more collections of that kind"));
     }
 
     /** A server keeps a validator that an upgrade has made invalid, but creates no collection with it. */

@@ -130,7 +130,7 @@ public final class ImageCopy {
     private Chunk uploadCatalog(Snapshots snapshots) {
         try (Sorter sorter = new Sorter(CATALOG_RUN_BYTES)) {
             ClusterTime from = snapshots.listCatalog((entry, time) -> {
-                Unsupported.refuse(entry);
+                Unsupported.refuse(entry, request.excluded());
                 sorter.add(new Version(
                         entry.key(),
                         time,

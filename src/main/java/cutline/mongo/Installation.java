@@ -52,6 +52,7 @@ public final class Installation {
                 .map(database -> Fields.text(database.asDocument(), "name"))
                 .filter(Namespaces::isUserDatabase)
                 .flatMap(db -> collections(router, db, pattern).stream())
+                .filter(item -> Namespaces.isStaging(item.name()))
                 .toList();
     }
 

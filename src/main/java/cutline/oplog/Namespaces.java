@@ -34,12 +34,17 @@ public final class Namespaces {
             "version",
             "system.sharding_ddl_coordinators");
 
+    private static final String ID = "\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}";
+    /** A restore's fingerprint follows the prefix. Any other name with that prefix is a user's. */
+    private static final Pattern STAGING = Pattern.compile(
+            "(system\\.buckets\\.)?" + Pattern.quote(STAGING_PREFIX) + "([0-9a-f]{16}\\..*|lost\\." + ID + ")",
+            Pattern.DOTALL);
     /** The server's own working collections, not all of which carry the {@code temp} option. */
     private static final Pattern TEMPORARY = Pattern.compile(
-            "system\\.(buckets\\.)?resharding\\..*"
-                    + "|(system\\.buckets\\.)?tmp\\.agg_out\\..*"
-                    + "|tmp\\w{5}\\.(renameCollection|convertToCapped\\..*)",
-            Pattern.DOTALL);
+            "system\\.(buckets\\.)?resharding\\..*|(system\\.buckets\\.)?tmp\\.agg_out\\." + ID, Pattern.DOTALL);
+    /** The same, but with so little to go by that a user's collection could match. */
+    private static final Pattern PROBABLY_TEMPORARY =
+            Pattern.compile("tmp\\w{5}\\.(renameCollection|convertToCapped\\..*)", Pattern.DOTALL);
 
     private Namespaces() {}
 
@@ -69,10 +74,15 @@ public final class Namespaces {
                 && isBackedUp(db, collection)
                 && !collection.equals("system.views")
                 && !isStaging(collection)
-                && !TEMPORARY.matcher(collection).matches();
+                && !TEMPORARY.matcher(collection).matches()
+                && !isProbablyTemporary(collection);
+    }
+
+    static boolean isProbablyTemporary(String collection) {
+        return PROBABLY_TEMPORARY.matcher(collection).matches();
     }
 
     public static boolean isStaging(String collection) {
-        return collection.startsWith(STAGING_PREFIX) || collection.startsWith(BUCKETS_PREFIX + STAGING_PREFIX);
+        return STAGING.matcher(collection).matches();
     }
 }

@@ -7,52 +7,15 @@ import cutline.bson.RawDocument;
 import cutline.fold.CatalogEntry;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
 
 /** What no restore could bring back. A backup fails and names it, so that nobody finds out when it is needed. */
 public final class Unsupported {
-    /** Beside the server's and Cutline's own, those of mongorestore and of Percona's backup tool. */
-    private static final Pattern ADMIN_BOOKKEEPING =
-            Pattern.compile("system\\.(?!js$).*|cutline\\..*|temp(users|roles)|pbm[A-Z].*", Pattern.DOTALL);
-
-    private static final Pattern CONFIG_FAMILIES = Pattern.compile(
-            "(system|cache|shard|csrs)\\..*"
-                    + "|(local|migration|tenantMigration|movePrimary|rangeDeletions|sampledQueries|maxKey|query|shard[A-Z]).*"
-                    + "|.*_(coordinators?|critical_sections)",
-            Pattern.DOTALL);
-
-    /** With the families above, what the tested releases make in {@code config}, or older ones left there. */
-    private static final Set<String> CONFIG_TABLES = Set.of(
-            "actionlog",
-            "agg_temp_collections",
-            "analyzeShardKeySplitPoints",
-            "changelog",
-            "chunks",
-            "clusterParameters",
-            "collections",
-            "databases",
-            "dropPendingDBs",
-            "external_validation_keys",
-            "image_collection",
-            "lockpings",
-            "locks",
-            "mongos",
-            "placementHistory",
-            "reshardingOperations",
-            "settings",
-            "shards",
-            "tags",
-            "transactions",
-            "vectorClock",
-            "version");
-
     private Unsupported() {}
 
-    /** Throws {@link Failure} unless this result of {@code $listCatalog} is restorable, or is nobody's data. */
-    public static void refuse(BsonDocument raw) {
+    /** Throws {@link Failure} unless this result of {@code $listCatalog} is restorable, or is not backed up. */
+    public static void refuse(BsonDocument raw, ExcludedNames excluded) {
         BsonDocument listed = RawDocument.of(raw).decode();
         String db = listed.getString("db").getValue();
         String name = listed.getString("name").getValue();
@@ -62,21 +25,17 @@ public final class Unsupported {
                     "its database's name is not valid UTF-8, so no driver can address it",
                     "Rename it");
         }
-        if (isMisplaced(db, name)) {
-            throw refusal(
-                    db + "." + name,
-                    "a restore cannot replace what is in the " + db + " database",
-                    "Move it to another database");
-        }
         if (CatalogEntry.isCollection(listed) && Namespaces.isBackedUp(db, name)) {
-            refuse(CatalogEntry.fromListCatalog(raw));
+            refuse(CatalogEntry.fromListCatalog(raw), excluded);
         }
     }
 
-    public static void refuse(CatalogEntry entry) {
-        reason(entry).ifPresent(reason -> {
+    public static void refuse(CatalogEntry entry, ExcludedNames excluded) {
+        reason(entry).filter(_ -> !excluded.contains(entry.namespace())).ifPresent(reason -> {
             throw refusal(
-                    entry.namespace(), reason, hasReservedName(entry) ? "Rename it" : "Move it to another cluster");
+                    entry.namespace(),
+                    reason,
+                    hasReservedName(entry) ? "Rename it" : "Exclude it, move it to another cluster");
         });
     }
 
@@ -109,15 +68,6 @@ public final class Unsupported {
             return Optional.of("its metaField is its timeField, and no server would build its index again");
         }
         return hasReservedName(entry) ? Optional.of("the server reserves its name") : Optional.empty();
-    }
-
-    private static boolean isMisplaced(String db, String name) {
-        return switch (db) {
-            case "admin" -> !ADMIN_BOOKKEEPING.matcher(name).matches();
-            case "config" ->
-                !CONFIG_TABLES.contains(name) && !CONFIG_FAMILIES.matcher(name).matches();
-            default -> false;
-        };
     }
 
     private static boolean hasReservedName(CatalogEntry entry) {

@@ -1,12 +1,12 @@
 package cutline.store;
 
-import java.io.UncheckedIOException;
 import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Ints;
 import cutline.store.ObjectStore.Listed;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.Base64;
@@ -199,7 +199,9 @@ public final class S3Store implements ObjectStore {
         try {
             Long length = response.contentLength();
             if (length == null) {
-                if (response.sdkHttpResponse().firstMatchingHeader("Transfer-Encoding").isEmpty()) {
+                if (response.sdkHttpResponse()
+                        .firstMatchingHeader("Transfer-Encoding")
+                        .isEmpty()) {
                     // A cut would pass for the end, and a sound object for a damaged one or a plug.
                     throw RetryableException.create("the reply does not say how long the object is");
                 }

@@ -1,17 +1,17 @@
 package cutline.store;
 
-import software.amazon.awssdk.services.s3.model.ListObjectVersionsRequest;
-import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
-import java.util.Optional;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.interceptor.Context;
 import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
 import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsRequest;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 
 /** Has a page of a listing asked for again unless it says where it ends. To the SDK, an empty body is a page with no keys. */
@@ -20,7 +20,8 @@ final class WholeListings implements ExecutionInterceptor {
     @Override
     public Optional<InputStream> modifyHttpResponseContent(
             Context.ModifyHttpResponse context, ExecutionAttributes attributes) {
-        boolean listing = context.request() instanceof ListObjectsV2Request || context.request() instanceof ListObjectVersionsRequest;
+        boolean listing = context.request() instanceof ListObjectsV2Request
+                || context.request() instanceof ListObjectVersionsRequest;
         return listing ? context.responseBody().map(WholeListings::readAll) : context.responseBody();
     }
 

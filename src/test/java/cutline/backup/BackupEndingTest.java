@@ -3,7 +3,6 @@ package cutline.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.collect.HashMultiset;
 import com.google.common.reflect.Reflection;
 import cutline.archive.Archive;
 import cutline.archive.Group;

@@ -9,11 +9,12 @@ import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Sandbox;
 import org.bson.Document;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** What cannot be restored fails the next backup by name, although that backup copies nothing. */
+/** The next backup names what cannot be restored, although that backup copies nothing. */
 class UnsupportedIT {
     @RegisterExtension
     static final Lab LAB = new Lab();
@@ -29,9 +30,6 @@ class UnsupportedIT {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-            admin  | notes        | {}                                                  | admin database
-            admin  | look         | {viewOn: 'system.version', pipeline: []}            | admin database
-            config | flags        | {}                                                  | config database
             shop   | system.users | {}                                                  | reserves its name
             shop   | secrets      | {encryptedFields: {fields: [{path: 'pin', bsonType: 'string', keyId: {$uuid: '00000000-0000-4000-8000-000000000001'}}]}} | Queryable Encryption
             """)
@@ -42,14 +40,45 @@ class UnsupportedIT {
         database.runCommand(create);
 
         Cli.Result refused = sandbox.cli().run("backup", "--json");
-        if (db.equals("shop")) {
-            database.drop(); // The server drops no system collection by itself.
-        } else {
-            database.runCommand(new Document("drop", name));
-        }
+        database.drop(); // The server drops no system collection by itself.
 
         assertThat(refused.status()).as(refused.toString()).isEqualTo(1);
         assertThat(refused.json().getString("reason")).contains(db + "." + name, reason);
         assertThat(sandbox.cli().run("backup").status()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            admin  | notes                     | {}
+            admin  | look                      | {viewOn: 'system.version', pipeline: []}
+            admin  | pbmClaims                 | {}
+            config | flags                     | {}
+            config | migrations_applied        | {}
+            config | cache.prices              | {}
+            shop   | tmpfiles.renameCollection | {}
+            """)
+    void oneAmongTheServersOwnIsNamedAndStopsNothing(String db, String name, String options) {
+        MongoDatabase database = sandbox.cluster().client().getDatabase(db);
+        Document create = new Document("create", name);
+        create.putAll(Document.parse(options));
+        database.runCommand(create);
+
+        Cli.Result backup = sandbox.cli().run("backup", "--json");
+        database.runCommand(new Document("drop", name));
+
+        assertThat(backup.json()).containsEntry("state", "done");
+        assertThat(backup.json().getString("reason")).contains("Not in the backup", db + "." + name);
+    }
+
+    @Test
+    void oneThatIsExcludedStopsNothing() {
+        sandbox.cli().json("init", "--exclude", "odd", "--yes");
+        MongoDatabase odd = sandbox.cluster().client().getDatabase("odd");
+        odd.createCollection("system.users");
+
+        Cli.Result backup = sandbox.cli().run("backup", "--full", "--wait-for-lock", "1min", "--json");
+        odd.drop();
+
+        assertThat(backup.json()).containsEntry("state", "done");
     }
 }

@@ -102,7 +102,7 @@ public final class ModelGroup {
 
     /** Logs what a restore by files does up to its arm: staging, a witness and, unless the log's holder is old, the fill. */
     public void arm(String operation, Snapshot source, StoreAddress from, boolean logsFill) {
-        CatalogEntry staging = entry(live + 1, Namespaces.STAGING_PREFIX + "c");
+        CatalogEntry staging = entry(live + 1, Namespaces.STAGING_PREFIX + "0123456789abcdef.c");
         Fill fill = new Fill(
                 Fill.ADVICE,
                 operation,

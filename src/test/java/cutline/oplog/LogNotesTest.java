@@ -67,7 +67,7 @@ class LogNotesTest {
         accept(3, "{op: 'u', " + ON + ", o2: {_id: 1}, o: {_id: 1}}");
         accept(4, "{op: 'd', fromMigrate: true, " + ON + ", o: {_id: 1}}");
         accept(5, batch("fromMigrate: true", insert(2), "x: 1"));
-        accept(6, insert(3).replace("a.b", "a.cutline.staging.1"));
+        accept(6, insert(3).replace("a.b", "a.cutline.staging.0123456789abcdef.1"));
         accept(7, update("{i: {'a.b': 1}}"));
         notes.endSlice(at(7));
         Tally second = Tally.of(at(2));

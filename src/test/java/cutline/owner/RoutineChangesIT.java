@@ -83,7 +83,7 @@ class RoutineChangesIT {
         LocalCluster cluster = sandbox.cluster();
         shop.assertRestores(shop.remember(), "--method", "rewind");
         cluster.admin(Document.parse("{createUser: 'anna', pwd: 'secret', roles: ['cutlineOperator', 'read']}"));
-        cluster.client().getDatabase(Shop.DATABASE).createCollection("cutline.staging.left");
+        cluster.client().getDatabase(Shop.DATABASE).createCollection("cutline.staging.0123456789abcdef.left");
         String[] uninstall = {"uninstall", "--cluster", cluster.administratorUri()};
         String[] withKey = {"--key-file", cluster.keyFile().toString(), "--yes"};
 

@@ -159,7 +159,8 @@ final class OnlyWhatIsNamedIT {
         db.run("{create: 'look', viewOn: 'orders', pipeline: []}");
         Snapshot good = db.remember();
 
-        for (String name : List.of("slip..before", "é".repeat(32) + ".orders", "slip.tmp.agg_out.x")) {
+        for (String name : List.of(
+                "slip..before", "é".repeat(32) + ".orders", "slip.tmp.agg_out.00000000-0000-4000-8000-000000000001")) {
             assertThat(restore(good, "--only", "slip.orders", "--as", name).status())
                     .as(name)
                     .isEqualTo(2);

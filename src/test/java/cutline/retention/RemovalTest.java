@@ -2,6 +2,7 @@ package cutline.retention;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
+
 import cutline.archive.Archive;
 import cutline.compaction.ModelGroup;
 import cutline.store.MemoryStore;

@@ -1,9 +1,5 @@
 package cutline.store.server;
 
-import java.util.function.Predicate;
-import java.nio.file.FileSystemException;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.attribute.BasicFileAttributes;
 import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
 import com.google.common.util.concurrent.Striped;
@@ -13,15 +9,19 @@ import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.locks.Lock;
+import java.util.function.Predicate;
 import org.eclipse.jetty.http.HttpStatus;
 
 /** Buckets as folders and objects as files. A change is on disk before it is answered, and before it can be read. */

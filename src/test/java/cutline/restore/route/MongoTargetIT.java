@@ -44,7 +44,7 @@ class MongoTargetIT {
     void aLateCommandChangesNothing(String db, boolean sharded, boolean series) {
         MongoTarget target = new MongoTarget(hosts);
         Name live = create(new Name(db, "live"), sharded, series);
-        Name staging = create(new Name(db, "cutline.staging.1"), sharded, series);
+        Name staging = create(new Name(db, "cutline.staging.0123456789abcdef.1"), sharded, series);
         Map<Name, UUID> before = target.collections(db::equals);
         UUID gone = UUID.randomUUID();
 

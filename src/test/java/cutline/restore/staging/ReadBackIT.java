@@ -40,7 +40,7 @@ class ReadBackIT {
     @RegisterExtension
     static final Lab LAB = new Lab();
 
-    private static final Name STAGING = new Name("shop", "cutline.staging.test");
+    private static final Name STAGING = new Name("shop", "cutline.staging.0123456789abcdef.test");
 
     private LocalCluster cluster;
     private ReplicaSet group;

@@ -1,6 +1,5 @@
 package cutline.store.server;
 
-import org.junit.jupiter.params.provider.EnumSource;
 import static cutline.store.StoreContract.randomBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -22,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The real client and server, with a bad network or a failing store between them. */
 class StoreFaultsIT {

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 /** The parts of the offline test cover for each other, so no simulated run misses one. Here each is missed alone. */
 class FileSwapChecksTest {
     private static final ClusterTime LAID = ClusterTime.of(100, 5);
-    private static final Name STAGING = new Name("shop", "cutline.staging.1.a");
+    private static final Name STAGING = new Name("shop", "cutline.staging.0123456789abcdef.a");
     private static final UUID ID = new UUID(1, 2);
     private static final BsonDocument NONE = new BsonDocument();
     private static final String SPEC = "{name: 'ab', key: {a: 1, 'b.c': -1}, unique: true}";
