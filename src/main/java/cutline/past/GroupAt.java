@@ -31,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -97,6 +98,21 @@ public final class GroupAt {
     public boolean isCapped(Key key) {
         Set<UUID> collections = capped.get();
         return !collections.isEmpty() && collections.contains(key.collection());
+    }
+
+    /** Whether the log has an update of one of its documents, or a change of its definition, after {@code since}. */
+    boolean isEditedAfter(UUID collection, ClusterTime since) {
+        List<Key> entry = List.of(Key.ofCatalogEntry(collection));
+        KeyRange range = KeyRange.of(collection);
+        Predicate<Version> edits = version -> version.kind() != Version.Kind.IMAGE
+                && version.kind() != Version.Kind.DELETE
+                && version.time().isAfter(since)
+                && !version.time().isAfter(time());
+        try (Cursor<Version> ofDefinition =
+                        reader.read(runs.around(entry), entry).toCursor().filter(edits);
+                Cursor<Version> ofDocuments = reader.scan(runs.in(range), range).filter(edits)) {
+            return ofDefinition.hasNext() || ofDocuments.hasNext();
+        }
     }
 
     /** Those of {@code sortedKeys} that existed. */

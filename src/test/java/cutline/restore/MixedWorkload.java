@@ -155,10 +155,27 @@ final class MixedWorkload {
                     .map(time -> new BsonTimestamp(time.getValue() - random.nextInt(Math.clamp(time.getInc(), 1, 3))))
                     .filter(time -> time.compareTo(quiet) > 0)
                     .toList();
-            return times.isEmpty() ? Optional.empty() : Optional.of(judge.at(new RandomValues(random).oneOf(times)));
+            return times.isEmpty()
+                    ? Optional.empty()
+                    : Optional.of(judge.at(new RandomValues(random).oneOf(times)))
+                            .filter(taken -> !splitsAnEviction(taken.time()));
         });
         System.out.println("captured " + data);
         return new Moment(data.withoutPartialIndexes(), judge.accounts());
+    }
+
+    /** A snapshot read at such a time shows half of one commit, which a restore completes. */
+    private boolean splitsAnEviction(BsonTimestamp time) {
+        List<String> capped = cluster.places(EnumSet.of(Kind.CAPPED)).stream()
+                .map(Place::namespace)
+                .toList();
+        return sandbox.cluster().shards().stream()
+                .flatMap(shard -> capped.stream()
+                        .map(namespace -> Menagerie.collection(shard.primary().client(), "local", "oplog.rs")
+                                .find(Filters.and(Filters.gt("ts", time), Filters.eq("ns", namespace)))
+                                .first()))
+                .anyMatch(
+                        next -> next != null && next.getString("op").getValue().equals("d"));
     }
 
     private void migrate(RandomValues values) {

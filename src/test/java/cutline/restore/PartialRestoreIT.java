@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.ObjectArrays;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
+import cutline.base.ClusterTime;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Await;
@@ -13,6 +14,7 @@ import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Sandbox;
 import cutline.mongo.Access;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -82,6 +84,69 @@ class PartialRestoreIT {
         assertThat(expected.only(name -> name.startsWith("as"))
                         .differencesTo(cluster.judge().now().only(name -> name.startsWith("as"))))
                 .isEmpty();
+    }
+
+    @Test
+    void restoresAShardKeyWhoseIndexHasChanged() {
+        String db = "rekeyed";
+        for (String name : List.of("becoming", "plain", "hidden")) {
+            run(
+                    "admin",
+                    "{shardCollection: '%s.%s', key: {k: 1}, unique: %b}"
+                            .formatted(db, name, !name.equals("becoming")));
+            insert(db, name, 2, i -> "{k: %d}".formatted(name.equals("becoming") ? 0 : i));
+        }
+        run(db, "{collMod: 'becoming', index: {name: 'k_1', prepareUnique: true}}");
+        List.of("plain", "hidden")
+                .forEach(name -> collection(db, name).createIndex(BsonDocument.parse("{k: 1, n: 1}")));
+        collection(db, "plain").dropIndex("k_1");
+        collection(db, "plain").createIndex(BsonDocument.parse("{k: 1}"));
+        run(db, "{collMod: 'hidden', index: {name: 'k_1', hidden: true}}");
+        Snapshot good = cluster.remember().only(name -> name.startsWith(db));
+
+        cluster.restore(good, "--only", db);
+
+        assertThat(good.differencesTo(cluster.judge().now().only(name -> name.startsWith(db))))
+                .isEmpty();
+        assertThat(collection("config", "collections")
+                        .countDocuments(Filters.and(Filters.regex("_id", db), Filters.eq("unique", true))))
+                .isEqualTo(2);
+    }
+
+    @Test
+    void aTimeBetweenACappedInsertAndItsEvictionIsNotOverTheCap() {
+        run("admin", "{enableSharding: 'ring', primaryShard: 'shard0'}");
+        run("ring", "{create: 'recent', capped: true, size: 100000, max: 3}");
+        for (int id = 0; id < 4; id++) {
+            run("ring", "{insert: 'recent', documents: [{_id: %d}]}".formatted(id));
+        }
+        cluster.remember();
+        BsonDocument eviction = Menagerie.collection(
+                        cluster.sandbox().cluster().shard(0).primary().client(), "local", "oplog.rs")
+                .find(BsonDocument.parse("{ns: 'ring.recent', op: 'd'}"))
+                .first();
+        String time = ClusterTime.of(eviction.getTimestamp("ts")).previous().toString();
+
+        cluster.sandbox().cli().json("restore", "--yes", "--only", "ring", "--time", time);
+
+        assertThat(collection("ring", "recent").find())
+                .extracting(document -> document.getInt32("_id").getValue())
+                .containsExactly(1, 2, 3);
+    }
+
+    @Test
+    void aCappedCollectionThatReallyWasOverItsCapLosesNothing() {
+        run("over", "{create: 'lowered', capped: true, size: 100000}");
+        run("over", "{create: 'grown', capped: true, size: 4096}");
+        insert("over", "lowered", 5, i -> "{_id: %d}".formatted(i));
+        insert("over", "grown", 5, i -> "{_id: %d}".formatted(i));
+        run("over", "{collMod: 'lowered', cappedMax: 2}");
+        run("over", "{update: 'grown', updates: [{q: {_id: 2}, u: {$set: {pad: '%s'}}}]}".formatted("x".repeat(5000)));
+        Snapshot good = cluster.remember();
+
+        cluster.restore(good, "--only", "over");
+
+        assertThat(count("over", "lowered", "grown")).isEqualTo(10);
     }
 
     @Test

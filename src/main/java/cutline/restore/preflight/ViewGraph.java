@@ -6,6 +6,7 @@ import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.MutableGraph;
 import com.google.common.graph.Traverser;
 import cutline.base.Refused;
+import cutline.bson.RawDocument;
 import cutline.fold.Definitions;
 import cutline.past.Name;
 import cutline.restore.plan.DesiredState;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.bson.BsonArray;
 import org.bson.BsonDocument;
 
 /**
@@ -25,6 +27,7 @@ import org.bson.BsonDocument;
  */
 final class ViewGraph {
     private static final int MOST_VIEWS_IN_A_CHAIN = 20;
+    private static final long MOST_BYTES_IN_A_CHAIN = 16_000_000;
 
     private final Map<Name, BsonDocument> views;
     /** From each view to the views that it reads. */
@@ -32,6 +35,7 @@ final class ViewGraph {
             GraphBuilder.directed().allowsSelfLoops(true).build();
 
     private final Map<Name, Integer> depths = new HashMap<>();
+    private final Map<Name, Long> sizes = new HashMap<>();
 
     /** {@code views} has each one's options. */
     ViewGraph(Map<Name, BsonDocument> views) {
@@ -71,6 +75,9 @@ final class ViewGraph {
     void requireValid(Iterable<Name> changed) {
         for (Name view : Traverser.<Name>forGraph(reads::predecessors).breadthFirst(changed)) {
             depth(view, new ArrayList<>());
+            if (size(view) > MOST_BYTES_IN_A_CHAIN) {
+                throw refusal("the view " + view + " would start a chain whose pipelines have over 16 MB together");
+            }
             for (Name source : reads.successors(view)) {
                 if (!Definitions.sameValue(collation(view), collation(source))) {
                     throw refusal(
@@ -100,6 +107,23 @@ final class ViewGraph {
             depths.put(view, depth);
         }
         return depth;
+    }
+
+    /** The bytes of the pipelines in the largest chain from {@code view}, which has no cycle. */
+    private long size(Name view) {
+        Long size = sizes.get(view);
+        if (size == null) {
+            size = Objects.requireNonNull(views.get(view)).getArray("pipeline", new BsonArray()).stream()
+                            .mapToLong(
+                                    stage -> RawDocument.of(stage.asDocument()).length())
+                            .sum()
+                    + reads.successors(view).stream()
+                            .mapToLong(this::size)
+                            .max()
+                            .orElse(0);
+            sizes.put(view, size);
+        }
+        return size;
     }
 
     private BsonDocument collation(Name view) {

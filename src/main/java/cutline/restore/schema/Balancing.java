@@ -30,6 +30,11 @@ public record Balancing(Hosts hosts) {
         set(Fields.of("_id", name, "uuid", uuid), List.of(PERMIT), Fields.of(PERMIT, false));
     }
 
+    /** Records that it was sharded as unique. Only its indexes enforce that. */
+    public void markUnique(Name staging) {
+        set(Fields.of("_id", staging), List.of("unique"), Fields.of("unique", true));
+    }
+
     public boolean isPinned(Name staging) {
         return !hosts.config(TABLE, Fields.of("_id", staging, PERMIT, false)).isEmpty();
     }

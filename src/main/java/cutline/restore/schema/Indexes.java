@@ -22,6 +22,7 @@ import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
+import org.bson.BsonValue;
 
 /** The secondary indexes of one collection on one group. Under a staging name, {@code uuid} fences every change. */
 public record Indexes(Endpoint group, Name name, UUID uuid) {
@@ -57,9 +58,25 @@ public record Indexes(Endpoint group, Name name, UUID uuid) {
                 "indexes",
                 specs.stream().map(Creatable::asRequested).toList(),
                 "commitQuorum",
-                "majority",
+                commitQuorum(),
                 "collectionUUID",
                 uuid);
+    }
+
+    /** Beside a voter that builds no indexes, the server takes only a number. */
+    private Object commitQuorum() {
+        List<BsonDocument> voters = group
+                .run(Server.ADMIN, Server.command("replSetGetConfig"))
+                .getDocument("config")
+                .getArray("members")
+                .stream()
+                .map(BsonValue::asDocument)
+                .filter(member -> Fields.flag(member, "votes", true) && !Fields.flag(member, "arbiterOnly", false))
+                .toList();
+        int building = (int) voters.stream()
+                .filter(member -> Fields.flag(member, "buildIndexes", true))
+                .count();
+        return building == voters.size() ? "majority" : building / 2 + 1;
     }
 
     /** How many builds the server runs side by side. */

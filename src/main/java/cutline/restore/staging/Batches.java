@@ -9,12 +9,15 @@ import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Part;
 import cutline.past.InsertionOrder;
+import cutline.past.PendingEvictions;
 import cutline.restore.staging.FillProgress.Open;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /** One part's documents in batches for inserting, and the position and fingerprint that they lead to. */
 final class Batches implements Cursor<List<byte[]>> {
@@ -36,12 +39,15 @@ final class Batches implements Cursor<List<byte[]>> {
     }
 
     static Batches of(ClusterAt past, CollectionAt collection, Part part, Open from) {
+        Set<Key> evicted = PendingEvictions.of(past, collection, part);
+        Predicate<Folded> stays = document -> !evicted.contains(document.key());
         if (collection.keepsInsertionOrder()) {
-            return new Batches(InsertionOrder.of(past.documents(collection, part)), true, from);
+            return new Batches(
+                    InsertionOrder.of(past.documents(collection, part).filter(stays)), true, from);
         }
         KeyRange all = KeyRange.of(part.uuid());
         KeyRange left = from.lastKey() == null ? all : all.after(new Key(from.lastKey()));
-        return new Batches(past.documents(collection, part, left), false, from);
+        return new Batches(past.documents(collection, part, left).filter(stays), false, from);
     }
 
     @Override

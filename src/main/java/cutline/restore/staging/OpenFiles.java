@@ -3,7 +3,6 @@ package cutline.restore.staging;
 import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.mongo.Endpoint;
-import cutline.mongo.Server;
 import cutline.past.CollectionAt.Chunk;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.Planned;
@@ -20,7 +19,7 @@ public record OpenFiles(Hosts hosts) {
     /** For the journal, sorts, and the connections that the restore itself adds. */
     private static final int RESERVE = 200;
 
-    /** Refuses unless every primary can open the files of {@code collections} too. Their databases must exist. */
+    /** Refuses unless every member that answers can open the files of {@code collections} too. Their databases must exist. */
     public void requireRoomFor(List<Planned> collections) {
         Map<String, Endpoint> homes = new HashMap<>();
         Map<Endpoint, Long> needed = new HashMap<>();
@@ -35,15 +34,21 @@ public record OpenFiles(Hosts hosts) {
             holders.forEach(group ->
                     needed.merge(group, 1L + collection.source().indexes().size(), Long::sum));
         }
-        Parallel.forEach(Hosts.SIDE_BY_SIDE, needed.entrySet(), group -> requireRoom(group.getKey(), group.getValue()));
+        Parallel.forEach(
+                Hosts.SIDE_BY_SIDE,
+                needed.entrySet(),
+                group -> new Members(hosts, group.getKey())
+                        .ask("hostInfo", "serverStatus")
+                        .forEach(member -> requireRoom(member, group.getValue())));
     }
 
-    private static void requireRoom(Endpoint group, long needed) {
-        long limit = group.run(Server.ADMIN, Server.command("hostInfo"))
+    private static void requireRoom(Members.Replies member, long needed) {
+        long limit = member.each()
+                .getFirst()
                 .getDocument("extra")
                 .getNumber("maxOpenFiles", new BsonInt64(Long.MAX_VALUE))
                 .longValue();
-        BsonDocument status = group.run(Server.ADMIN, Server.command("serverStatus"));
+        BsonDocument status = member.each().getLast();
         long open = status.getDocument("wiredTiger")
                         .getDocument("connection")
                         .getNumber("files currently open")

@@ -2,7 +2,11 @@ package cutline.restore.staging;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableSetMultimap;
+import com.mongodb.MongoException;
+import cutline.base.Clock;
 import cutline.base.Parallel;
+import cutline.base.Refused;
+import cutline.base.Units;
 import cutline.bson.Fields;
 import cutline.bson.ShardKey;
 import cutline.fold.CatalogEntry;
@@ -25,6 +29,7 @@ import cutline.restore.schema.Creation;
 import cutline.restore.schema.Indexes;
 import cutline.restore.schema.LiveCatalog;
 import cutline.restore.schema.Zones;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -37,9 +42,10 @@ import org.bson.BsonInt32;
 
 /** Creates empty staging collections, with each range on the shard that will fill it and migrations forbidden. */
 final class Stager {
-    /** The largest cap there is. A time just before an eviction holds more than the real cap allows. */
+    /** The largest cap there is. A collection whose cap was lowered holds more than that allows. */
     private static final long NO_CAP = 1L << 50;
 
+    private static final Duration MIGRATION_PATIENCE = Duration.ofMinutes(30);
     private static final BsonInt32 OLD_VERSION = new BsonInt32(1);
     private static final BsonDocument OLD_ID_INDEX =
             Fields.of("v", OLD_VERSION, "key", Fields.of("_id", 1), "name", CatalogEntry.ID_INDEX);
@@ -106,6 +112,9 @@ final class Stager {
             moveRanges(staging, chunks.firstRanges());
         }
         balancing.pin(staging);
+        if (key.hasOutlivedUniqueIndex()) {
+            balancing.markUnique(staging);
+        }
         chunks.writeTheRest(hosts, staging);
     }
 
@@ -173,18 +182,29 @@ final class Stager {
                     .getValue()
                     .shard();
             if (!shard.equals(Fields.text(chunk, "shard"))) {
-                hosts.router()
-                        .change(
-                                Server.ADMIN,
-                                Fields.of(
-                                        "moveRange",
-                                        staging,
-                                        "min",
-                                        min,
-                                        "max",
-                                        chunk.getDocument("max"),
-                                        "toShard",
-                                        shard));
+                move(Fields.of("moveRange", staging, "min", min, "max", chunk.getDocument("max"), "toShard", shard));
+            }
+        }
+    }
+
+    /** A shard takes part in one migration at a time, and another collection's may last long. */
+    private void move(BsonDocument moveRange) {
+        Clock clock = job.context().clock();
+        Duration start = clock.uptime();
+        while (true) {
+            try {
+                hosts.router().change(Server.ADMIN, moveRange);
+                return;
+            } catch (MongoException e) {
+                if (e.getCode() != ErrorCodes.CONFLICTING_OPERATION_IN_PROGRESS) {
+                    throw e;
+                }
+                if (clock.since(start).compareTo(MIGRATION_PATIENCE) > 0) {
+                    throw new Refused("other migrations have kept the shards busy for " + Units.span(MIGRATION_PATIENCE)
+                            + "; stop the balancer, and restore again");
+                }
+                job.heldLease().note("waiting for another collection's migration");
+                hosts.fence().check();
             }
         }
     }

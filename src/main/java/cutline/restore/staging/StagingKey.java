@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.bson.BsonDocument;
+import org.bson.BsonInt32;
 import org.bson.BsonString;
 import org.bson.BsonValue;
 
@@ -19,6 +20,7 @@ import org.bson.BsonValue;
 record StagingKey(CollectionAt source) {
     private static final String BUCKET_TIME = "control.min.";
     private static final String BUCKET_META = "meta";
+    private static final String STAND_IN_FIELD = "cutlineStandIn";
     private static final BsonString HASHED = new BsonString("hashed");
     private static final BsonDocument SIMPLE = Fields.of("locale", "simple");
 
@@ -35,7 +37,28 @@ record StagingKey(CollectionAt source) {
         if (isHashed()) {
             return Optional.of(Fields.of("key", key(), "name", standInName, "collation", SIMPLE));
         }
-        return supportingIndex();
+        // The stand-in's extra field keeps it apart from the real index, which is built beside it after the fill.
+        return supportingIndex()
+                .or(() -> Indexes.stagingSpecsOf(source).stream()
+                        .filter(this::supportsKey)
+                        .findAny()
+                        .map(_ -> Fields.of(
+                                "key",
+                                key().clone().append(STAND_IN_FIELD, new BsonInt32(1)),
+                                "name",
+                                standInName,
+                                "collation",
+                                SIMPLE)));
+    }
+
+    /** Whether it was sharded as unique, and has since lost the index that {@code shardCollection} demands for that. */
+    boolean hasOutlivedUniqueIndex() {
+        boolean enforced = key().equals(Fields.of("_id", 1))
+                || supportingIndex()
+                        .filter(spec -> Fields.flag(spec, "unique", false)
+                                && spec.getDocument("key").size() == key().size())
+                        .isPresent();
+        return sharding().unique() && !enforced;
     }
 
     /** The name of an index that tells each document's shard. A hashed key has none during the fill. */
@@ -56,9 +79,10 @@ record StagingKey(CollectionAt source) {
         return key().values().stream().anyMatch(BsonValue::isString);
     }
 
+    /** One that is being made unique would refuse the duplicates that it still held. */
     private Optional<BsonDocument> supportingIndex() {
         return Indexes.stagingSpecsOf(source).stream()
-                .filter(this::supportsKey)
+                .filter(spec -> supportsKey(spec) && !Fields.flag(spec, "prepareUnique", false))
                 .min(Comparator.comparingInt(
                                 (BsonDocument spec) -> spec.getDocument("key").size())
                         .thenComparing(spec -> !spec.containsKey("unique")));
@@ -71,7 +95,7 @@ record StagingKey(CollectionAt source) {
                 "key",
                 visibleKey(),
                 "unique",
-                sharding().unique());
+                sharding().unique() && !hasOutlivedUniqueIndex());
         return source.options().containsKey("collation") ? command.append("collation", SIMPLE) : command;
     }
 

@@ -14,13 +14,16 @@ import java.util.List;
 import java.util.Optional;
 import org.bson.BsonDocument;
 
-/** Keeps one group's writes within the agent's memory and the primary's disk, and from outrunning the group's own log. */
+/** Keeps one group's writes within the agent's memory and its members' disks, and from outrunning the group's own log. */
 public final class Throttle {
     /** The driver copies each batch, so this allows only one of the largest documents. */
     private static final int BYTES_IN_FLIGHT = 24 << 20;
 
     private static final long DISK_RESERVE_BYTES = 1L << 30;
     private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
+    /** One that is frozen holds the writes up each time. */
+    private static final Duration ASK_PEERS_EVERY = Duration.ofSeconds(5);
+
     private static final Duration LOG_PAUSE = Duration.ofMillis(200);
     private static final long LOG_LAG_SECONDS = 6;
 
@@ -33,6 +36,7 @@ public final class Throttle {
     private final Clock clock;
     private final Permits bytesInFlight = new Permits(BYTES_IN_FLIGHT);
     private Duration lastLooked;
+    private Duration lastAskedPeers;
     private ClusterTime logged = ClusterTime.MIN;
     private Duration logMovedAt;
 
@@ -44,6 +48,7 @@ public final class Throttle {
         this.clock = job.context().clock();
         this.lastLooked = clock.uptime();
         this.logMovedAt = lastLooked;
+        this.lastAskedPeers = lastLooked.minus(ASK_PEERS_EVERY);
     }
 
     /** Waits until there is room for {@code batch}. The result runs {@code insert} and then frees that room. */
@@ -58,10 +63,13 @@ public final class Throttle {
             return;
         }
         BsonDocument stats = group.run(Server.ADMIN, Server.command("dbStats"));
-        long free = Server.freeDiskBytes(stats);
-        if (free < DISK_RESERVE_BYTES) {
-            throw new Failure("the primary has only " + Units.bytes(free) + " of disk left, and a load needs room for"
-                    + " a second copy; free some, or restore a part at a time with --only");
+        requireDisk("the primary", stats);
+        if (clock.since(lastAskedPeers).compareTo(ASK_PEERS_EVERY) >= 0) {
+            new Members(job.hosts(), group)
+                    .ask("dbStats")
+                    .forEach(
+                            member -> requireDisk(member.member(), member.each().getFirst()));
+            lastAskedPeers = clock.uptime();
         }
         ClusterTime now = ClusterTime.of(stats.getTimestamp("operationTime"));
         while (isLogBehind(now)) {
@@ -70,6 +78,14 @@ public final class Throttle {
         }
         job.heldLease().note(activity);
         lastLooked = clock.uptime();
+    }
+
+    private static void requireDisk(String member, BsonDocument stats) {
+        long free = Server.freeDiskBytes(stats);
+        if (free < DISK_RESERVE_BYTES) {
+            throw new Failure(member + " has only " + Units.bytes(free) + " of disk left, and a load needs room for"
+                    + " a second copy; free some, or restore a part at a time with --only");
+        }
     }
 
     /** Asking the store stops the writes for two round trips, so it is asked only once its last answer is too old. */

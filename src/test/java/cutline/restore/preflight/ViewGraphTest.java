@@ -42,6 +42,18 @@ final class ViewGraphTest {
     }
 
     @Test
+    void aChainMayNotOutgrowSixteenMegabytes() {
+        String large = "{$match: {note: '%s'}}".formatted("x".repeat(9_000_000));
+        view("inner", "data", large);
+        view("outer", "inner", "");
+        assertThatCode(() -> check("inner")).doesNotThrowAnyException();
+
+        view("outer", "inner", large);
+        assertThatThrownBy(() -> check("inner")).hasMessageContainingAll("db.outer", "over 16 MB");
+        assertThatThrownBy(() -> check("outer")).hasMessageContaining("over 16 MB");
+    }
+
+    @Test
     void viewsThatTheRestoreDoesNotReachAreNotItsConcern() {
         view("a", "data", "{$match: {from: 'a'}}");
         view("broken", "broken", "");

@@ -1,0 +1,84 @@
+package cutline.past;
+
+import cutline.base.ClusterTime;
+import cutline.fold.Folded;
+import cutline.past.CollectionAt.Part;
+import cutline.run.Cursor;
+import cutline.run.Key;
+import java.util.HashSet;
+import java.util.Set;
+import org.bson.BsonDocument;
+import org.bson.BsonInt64;
+
+/**
+ * A server commits an insert into a capped collection together with the evictions that it causes, but gives each a time of its
+ * own. At a time in between, the fold holds more than the cap allows, and no client ever saw that. A collection that is over its
+ * cap because the cap was lowered, or a document grew, really was so.
+ */
+public final class PendingEvictions {
+    /** Compaction hides what came after an insert, but evictions follow theirs at once. */
+    private static final long WITHIN_SECONDS = 2;
+
+    private final long mostDocuments;
+    private final long mostBytes;
+    private long documents;
+    private long bytes;
+
+    private PendingEvictions(BsonDocument options) {
+        this.mostDocuments = limit(options, "max");
+        this.mostBytes = limit(options, "size");
+    }
+
+    /** The documents of {@code part} that an insert had pushed out by then, though their deletes come later. */
+    public static Set<Key> of(ClusterAt past, CollectionAt collection, Part part) {
+        return collection.isCapped()
+                ? new PendingEvictions(collection.options()).find(past, collection, part)
+                : Set.of();
+    }
+
+    private Set<Key> find(ClusterAt past, CollectionAt collection, Part part) {
+        Folded newest = null;
+        try (Cursor<Folded> all = past.documents(collection, part)) {
+            while (all.hasNext()) {
+                Folded document = all.next();
+                documents++;
+                bytes += document.bytes().length;
+                if (newest == null || document.position().compareTo(newest.position()) > 0) {
+                    newest = document;
+                }
+            }
+        }
+        if (newest == null || !isOverCap() || !isLastChange(newest, past, part)) {
+            return Set.of();
+        }
+        Set<Key> evicted = new HashSet<>();
+        Cursor<Folded> stored = past.documents(collection, part);
+        try (Cursor<Folded> oldestFirst = collection.keepsInsertionOrder() ? InsertionOrder.of(stored) : stored) {
+            // The server stops at the document that it has just inserted.
+            for (Folded next = oldestFirst.next();
+                    isOverCap() && !next.key().equals(newest.key());
+                    next = oldestFirst.next()) {
+                evicted.add(next.key());
+                documents--;
+                bytes -= next.bytes().length;
+            }
+        }
+        return evicted;
+    }
+
+    private boolean isOverCap() {
+        return documents > mostDocuments || bytes > mostBytes;
+    }
+
+    private static boolean isLastChange(Folded inserted, ClusterAt past, Part part) {
+        ClusterTime time = inserted.position().time();
+        return inserted.position().isLogged()
+                && past.time().seconds() - time.seconds() <= WITHIN_SECONDS
+                && !past.group(part.shard()).isEditedAfter(part.uuid(), time);
+    }
+
+    private static long limit(BsonDocument options, String name) {
+        long limit = options.getNumber(name, new BsonInt64(0)).longValue();
+        return limit > 0 ? limit : Long.MAX_VALUE;
+    }
+}
