@@ -92,7 +92,10 @@ public final class DirtySpans {
             Map<String, DirtySpan> missing = byOperation(recorded);
             spans.replaceAll(span -> {
                 DirtySpan namesake = missing.remove(span.operation());
-                return namesake == null ? span : span.endedAt(namesake.until());
+                // An abandoned span is empty here, and may lie before the ledger's.
+                return namesake == null
+                        ? span
+                        : span.endedAt(namesake.until().max(span.after().next()));
             });
             missing.values().stream()
                     .filter(span -> span.until().isAfter(state.floor()))

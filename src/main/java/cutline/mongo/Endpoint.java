@@ -192,6 +192,21 @@ public final class Endpoint {
         }
     }
 
+    /** One read of a transaction, whose result must fit one batch. */
+    public List<BsonDocument> firstBatchIn(ClientSession session, String db, BsonDocument command) {
+        try {
+            return RawDocument.of(server.run(session, db, command))
+                    .decode()
+                    .getDocument("cursor")
+                    .getArray("firstBatch")
+                    .stream()
+                    .map(BsonValue::asDocument)
+                    .toList();
+        } catch (MongoCommandException e) {
+            throw ServerErrors.judge(e, db, command);
+        }
+    }
+
     /** A copy of {@code command} that the write block lets through. With a login, its privileges see to that instead. */
     public BsonDocument bypassing(BsonDocument command) {
         return anonymous.get() ? copy(command).append("mayBypassWriteBlocking", BsonBoolean.TRUE) : copy(command);

@@ -13,6 +13,7 @@ public final class ErrorCodes {
     public static final int COMMAND_NOT_FOUND = 59;
     public static final int NO_REPLICATION_ENABLED = 76;
     public static final int LOCK_FAILED = 107;
+    public static final int WRITE_CONFLICT = 112;
     public static final int CONFLICTING_OPERATION_IN_PROGRESS = 117;
     public static final int DOCUMENT_INVALID = 121;
     public static final int CAPPED_POSITION_LOST = 136;

@@ -56,6 +56,11 @@ final class ReopeningRoute implements Route {
     }
 
     @Override
+    public void requireBlockable(TaskDispatcher dispatcher) {
+        run(current -> current.requireBlockable(dispatcher));
+    }
+
+    @Override
     public boolean mayWrapOplog() {
         return call(Route::mayWrapOplog);
     }

@@ -4,6 +4,7 @@ import static cutline.restore.Attempts.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.client.ClientSession;
+import com.mongodb.client.MongoClient;
 import cutline.base.ClusterTime;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
@@ -28,7 +29,8 @@ final class OnlyWhatIsNamedIT {
 
     @BeforeAll
     static void start() {
-        sandbox = Rewinding.backedUp(LAB.sandbox(ClusterSpec.sharded(2).members(1)));
+        sandbox =
+                Rewinding.backedUp(LAB.sandbox(ClusterSpec.sharded(2).members(1).testCommands()));
     }
 
     @Test
@@ -108,6 +110,72 @@ final class OnlyWhatIsNamedIT {
     }
 
     @Test
+    void aDocumentThatOnlyCameToTheSamePlaceIsNotTakenForIt() {
+        Rewinding db = tenants("strangers");
+        insert(db, "orders", "{_id: 7, k: 1}", "{_id: 8, k: 1}");
+        Snapshot good = db.remember();
+        changeKey(db, "{_id: 7, k: 1}", 11);
+        db.delete("orders", "{_id: 7}");
+        insert(db, "orders", "{_id: 7, k: 11, theirs: true}");
+
+        assertRefused(restore(good, "--only", "strangers.orders", "--id", "7"), "another shard key");
+
+        db.shardByK("next");
+        insert(db, "next", "{_id: 8, k: 11, theirs: true}");
+        db.admin("{renameCollection: 'strangers.next', to: 'strangers.orders', dropTarget: true}");
+
+        assertRefused(restore(good, "--only", "strangers.orders", "--id", "8"), "another shard key");
+    }
+
+    @Test
+    void aDocumentThatIsNamedWithItsShardKeyIsFollowedToo() {
+        Rewinding db = tenants("keyed");
+        insert(db, "orders", "{_id: 7, k: 1}", "{_id: 8, k: 1}");
+        Snapshot good = db.remember();
+        changeKey(db, "{_id: 7, k: 1}", 11);
+        db.delete("orders", "{_id: 8}");
+        String[] both = {"--only", "keyed.orders", "--id", "{_id: 7, k: 1}", "--id", "8"};
+
+        Document done = restore(good, both).succeeded().json();
+
+        assertHolds(db, "orders", "{_id: 7, k: 1}", "{_id: 8, k: 1}");
+        changeKey(db, "{_id: 8, k: 1}", 12);
+        undo(done, both);
+        assertHolds(db, "orders", "{_id: 7, k: 11}");
+    }
+
+    @Test
+    void anOrphanInTheWayIsNamed() {
+        Rewinding db = Rewinding.in(sandbox, "orphaned");
+        db.shardByK("orders");
+        insert(db, "orders", "{_id: 7, k: 1}");
+        Snapshot good = db.remember();
+        changeKey(db, "{_id: 7, k: 1}", 11);
+        db.move("orders", 10, 20, 1, false);
+
+        assertRefused(restore(good, "--only", "orphaned.orders", "--id", "7"), "orphan", "No live data was changed");
+        assertHolds(db, "orders", "{_id: 7, k: 11}");
+    }
+
+    @Test
+    void aWriteConflictDoesNotEndTheLeadersAttempt() {
+        Rewinding db = Rewinding.in(sandbox, "busy");
+        insert(db, "stock", "{_id: 1, price: 10}");
+        Snapshot good = db.remember();
+        db.update("stock", "{}", "{$set: {price: 0}}");
+        MongoClient shard = sandbox.cluster().shard(0).primary().client();
+        Menagerie.run(
+                shard,
+                "admin",
+                "{configureFailPoint: 'failCommand', mode: {times: 20}, data: {failCommands: ['delete'], errorCode: 112, failInternalCommands: true, namespace: 'busy.stock'}}");
+
+        restore(good, "--only", "busy.stock", "--id", "1").succeeded();
+
+        assertHolds(db, "stock", "{_id: 1, price: 10}");
+        assertThat(sandbox.cli().run("events").out()).doesNotContain("cut short");
+    }
+
+    @Test
     void aNameThatEndsInASpaceOrIsAStarMeansItself() {
         Rewinding db = Rewinding.in(sandbox, "odd");
         List<String> names = List.of("orders", "orders ", "*", "dotted.");
@@ -174,6 +242,11 @@ final class OnlyWhatIsNamedIT {
         db.shardByK("orders");
         db.move("orders", 10, 20, 1, true);
         return db;
+    }
+
+    private static void changeKey(Rewinding db, String filter, int k) {
+        db.collection("orders")
+                .updateOne(BsonDocument.parse(filter), BsonDocument.parse("{$set: {k: %d}}".formatted(k)));
     }
 
     private static void insert(Rewinding db, String name, String... documents) {

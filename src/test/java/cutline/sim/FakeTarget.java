@@ -110,6 +110,22 @@ record FakeTarget(World world, SimProcess process, String restore) implements Ta
                 .findFirst());
     }
 
+    /** The fake route always blocks writes, and puts back no single documents. */
+    @Override
+    public Optional<String> clientWriteSince(ClusterTime time, Set<UUID> collections) {
+        return Optional.empty();
+    }
+
+    @Override
+    public Optional<String> clientTransactionSince(ClusterTime time, Set<UUID> collections) {
+        return Optional.empty();
+    }
+
+    @Override
+    public boolean closeTicket(String operation) {
+        return false;
+    }
+
     @Override
     public boolean privilegedClientWroteSince(ClusterTime time) {
         return false;

@@ -22,6 +22,9 @@ public final class OplogWrites {
 
     private static final BsonDocument NAMES = Fields.of("ts", 1, "ns", 1, "o.applyOps.ns", 1);
 
+    /** Each of a restore's own writes to live documents is logged together with one to such a table. */
+    private static final BsonRegularExpression FENCES = new BsonRegularExpression("^admin\\.cutline\\.");
+
     /** A stale holder sets a cap once more, and the server logs that although nothing changes. */
     private static final BsonDocument SAME_CAP = BsonDocument.parse("""
             {'o.cappedSize': {$exists: true}, $expr: {$and: [
@@ -43,9 +46,38 @@ public final class OplogWrites {
 
     /** It proves nothing if it finds nothing, as the oplog may have lost {@code time}. */
     public static Optional<String> firstOfApplications(Endpoint primary, ClusterTime time) {
+        return firstOn(primary, ofApplications(time));
+    }
+
+    /** Like {@link #firstOfApplications}, for {@code collections} alone and without a rewind's own writes. */
+    public static Optional<String> firstOfClients(Endpoint primary, ClusterTime time, Set<UUID> collections) {
+        return firstOn(primary, ofClients(time, collections));
+    }
+
+    /** Like {@link #firstOfClients}, for transactions alone. A batch of inserts is logged much like one. */
+    public static Optional<String> firstInTransaction(Endpoint primary, ClusterTime time, Set<UUID> collections) {
+        BsonDocument filter = ofClients(time, collections);
+        filter.putAll(Fields.of(
+                "op",
+                ClientWrites.COMMAND,
+                "txnNumber",
+                Fields.of("$exists", true),
+                "multiOpType",
+                Fields.of("$exists", false)));
+        return firstOn(primary, filter);
+    }
+
+    private static BsonDocument ofClients(ClusterTime time, Set<UUID> collections) {
+        BsonDocument filter =
+                Fields.of("ts", Fields.of("$gt", time.bson()), "o.applyOps.ns", Fields.of("$not", FENCES));
+        filter.putAll(ClientWrites.entriesWith(writeTo(collections)));
+        return filter;
+    }
+
+    private static Optional<String> firstOn(Endpoint primary, BsonDocument filter) {
         return describe(primary.all(
                 OplogSince.LOCAL,
-                Fields.of("find", OplogSince.OPLOG, "filter", ofApplications(time), "projection", NAMES, "limit", 1)));
+                Fields.of("find", OplogSince.OPLOG, "filter", filter, "projection", NAMES, "limit", 1)));
     }
 
     /** Matches the writes after {@code time} to any collection that is neither the server's nor Cutline's own. */

@@ -38,6 +38,13 @@ public record DocumentKey(BsonDocument fields) {
                 .allMatch(field -> Definitions.sameValue(field.getValue(), valueAt(document, field.getKey())));
     }
 
+    /** Whether the document that has {@code other} as its key matches this one. */
+    boolean includes(DocumentKey other) {
+        return fields.entrySet().stream()
+                .allMatch(field ->
+                        Definitions.sameValue(field.getValue(), other.fields.get(field.getKey(), BsonNull.VALUE)));
+    }
+
     /** Only a filter under the collection's collation can use its index. A hash then sets aside what is merely alike. */
     BsonDocument filter() {
         BsonDocument filter = new BsonDocument();

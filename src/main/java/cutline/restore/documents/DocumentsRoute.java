@@ -1,17 +1,15 @@
 package cutline.restore.documents;
 
 import com.google.common.collect.Lists;
-import com.mongodb.client.ClientSession;
+import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Refused;
-import cutline.bson.Fields;
+import cutline.base.Units;
 import cutline.bson.Ids;
 import cutline.bson.RawDocument;
+import cutline.control.Control;
 import cutline.mongo.Endpoint;
-import cutline.mongo.ErrorCodes;
-import cutline.mongo.Rejected;
-import cutline.mongo.Server;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.ErasedDocuments;
@@ -29,14 +27,15 @@ import cutline.restore.protocol.UndoPoint;
 import cutline.restore.route.ErasedDeletion;
 import cutline.restore.route.MongoTarget;
 import cutline.restore.route.RestoreContext;
+import cutline.restore.route.Ticket;
 import cutline.restore.schema.Indexes;
-import cutline.restore.schema.InsertOptions;
 import cutline.restore.schema.LiveCatalog;
 import cutline.restore.ttl.DueDocuments;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
-import org.bson.RawBsonDocument;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,16 +43,17 @@ import org.jspecify.annotations.Nullable;
  * a ticket, so however many leaders try it, it commits at most once, and never after the restore has failed.
  */
 public final class DocumentsRoute implements Route {
-    private static final String TICKETS = "cutline.tickets";
-    private static final String OPEN = "open";
-    private static final String USED = "used";
+    /** For how long clients' writes to the documents may go on spoiling the transaction. */
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
 
     private final RestoreContext job;
     private final Planned collection;
+    private final Ticket ticket;
     private @Nullable Exchange exchange;
 
     public DocumentsRoute(RestoreContext job) {
         this.job = job;
+        this.ticket = new Ticket(job.hosts(), job.operation());
         this.collection = job.desired().collections().getFirst();
     }
 
@@ -118,12 +118,7 @@ public final class DocumentsRoute implements Route {
 
     @Override
     public void prepare(TaskDispatcher dispatcher) {
-        BsonDocument ticket = Fields.of("_id", job.operation(), "state", OPEN);
-        Rejected.unless(
-                () -> job.hosts()
-                        .leading()
-                        .configure(Server.ADMIN, Fields.of("insert", TICKETS, "documents", List.of(ticket))),
-                ErrorCodes.DUPLICATE_KEY);
+        ticket.issue();
     }
 
     /** The command knows only the list of the store that it reads, and as it was before it asked for consent. */
@@ -146,22 +141,31 @@ public final class DocumentsRoute implements Route {
 
     @Override
     public List<Swap> plan(TaskDispatcher dispatcher, ClusterTime blockedAt) {
-        new UndoPoint(blockedAt, job.request().scope(), exchange(blockedAt).undo())
-                .save(job.context().control());
+        exchange = planExchange(blockedAt, blockedAt);
+        job.requireTimeOffered();
         return List.of(Swap.keep(collection.name(), liveUuid(job.hosts(), collection.name())));
     }
 
     @Override
     public void change(TaskDispatcher dispatcher, ClusterTime blockedAt) {
-        Endpoint router = job.hosts().router();
-        try {
-            Exchange due = exchange(blockedAt);
-            job.heldLease().waiting(() -> router.server().inSession(session -> replace(router, session, due)));
-        } catch (Failure failure) {
-            if (!wasTicketUsed()) {
-                throw failure;
+        Clock clock = job.context().clock();
+        Duration start = clock.uptime();
+        while (ticket.isOpen()) {
+            if (clock.since(start).compareTo(PATIENCE) > 0) {
+                throw new Failure("clients have kept writing to the documents for " + Units.span(PATIENCE)
+                        + "; pause them, or name fewer documents at a time");
             }
+            Exchange due =
+                    exchange == null ? planExchange(blockedAt, job.target().now()) : exchange;
+            Replacement.Outcome outcome =
+                    job.heldLease().waiting(new Replacement(job.hosts(), collection, ticket, due)::attempt);
+            if (outcome == Replacement.Outcome.COMMITTED) {
+                return;
+            }
+            exchange = outcome == Replacement.Outcome.OUTDATED ? null : due;
         }
+        // If the ticket was used, the leader makes a success of this.
+        throw new Failure("an earlier leader could not put the documents back");
     }
 
     @Override
@@ -177,57 +181,24 @@ public final class DocumentsRoute implements Route {
         throw new IllegalStateException("this route gives out no task");
     }
 
-    private Exchange exchange(ClusterTime now) {
-        if (exchange == null) {
-            exchange = new Exchange(
-                    job.hosts(),
-                    job.desired().past(),
-                    collection.source(),
-                    job.request().ids(),
-                    () -> job.history().awaitLogged(job.operation(), now, job.heldLease()));
-        }
-        return exchange;
-    }
-
-    /** A delete and an insert, as a replacement could neither change the shard key nor keep every odd field name. */
-    private boolean replace(Endpoint router, ClientSession session, Exchange due) {
-        Name name = collection.name();
-        Endpoint.startTransaction(session);
-        if (router.writeIn(session, Server.ADMIN, takeTicket(USED)) == 0) {
-            session.abortTransaction();
-            throw new Failure("an earlier leader could not put the documents back");
-        }
-        for (DocumentKey key : due.outgoing()) {
-            List<BsonDocument> one = List.of(Fields.of("q", key.filter(), "limit", 0));
-            if (router.writeIn(session, name.db(), Fields.of("delete", name.collection(), "deletes", one)) != 1) {
-                session.abortTransaction();
-                throw new Failure("a client has just deleted one of the documents, or changed its shard key");
-            }
-        }
-        for (RawBsonDocument document : due.incoming()) {
-            BsonDocument insert = Fields.of("insert", name.collection(), "documents", List.of(document));
-            insert.putAll(InsertOptions.asTheyWere(collection.source()));
-            router.writeIn(session, name.db(), insert);
-        }
-        session.commitTransaction();
-        return true;
-    }
-
-    /** Voids the ticket unless it was. The write waits for a majority, so the answer cannot be rolled back. */
-    private boolean wasTicketUsed() {
-        Endpoint leading = job.hosts().leading();
-        leading.configure(Server.ADMIN, takeTicket("void"));
-        return !leading.find(Server.ADMIN, TICKETS, Fields.of("_id", job.operation(), "state", USED))
-                .isEmpty();
-    }
-
-    private BsonDocument takeTicket(String state) {
-        BsonDocument update = Fields.of(
-                "q",
-                Fields.of("_id", job.operation(), "state", OPEN),
-                "u",
-                Fields.of("$set", Fields.of("state", state)));
-        return Fields.of("update", TICKETS, "updates", List.of(update));
+    /** The time for undoing stays, so the keys that an earlier plan saw are still needed. */
+    private Exchange planExchange(ClusterTime blockedAt, ClusterTime now) {
+        Exchange planned = new Exchange(
+                job.hosts(),
+                job.desired().past(),
+                collection.source(),
+                job.request().ids(),
+                () -> job.history().awaitLogged(job.operation(), now, job.heldLease()));
+        Control control = job.context().control();
+        Stream<BsonDocument> earlier = UndoPoint.at(control, blockedAt).stream().flatMap(point -> point.ids().stream());
+        new UndoPoint(
+                        blockedAt,
+                        job.request().scope(),
+                        Stream.concat(earlier, planned.undo().stream())
+                                .distinct()
+                                .toList())
+                .save(control);
+        return planned;
     }
 
     private static UUID liveUuid(Hosts hosts, Name name) {

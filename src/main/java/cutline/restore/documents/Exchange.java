@@ -1,23 +1,24 @@
 package cutline.restore.documents;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import cutline.archive.ArchiveView;
-import cutline.archive.Span;
-import cutline.base.ClusterTime;
 import cutline.base.Refused;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
-import cutline.inspect.History;
+import cutline.fold.Definitions;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.Name;
 import cutline.restore.fence.Hosts;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.bson.BsonDocument;
@@ -31,12 +32,15 @@ import org.bson.RawBsonDocument;
 final class Exchange {
     private final ClusterAt past;
     private final CollectionAt collection;
-    private final Set<String> liveKey = new LinkedHashSet<>();
+
     private final Set<String> eitherKey = new LinkedHashSet<>();
     private final Supplier<Optional<ArchiveView>> log;
 
-    private final List<DocumentKey> outgoing = new ArrayList<>();
-    private final List<RawBsonDocument> incoming = new ArrayList<>();
+    private final Set<DocumentKey> outgoing = new LinkedHashSet<>();
+    private final Map<DocumentKey, RawBsonDocument> incoming = new LinkedHashMap<>();
+    /** The live documents that have each id. */
+    private final Map<BsonValue, Set<DocumentKey>> seen = new LinkedHashMap<>();
+
     private final Set<BsonDocument> undo = new LinkedHashSet<>();
 
     /** {@code log} waits for the cluster's own store to reach the present, if it ever will. */
@@ -51,17 +55,14 @@ final class Exchange {
         this.log = log;
         Name name = new Name(collection.db(), collection.name());
         hosts.config("collections", Fields.of("_id", name))
-                .forEach(tracked -> liveKey.addAll(tracked.getDocument("key").keySet()));
-        eitherKey.addAll(liveKey);
+                .forEach(tracked -> eitherKey.addAll(tracked.getDocument("key").keySet()));
         eitherKey.addAll(shardKey(collection));
         for (BsonDocument fields : asked) {
             DocumentKey key = new DocumentKey(fields);
-            BsonDocument sameId = Fields.of(DocumentKey.ID, Fields.of("$eq", key.id()));
             add(
                     key,
-                    hosts.router().find(name.db(), name.collection(), sameId).stream()
-                            .filter(key::matches)
-                            .toList());
+                    seen.computeIfAbsent(
+                            key.id(), id -> keysOf(id, hosts.router().all(name.db(), findKeysOf(id)))));
         }
     }
 
@@ -82,11 +83,35 @@ final class Exchange {
     }
 
     List<DocumentKey> outgoing() {
-        return outgoing;
+        return List.copyOf(outgoing);
     }
 
     List<RawBsonDocument> incoming() {
-        return incoming;
+        return List.copyOf(incoming.values());
+    }
+
+    /** The command that finds the live documents with an id, each with no more than its keys. */
+    BsonDocument findKeysOf(BsonValue id) {
+        BsonDocument fields = new BsonDocument();
+        eitherKey.forEach(path ->
+                fields.putAll(Fields.of(Splitter.on('.').splitToList(path).getFirst(), 1)));
+        fields.putAll(Fields.of(DocumentKey.ID, 1));
+        return Fields.of(
+                "find",
+                collection.name(),
+                "filter",
+                Fields.of(DocumentKey.ID, Fields.of("$eq", id)),
+                "projection",
+                fields,
+                "batchSize",
+                Integer.MAX_VALUE);
+    }
+
+    /** Whether, with the {@link #outgoing} ones deleted, {@code find} gives just the other documents that were seen. */
+    boolean leaves(Function<BsonValue, List<BsonDocument>> find) {
+        return seen.entrySet().stream()
+                .allMatch(id ->
+                        keysOf(id.getKey(), find.apply(id.getKey())).equals(Sets.difference(id.getValue(), outgoing)));
     }
 
     /** What to name, for the moment before, to take this back. */
@@ -94,59 +119,48 @@ final class Exchange {
         return List.copyOf(undo);
     }
 
-    private void add(DocumentKey key, List<BsonDocument> live) {
+    /** A collation may have found other spellings too. */
+    private Set<DocumentKey> keysOf(BsonValue id, List<BsonDocument> found) {
+        return found.stream()
+                .map(document -> DocumentKey.of(document, eitherKey))
+                .filter(key -> Definitions.sameValue(key.id(), id))
+                .collect(ImmutableSet.toImmutableSet());
+    }
+
+    private void add(DocumentKey key, Set<DocumentKey> live) {
         Optional<RawBsonDocument> wanted = stored(past, collection, key);
-        List<BsonDocument> own = key.isPlain() && wanted.isPresent() ? successors(key, wanted.get(), live) : live;
+        DocumentKey then = wanted.map(document -> DocumentKey.of(decode(document), eitherKey))
+                .orElse(key);
+        List<DocumentKey> own = successors(then, wanted.isPresent(), live);
         if (own.size() > 1) {
             throw new Refused(own.size() + " live documents match --id '" + key + "'; add their shard key to it");
         }
-        own.forEach(document -> outgoing.add(DocumentKey.of(document, liveKey)));
-        wanted.ifPresent(incoming::add);
-        if (key.isPlain() && live.size() == 1 && wanted.isPresent()) {
-            undo.add(key.fields());
-        } else {
-            own.forEach(document -> undo.add(DocumentKey.of(document, eitherKey).fields()));
-            wanted.ifPresent(document ->
-                    undo.add(DocumentKey.of(decode(document), eitherKey).fields()));
-        }
-    }
-
-    /** Of the live documents that have its id, the one that {@code wanted} has become. */
-    private List<BsonDocument> successors(DocumentKey key, RawBsonDocument wanted, List<BsonDocument> live) {
-        DocumentKey then = DocumentKey.of(decode(wanted), eitherKey);
-        List<BsonDocument> own = live.stream().filter(then::matches).toList();
-        if (!own.isEmpty() || live.isEmpty()) {
-            return own;
-        }
-        DocumentKey now = log.get().map(view -> follow(view, key.id(), then)).orElse(then);
-        own = live.stream().filter(now::matches).toList();
-        if (own.isEmpty()) {
+        if (own.isEmpty() && !live.isEmpty() && key.isPlain()) {
             throw new Refused("the live document with the _id " + key + " has another shard key, and the log does not"
                     + " show it to be the same one; delete it first if it is to go, or put this one back beside it with"
                     + " --id '" + then + "'");
         }
-        return own;
+        outgoing.addAll(own);
+        wanted.ifPresent(document -> incoming.put(then, document));
+        if (key.isPlain() && live.size() == 1 && wanted.isPresent()) {
+            undo.add(key.fields());
+        } else {
+            own.forEach(document -> undo.add(document.fields()));
+            wanted.ifPresent(_ -> undo.add(then.fields()));
+        }
     }
 
-    /** The key that the document last had, by an unbroken line of updates. */
-    private DocumentKey follow(ArchiveView view, BsonValue id, DocumentKey start) {
-        AtomicReference<DocumentKey> key = new AtomicReference<>(start);
-        AtomicBoolean deleted = new AtomicBoolean();
-        new History(view, collection.db(), collection.name(), List.of(id))
-                .replay(new Span(past.time(), ClusterTime.MAX), revision -> {
-                    RawBsonDocument before = revision.before();
-                    RawBsonDocument after = revision.after();
-                    if (deleted.get() || before == null || !key.get().matches(decode(before))) {
-                        return;
-                    }
-                    // Across a gap in the log, nothing says that one document became the other.
-                    if (after == null || !(revision.exact() || key.get().matches(decode(after)))) {
-                        deleted.set(true);
-                    } else {
-                        key.set(DocumentKey.of(decode(after), eitherKey));
-                    }
-                });
-        return key.get();
+    /** Of the live documents that have its id, the one that has the key {@code then}, or has come from it. */
+    private List<DocumentKey> successors(DocumentKey then, boolean existed, Set<DocumentKey> live) {
+        List<DocumentKey> own = live.stream().filter(then::includes).toList();
+        if (!own.isEmpty() || live.isEmpty()) {
+            return own;
+        }
+        return log.get()
+                .flatMap(view -> new KeyTrail(view, new Name(collection.db(), collection.name()), eitherKey)
+                        .follow(then, existed, past.time()))
+                .map(now -> live.stream().filter(now::includes).toList())
+                .orElse(List.of());
     }
 
     private static Set<String> shardKey(CollectionAt collection) {

@@ -48,6 +48,10 @@ public record Scope(List<String> only, @Nullable String as, List<String> except)
         return only.isEmpty();
     }
 
+    public boolean isOneCollection() {
+        return only.size() == 1 && !namesDatabase(only.getFirst());
+    }
+
     /** What is replaced on the target. */
     public List<String> replaced() {
         return as == null ? only : List.of(as);

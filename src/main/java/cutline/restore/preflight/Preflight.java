@@ -50,7 +50,8 @@ public final class Preflight {
 
     /** The part of {@link #checkAsClient} that depends on the route. */
     public static void requireNoneRunning(Hosts hosts, Request request, Clock clock) {
-        new RunningOperations(hosts, List.of(hosts.router()), request).awaitEnd(clock, A_MOMENT, _ -> {});
+        new RunningOperations(hosts, List.of(hosts.router()), request.scope(), mayBlock(request))
+                .awaitEnd(clock, A_MOMENT, _ -> {});
     }
 
     public void atStart(TaskDispatcher dispatcher) {
@@ -68,13 +69,19 @@ public final class Preflight {
         check(dispatcher, ONCE_PREPARED);
     }
 
+    /** For a partial restore that turns out to need the write block. */
+    public void beforeBlock(TaskDispatcher dispatcher) {
+        awaitRunning(dispatcher, ONCE_PREPARED, true);
+    }
+
     /** A whole restore has writes blocked by now, and leaves no view alone, so it has less to look at. */
     public void atLastMoment(TaskDispatcher dispatcher) {
         if (desired.scope().whole() && desired.scope().except().isEmpty()) {
-            awaitRunning(dispatcher, A_MOMENT);
+            awaitRunning(dispatcher, A_MOMENT, true);
         } else {
             check(dispatcher, A_MOMENT);
         }
+        job.requireTimeOffered();
     }
 
     private void check(TaskDispatcher dispatcher, Duration patience) {
@@ -89,7 +96,7 @@ public final class Preflight {
         ViewGraph.check(desired, live.views());
         requireNamesFreeForCopy(live);
         rehearsal.views(ViewGraph.changedViews(desired, live.views()));
-        awaitRunning(dispatcher, patience);
+        awaitRunning(dispatcher, patience, mayBlock(job.request()));
     }
 
     /** A copy that fails in the switch stays, so a name that a client has taken meanwhile is refused before that. */
@@ -108,12 +115,17 @@ public final class Preflight {
         }
     }
 
-    private void awaitRunning(TaskDispatcher dispatcher, Duration patience) {
-        new RunningOperations(hosts, hosts.dataGroups(), job.request())
+    private void awaitRunning(TaskDispatcher dispatcher, Duration patience, boolean blocking) {
+        new RunningOperations(hosts, hosts.dataGroups(), desired.scope(), blocking)
                 .awaitEnd(job.context().clock(), patience, running -> {
                     job.heldLease().note("waiting for " + running);
                     dispatcher.check();
                 });
+    }
+
+    /** Any rewind may have to block writes when it is too late to refuse. */
+    private static boolean mayBlock(Request request) {
+        return request.scope().whole() || request.method() == Request.Method.REWIND;
     }
 
     private static Access level(Request request) {

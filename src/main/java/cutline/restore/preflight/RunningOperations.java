@@ -11,7 +11,6 @@ import cutline.mongo.Rejected;
 import cutline.mongo.Server;
 import cutline.past.Name;
 import cutline.restore.fence.Hosts;
-import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,8 +28,9 @@ import org.bson.BsonRegularExpression;
  * what it has restored when they end.
  *
  * @param servers a router, or the primary of each group
+ * @param blocking whether writes may be blocked
  */
-record RunningOperations(Hosts hosts, List<Endpoint> servers, Request request) {
+record RunningOperations(Hosts hosts, List<Endpoint> servers, Scope scope, boolean blocking) {
     private static final Duration POLL = Duration.ofMillis(250);
     private static final String BUILD_INDEXES = "createIndexes";
     private static final String RESHARD = "reshardCollection";
@@ -79,10 +79,7 @@ record RunningOperations(Hosts hosts, List<Endpoint> servers, Request request) {
     }
 
     private boolean isInTheWay(Running operation) {
-        Scope scope = request.scope();
-        // Any rewind may have to block writes.
-        boolean holdsUpTheBlock =
-                operation.coordinated() && (scope.whole() || request.method() == Request.Method.REWIND);
+        boolean holdsUpTheBlock = operation.coordinated() && blocking;
         if (Scope.namesDatabase(operation.on())) {
             return holdsUpTheBlock || scope.touches(operation.on());
         }

@@ -9,6 +9,7 @@ import cutline.control.Control;
 import cutline.job.HeldLease;
 import cutline.restore.plan.Placement;
 import cutline.restore.plan.Request;
+import cutline.restore.plan.Scope;
 import cutline.store.StoreUnavailable;
 import java.util.List;
 import java.util.Objects;
@@ -27,6 +28,7 @@ public final class Leader {
     private final Route route;
     private final TaskDispatcher dispatcher;
     private final OtherClients clients;
+    private final WayBack wayBack;
     private final Supplier<TargetArchive> writableHistory;
 
     private Leader(HeldLease heldLease, Target target, TargetArchive history, Leadership leadership, Route route) {
@@ -39,6 +41,7 @@ public final class Leader {
         this.dispatcher = new TaskDispatcher(control, heldLease, history.clock(), leadership, route, this::blockLate);
         this.clients = new OtherClients(target, heldLease, history.clock());
         this.writableHistory = Suppliers.memoize(() -> history.provenWritable(state(), target.now(), heldLease));
+        this.wayBack = new WayBack(writableHistory, heldLease);
     }
 
     /**
@@ -106,7 +109,8 @@ public final class Leader {
             String reason = failure.getMessage() + "; " + PastTheBlock.advice(target);
             leadership.advance(state -> state.failed(reason, null));
         } catch (Failure failure) {
-            leadership.advance(state -> state.failed(String.valueOf(failure.getMessage()), Refused.kindOf(failure)));
+            String reason = String.valueOf(failure.getMessage());
+            leadership.advance(state -> RestoreFinisher.stopped(target, state, reason, Refused.kindOf(failure)));
         }
     }
 
@@ -115,6 +119,7 @@ public final class Leader {
             // While a failed restore's staging exists, a late rename could still put it in place.
             RestoreFinisher.discardLeftovers(target, state().operation(), dispatcher);
         }
+        ClusterTime began = route.blocksWrites() ? ClusterTime.MIN : target.now();
         route.prepare(dispatcher);
         TargetArchive writable = writableHistory.get();
         route.refuseErased(writable);
@@ -123,18 +128,38 @@ public final class Leader {
         }
         // Only what comes after this is left to search while writes are blocked.
         route.requireStagingIntact(dispatcher);
-        if (wantsUndo() && route.blocksWrites()) {
+        enterBlocking(route.blocksWrites() || (needsQuietScope() && clients.haveLatelyWrittenTo(scope(), began)));
+    }
+
+    private void enterBlocking(boolean blocking) {
+        if (blocking && !route.blocksWrites()) {
+            heldLease.post("clients are writing to " + scope() + ", so user writes will be blocked for the switch");
+            route.requireBlockable(dispatcher);
+        }
+        if (blocking && WayBack.isWanted(state())) {
             // A log that is behind catches up now, and not while writes are blocked.
-            writable.awaitRestorable(state().operation(), history.justLoggedOr(target.now()), heldLease);
+            writableHistory.get().awaitRestorable(state().operation(), history.justLoggedOr(target.now()), heldLease);
         }
         if (state().canLeaveMixture()) {
             clients.awaitPreparedTransactions();
         }
         Dirty inherited = state().dirty();
         boolean leftBlocked = inherited != null && inherited.blocked();
-        boolean asked = route.blocksWrites() || leftBlocked;
+        boolean asked = blocking || leftBlocked;
         State.Block block = new State.Block(asked && !leftBlocked && blockedByOperator(), asked, target.now(), null);
         leadership.advance(state -> state.with(block).in(Phase.BLOCKING));
+    }
+
+    /**
+     * Whether a write to the scope during an unblocked switch would do harm. No restorable time would have it, and its
+     * transaction could be kept in one collection and discarded in the next.
+     */
+    private boolean needsQuietScope() {
+        return state().canLeaveMixture()
+                && !state().block().asked()
+                && (!scope().isOneCollection()
+                        || (WayBack.isWanted(state())
+                                && writableHistory.get().archive().isPresent()));
     }
 
     private boolean blockedByOperator() {
@@ -154,13 +179,21 @@ public final class Leader {
             leadership.advance(state -> state.with(timed));
         }
 
-        boolean undoable = wantsUndo() && writable.awaitRestorable(state().operation(), blockedAt(), heldLease);
+        boolean undoable = wayBack.confirm(state(), blockedAt());
         List<Swap> swaps = route.plan(dispatcher, blockedAt());
         if (route.blocksWrites()) {
             clients.requireNoWriter(blockedAt(), writerExpected);
         }
+        if (needsQuietScope() && clients.haveWrittenTo(scope(), blockedAt())) {
+            enterBlocking(true);
+            return;
+        }
         if (state().canLeaveMixture()) {
-            writable.beginDirtySpan(state().operation(), blockedAt());
+            // The times up to now are sound, and may have been offered already.
+            writable.beginDirtySpan(state().operation(), target.now());
+            if (undoable && !route.blocksWrites()) {
+                wayBack.requireOutsideDirtySpan(blockedAt());
+            }
         }
         State.Frozen frozen = freeze(state().isCopy() ? Swap.onlyAdding(swaps) : swaps, undoable);
         leadership.advance(state -> state.changing(frozen));
@@ -180,6 +213,12 @@ public final class Leader {
 
     private void change() {
         announce("changing live data");
+        if (state().isOneTransaction()) {
+            // Its commit is the proof, so no other group has a say in the outcome.
+            route.change(dispatcher, blockedAt());
+            leadership.advance(state -> RestoreFinisher.committed(target, state));
+            return;
+        }
         Dirty dirty = state().dirty();
         if (dirty != null) {
             // A leader of release 0.1.0 leaves the span until now.
@@ -245,7 +284,7 @@ public final class Leader {
         SwitchStep.Proved proved = durably(() -> step.run(swaps, frozen));
         String inexact = step.shortfall(proved);
         ClusterTime cleanAt = proved.cleanAt();
-        String remarks = Remarks.onSuccess(state(), cleanAt, route.remarks());
+        String remarks = Remarks.onSuccess(state(), cleanAt, route.remarks(), proved.lostWrite());
         boolean erases = route.erasure().isNeeded(writableHistory);
         leadership.advance(state -> erases
                 ? state.erasing(new State.Verdict(cleanAt, false, remarks, inexact, null, null))
@@ -278,9 +317,8 @@ public final class Leader {
         return target.terms().equals(terms);
     }
 
-    /** A mixed state is not worth going back to. */
-    private boolean wantsUndo() {
-        return state().request().undoable() && state().dirty() == null;
+    private Scope scope() {
+        return state().request().scope();
     }
 
     private void announce(String step) {

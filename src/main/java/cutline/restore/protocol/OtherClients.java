@@ -1,12 +1,16 @@
 package cutline.restore.protocol;
 
+import com.google.common.collect.Maps;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
 import cutline.job.HeldLease;
 import cutline.job.PollBackoff;
+import cutline.restore.plan.Scope;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
 
 /** Finds, while a restore can still end cleanly, what other clients are doing that would spoil it or hold it up. */
 record OtherClients(Target target, HeldLease heldLease, Clock clock) {
@@ -14,6 +18,7 @@ record OtherClients(Target target, HeldLease heldLease, Clock clock) {
     private static final Duration QUIET = Duration.ofMillis(2500);
     private static final Duration LOOK_EVERY = Duration.ofMillis(250);
     private static final long LATELY_SECONDS = 5;
+    private static final long IN_USE_SECONDS = 10;
 
     /** One write does no harm, as the restore replaces it. Several show a client that goes on. */
     private static final int SIGHTINGS_TO_REFUSE = 3;
@@ -37,6 +42,18 @@ record OtherClients(Target target, HeldLease heldLease, Clock clock) {
             }
             backoff.pause("waiting for a prepared transaction on " + shard.get());
         }
+    }
+
+    /** What they wrote before the restore {@code began} does not count: that may be the damage itself. */
+    boolean haveLatelyWrittenTo(Scope scope, ClusterTime began) {
+        return haveWrittenTo(
+                scope, began.max(ClusterTime.of(Math.max(0, target.now().seconds() - IN_USE_SECONDS), 0)));
+    }
+
+    boolean haveWrittenTo(Scope scope, ClusterTime since) {
+        Set<UUID> live = Set.copyOf(Maps.filterKeys(target.collections(scope::touches), scope::covers)
+                .values());
+        return target.clientWriteSince(since, live).isPresent();
     }
 
     /** Ask before writes are blocked. */

@@ -5,12 +5,14 @@ import cutline.restore.plan.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 
 /** What the operator is told of a restore that succeeded. */
 final class Remarks {
     private Remarks() {}
 
-    static String onSuccess(State state, ClusterTime cleanAt, List<String> ofRoute) {
+    /** @param lostWrite a write that came after the time for undoing, and was discarded */
+    static String onSuccess(State state, ClusterTime cleanAt, List<String> ofRoute, Optional<String> lostWrite) {
         ClusterTime blockedAt = Objects.requireNonNull(state.block().at());
         List<String> remarks = new ArrayList<>(ofRoute);
         List<String> spared = state.request().scope().except();
@@ -25,7 +27,11 @@ final class Remarks {
         }
         remarks.add(
                 Objects.requireNonNull(state.frozen()).undoable()
-                        ? howToUndo(state.request(), blockedAt)
+                        ? lostWrite
+                                .map(write ->
+                                        "It cannot be undone exactly, as clients began to write during the switch ("
+                                                + write + "). The last moment before it is " + blockedAt + ".")
+                                .orElseGet(() -> howToUndo(state.request(), blockedAt))
                         : "The moment just before it was not confirmed as restorable.");
         return String.join(" ", remarks);
     }

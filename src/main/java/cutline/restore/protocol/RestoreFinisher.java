@@ -2,6 +2,7 @@ package cutline.restore.protocol;
 
 import com.google.common.collect.Maps;
 import com.mongodb.MongoException;
+import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Refused;
 import cutline.control.Control;
@@ -17,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
@@ -43,8 +45,24 @@ public final class RestoreFinisher {
 
     /** For the leader with {@code token}. It does nothing if a newer one has taken over. */
     public void fail(Operation operation, long token, String reason, Refused.@Nullable Kind refusal) {
-        verdicts.decide(operation, state -> state.token() <= token ? state.failed(reason, refusal) : state);
+        verdicts.decide(operation, state -> state.token() <= token ? stopped(target, state, reason, refusal) : state);
         complete(operation.id());
+    }
+
+    /** The outcome of a restore that cannot go on. Single documents may be back all the same, and only their ticket tells. */
+    static State stopped(Target target, State state, String reason, Refused.@Nullable Kind refusal) {
+        if (!state.isOneTransaction() || !state.phase().changesLiveData()) {
+            return state.failed(reason, refusal);
+        }
+        return target.closeTicket(state.operation())
+                ? committed(target, state)
+                : state.in(Phase.BLOCKING).failed(reason, refusal);
+    }
+
+    /** The outcome of a restore of single documents whose transaction has committed. */
+    static State committed(Target target, State state) {
+        ClusterTime cleanAt = target.leadingTime();
+        return state.switched(cleanAt, Remarks.onSuccess(state, cleanAt, List.of(), Optional.empty()), null);
     }
 
     /** Mends what a holder that died or was replaced has left. The leading group's agents call it every few seconds. */

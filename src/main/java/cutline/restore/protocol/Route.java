@@ -27,6 +27,9 @@ public interface Route {
     /** Fails if a client has changed, before the call, what is staged. The leader calls it after several of the steps. */
     default void requireStagingIntact(TaskDispatcher dispatcher) {}
 
+    /** Refuses if a block, which the route itself does not need, would have to wait for another client's long command. */
+    default void requireBlockable(TaskDispatcher dispatcher) {}
+
     /** Whether {@link #change} can write so much that an oplog loses what came before. */
     default boolean mayWrapOplog() {
         return false;

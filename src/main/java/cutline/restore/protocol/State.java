@@ -122,7 +122,11 @@ public record State(
 
     /** Single documents change in one transaction, and a copy replaces nothing. */
     boolean canLeaveMixture() {
-        return request.method() != Request.Method.DOCUMENTS && !isCopy();
+        return !isOneTransaction() && !isCopy();
+    }
+
+    boolean isOneTransaction() {
+        return request.method() == Request.Method.DOCUMENTS;
     }
 
     /** Whether it restores under a new name. */

@@ -8,6 +8,7 @@ import cutline.past.Name;
 import cutline.restore.plan.Scope;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -151,6 +152,13 @@ public record Switch(Target target, Scope scope, List<Swap> swaps, Set<Name> vie
                 .filter(swap -> swap.incoming() != null)
                 .map(swap -> swap.name().visible());
         return Stream.concat(planned, views.stream()).collect(Collectors.toSet());
+    }
+
+    /** The collections that it discards. */
+    Set<UUID> switchedOut() {
+        Set<UUID> discarded = new HashSet<>(known());
+        swaps.forEach(swap -> discarded.remove(swap.incoming()));
+        return discarded;
     }
 
     private Set<UUID> switchedIn() {

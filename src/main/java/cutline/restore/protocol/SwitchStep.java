@@ -13,8 +13,16 @@ record SwitchStep(Target target, Route route, TaskDispatcher dispatcher, Leaders
 
     private static final int MOST_TRIES = 5;
 
-    /** @param laterWrite what a client has written on top of the restored state */
-    record Proved(ClusterTime cleanAt, Optional<String> laterWrite) {}
+    /**
+     * @param laterWrite what a client has written on top of the restored state
+     * @param lostWrite what a client wrote after the time for undoing, and the restore has discarded
+     * @param splitTransaction such a write whose transaction may be kept in another collection
+     */
+    record Proved(
+            ClusterTime cleanAt,
+            Optional<String> laterWrite,
+            Optional<String> lostWrite,
+            Optional<String> splitTransaction) {}
 
     Proved run(Switch planned, State.Frozen frozen) {
         Switch swaps = perform(planned);
@@ -24,10 +32,27 @@ record SwitchStep(Target target, Route route, TaskDispatcher dispatcher, Leaders
         route.prove(dispatcher, blockedAt);
         if (!route.blocksWrites()) {
             swaps.requireNoWritesToStaging(frozen);
-            return new Proved(cleanAt, rewritten);
+            return new Proved(cleanAt, rewritten, lostWrite(swaps), splitTransaction(swaps, frozen));
         }
         swaps.requireNames();
-        return new Proved(cleanAt, swaps.laterWrite(frozen).or(() -> rewritten));
+        return new Proved(cleanAt, swaps.laterWrite(frozen).or(() -> rewritten), lostWrite(swaps), Optional.empty());
+    }
+
+    private Optional<String> lostWrite(Switch swaps) {
+        // Only clients' changes to the scope make a route ask for the block after that time.
+        boolean blockedLate = leadership.state().block().since().isAfter(blockedAt);
+        return target.clientWriteSince(blockedAt, swaps.switchedOut())
+                .or(() -> Optional.of("until writes were blocked").filter(_ -> blockedLate));
+    }
+
+    /** The leader blocks writes if it sees a client at work, but one can begin after that, or pass the block. */
+    private Optional<String> splitTransaction(Switch swaps, State.Frozen frozen) {
+        if (swaps.scope().isOneCollection()) {
+            return Optional.empty();
+        }
+        // A rewind that was made to block has taken back all of any earlier transaction.
+        ClusterTime since = leadership.state().block().asked() ? frozen.at() : blockedAt;
+        return target.clientTransactionSince(since, swaps.switchedOut());
     }
 
     /** What denies success but leaves a state that clients can use, so that writes are not kept blocked for it. */
@@ -37,6 +62,13 @@ record SwitchStep(Target target, Route route, TaskDispatcher dispatcher, Leaders
                 .map(write -> "every document is restored, but " + PastTheBlock.describe(write)
                         + ", and what it wrote has stayed; for the exact state, " + PastTheBlock.advice(target)
                         + ", and restore again")
+                .or(
+                        () -> proved.splitTransaction()
+                                .map(
+                                        write ->
+                                                "every document is restored, but a client's transaction ran during the switch ("
+                                                        + write
+                                                        + "), and part of it may have stayed; for the exact state, stop that client and restore again"))
                 .orElse(null);
     }
 

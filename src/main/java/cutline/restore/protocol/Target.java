@@ -66,6 +66,15 @@ public interface Target {
     /** Describes a write after {@code time} to any document of an application, if the primaries' oplogs show one. */
     Optional<String> clientWriteSince(ClusterTime time);
 
+    /** The same for {@code collections} alone. A rewind's own writes do not count. */
+    Optional<String> clientWriteSince(ClusterTime time, Set<UUID> collections);
+
+    /** The same for transactions alone. */
+    Optional<String> clientTransactionSince(ClusterTime time, Set<UUID> collections);
+
+    /** Whether the transaction of a restore of single documents has committed. If not, it never will. */
+    boolean closeTicket(String operation);
+
     /** Whether the oplogs show a write after {@code time} by a user whom the write block does not stop. */
     boolean privilegedClientWroteSince(ClusterTime time);
 

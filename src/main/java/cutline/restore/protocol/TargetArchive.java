@@ -29,8 +29,12 @@ public record TargetArchive(Control control, Optional<Archive> archive, Clock cl
     /** Waits until {@code time} can be restored. False if it never will be, because a log or image is missing or bad. */
     boolean awaitRestorable(String operation, ClusterTime time, HeldLease heldLease) {
         return awaitLogged(operation, time, heldLease)
-                .filter(view -> view.withdrawn().stream().noneMatch(withdrawn -> withdrawn.contains(time)))
+                .filter(view -> isOffered(view, time))
                 .isPresent();
+    }
+
+    static boolean isOffered(ArchiveView logged, ClusterTime time) {
+        return logged.withdrawn().stream().noneMatch(withdrawn -> withdrawn.contains(time));
     }
 
     /** The last time that the logs were hurried to, if that was a moment before {@code now}: it shows them keeping up. */

@@ -187,6 +187,25 @@ public record MongoTarget(Hosts hosts) implements Target {
     }
 
     @Override
+    public Optional<String> clientWriteSince(ClusterTime time, Set<UUID> collections) {
+        return collections.isEmpty()
+                ? Optional.empty()
+                : searchOplogs(time, oplog -> OplogWrites.firstOfClients(oplog.primary(), time, collections));
+    }
+
+    @Override
+    public Optional<String> clientTransactionSince(ClusterTime time, Set<UUID> collections) {
+        return collections.isEmpty()
+                ? Optional.empty()
+                : searchOplogs(time, oplog -> OplogWrites.firstInTransaction(oplog.primary(), time, collections));
+    }
+
+    @Override
+    public boolean closeTicket(String operation) {
+        return new Ticket(hosts, operation).close();
+    }
+
+    @Override
     public boolean privilegedClientWroteSince(ClusterTime time) {
         return new PrivilegedClients(hosts).haveWrittenSince(time);
     }

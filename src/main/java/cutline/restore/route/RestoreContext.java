@@ -1,6 +1,8 @@
 package cutline.restore.route;
 
+import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
+import cutline.base.ClusterTime;
 import cutline.job.AgentContext;
 import cutline.job.HeldLease;
 import cutline.restore.fence.Hosts;
@@ -28,6 +30,15 @@ public record RestoreContext(
 
     public Target target() {
         return new MongoTarget(hosts);
+    }
+
+    /** Refuses a time that has been withdrawn since the restore began. Ask just before the first live change. */
+    public void requireTimeOffered() {
+        Archive archive = new Archive(source.store());
+        ClusterTime time = request.time();
+        if (heldLease.waiting(archive.withdrawals()::read).stream().anyMatch(each -> each.contains(time))) {
+            heldLease.waiting(() -> archive.view().about(request.scope().only()).groupsAt(time));
+        }
     }
 
     /** The name of this holder's own group among the target's shards. */

@@ -41,7 +41,7 @@ public abstract class StagingRoute implements Route {
     /** The very collections that the groups verified, among those that are {@code live} now. */
     protected abstract List<Swap.Staged> staged(TaskDispatcher dispatcher, Map<Name, UUID> live);
 
-    /** The block covers the whole cluster, and a partial restore leaves the rest of it live. */
+    /** The block covers the whole cluster, so a partial restore does without, unless the leader finds clients at work. */
     @Override
     public boolean blocksWrites() {
         return scope.whole();
@@ -52,6 +52,11 @@ public abstract class StagingRoute implements Route {
         preflight.atStart(dispatcher);
         stage(dispatcher);
         preflight.oncePrepared(dispatcher);
+    }
+
+    @Override
+    public void requireBlockable(TaskDispatcher dispatcher) {
+        preflight.beforeBlock(dispatcher);
     }
 
     @Override

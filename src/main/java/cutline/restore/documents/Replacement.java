@@ -1,0 +1,105 @@
+package cutline.restore.documents;
+
+import com.google.common.collect.Lists;
+import com.mongodb.MongoException;
+import com.mongodb.client.ClientSession;
+import cutline.base.Refused;
+import cutline.bson.Fields;
+import cutline.bson.RawDocument;
+import cutline.mongo.Endpoint;
+import cutline.mongo.ErrorCodes;
+import cutline.mongo.Rejected;
+import cutline.past.Name;
+import cutline.restore.fence.Hosts;
+import cutline.restore.plan.Planned;
+import cutline.restore.route.Ticket;
+import cutline.restore.schema.InsertOptions;
+import java.util.List;
+import org.bson.BsonDocument;
+import org.bson.BsonValue;
+import org.bson.RawBsonDocument;
+
+/**
+ * The transaction that carries out an {@link Exchange}, if the live documents are still those that it saw. It deletes and
+ * inserts, as an update could neither change the shard key nor keep every odd field name.
+ */
+record Replacement(Hosts hosts, Planned collection, Ticket ticket, Exchange due) {
+
+    enum Outcome {
+        COMMITTED,
+        /** Another write came first. The same exchange may pass next time. */
+        CONFLICT,
+        /** A document with one of the ids has come, gone, or changed its shard key. */
+        OUTDATED
+    }
+
+    Outcome attempt() {
+        Endpoint router = hosts.router();
+        return router.server().inSession(session -> {
+            Endpoint.startTransaction(session);
+            Outcome outcome = write(router, session);
+            if (outcome == Outcome.COMMITTED) {
+                session.commitTransaction();
+            } else {
+                session.abortTransaction();
+            }
+            return outcome;
+        });
+    }
+
+    /**
+     * The first group that a transaction reaches coordinates it, and that must be the leading one. But within a group the
+     * deletes come first: any write to a document between that group's first statement and its delete is a conflict.
+     */
+    private Outcome write(Endpoint router, ClientSession session) {
+        try {
+            if (hosts.isSharded() && !ticket.use(router, session)) {
+                return Outcome.CONFLICT;
+            }
+            if (!delete(router, session) || !due.leaves(id -> find(router, session, id))) {
+                return Outcome.OUTDATED;
+            }
+            due.incoming().forEach(document -> insert(router, session, document));
+            return hosts.isSharded() || ticket.use(router, session) ? Outcome.COMMITTED : Outcome.CONFLICT;
+        } catch (MongoException e) {
+            if (e.getCode() != ErrorCodes.WRITE_CONFLICT) {
+                throw e;
+            }
+            return Outcome.CONFLICT;
+        }
+    }
+
+    private boolean delete(Endpoint router, ClientSession session) {
+        List<BsonDocument> deletes = Lists.transform(due.outgoing(), key -> Fields.of("q", key.filter(), "limit", 0));
+        return deletes.isEmpty()
+                || router.writeIn(session, name().db(), Fields.of("delete", name().collection(), "deletes", deletes))
+                        == deletes.size();
+    }
+
+    /** Unlike a plain read, this waits for a transaction that is prepared. */
+    private List<BsonDocument> find(Endpoint router, ClientSession session, BsonValue id) {
+        return router.firstBatchIn(session, name().db(), due.findKeysOf(id));
+    }
+
+    private void insert(Endpoint router, ClientSession session, RawBsonDocument document) {
+        BsonDocument insert = Fields.of("insert", name().collection(), "documents", List.of(document));
+        insert.putAll(InsertOptions.asTheyWere(collection.source()));
+        try {
+            router.writeIn(session, name().db(), insert);
+        } catch (Rejected rejected) {
+            if (hosts.isSharded()
+                    && rejected.code() == ErrorCodes.DUPLICATE_KEY
+                    && String.valueOf(rejected.getMessage()).contains(" index: _id_ ")) {
+                DocumentKey key = DocumentKey.of(RawDocument.of(document).decode(), List.of());
+                throw new Refused("the shard that would take the document " + key + " holds another with that _id;"
+                        + " if no client sees that, it is an orphan of a migration, so restore again once the shard has"
+                        + " deleted it, by default 15 minutes after the migration");
+            }
+            throw rejected;
+        }
+    }
+
+    private Name name() {
+        return collection.name();
+    }
+}

@@ -1,0 +1,211 @@
+package cutline.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.mongodb.client.ClientSession;
+import cutline.base.ClusterTime;
+import cutline.kit.Lab;
+import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.Cli;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Sandbox;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.bson.BsonDocument;
+import org.bson.BsonInt32;
+import org.bson.Document;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What happens between a partial restore's first check and its switch. Each test has a database of its own. */
+class PartialSwitchIT {
+    @RegisterExtension
+    static final Lab LAB = new Lab();
+
+    private static final Duration OFTEN = Duration.ofMillis(5);
+
+    private static Sandbox sandbox;
+
+    @BeforeAll
+    static void start() {
+        sandbox =
+                Rewinding.backedUp(LAB.sandbox(ClusterSpec.sharded(2).members(1).testCommands()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"load", "rewind"})
+    void undoingItBringsBackEveryWriteThatItDiscarded(String method) {
+        Rewinding db = withCollections("undone_" + method, "orders");
+        Snapshot good = db.remember();
+        String only = "--only=" + db.db() + ".orders";
+        AtomicInteger next = new AtomicInteger();
+        Set<Integer> acknowledged = ConcurrentHashMap.newKeySet();
+        Document done;
+        try (RepeatedWrite _ = new RepeatedWrite(OFTEN, () -> {
+            db.collection("orders").insertOne(withId(next.incrementAndGet()));
+            acknowledged.add(next.get());
+        })) {
+            done = Attempts.restore(sandbox, good, only, "--method", method)
+                    .succeeded()
+                    .json();
+        }
+        Set<Integer> kept = ids(db, "orders");
+
+        Attempts.undo(sandbox, done, only);
+
+        kept.addAll(ids(db, "orders"));
+        assertThat(kept).containsAll(acknowledged);
+    }
+
+    @Test
+    void noTransactionIsKeptByHalf() {
+        String[] names = {"a", "b", "c", "d", "e", "f"};
+        Rewinding db = withCollections("transfers", names);
+        Snapshot good = db.remember();
+        AtomicInteger next = new AtomicInteger();
+
+        try (RepeatedWrite _ = new RepeatedWrite(Duration.ZERO, () -> insertInto(db, next.incrementAndGet(), names))) {
+            db.restoring().restore(good, "--only", "transfers", "--no-undo");
+        }
+
+        assertThat(List.of(names)).allSatisfy(name -> assertThat(ids(db, name)).isEqualTo(ids(db, "a")));
+        assertThat(sandbox.cli().run("events").out()).contains("clients are writing to transfers");
+    }
+
+    @Test
+    void aTransactionThatBeginsDuringTheSwitchDeniesSuccessAndTheUndo() {
+        Rewinding db = withCollections("late", "a", "b");
+        Snapshot good = db.remember();
+        Cli.Running restore;
+        try (Trap rename = Trap.on(db.restoring().client(), "renameCollection")) {
+            restore = db.restoring().start(good, "--only", "late");
+            rename.awaitHits(1);
+            insertInto(db, 1, "a", "b");
+        }
+
+        Cli.Result result = restore.await();
+
+        assertThat(result.status()).as(result.toString()).isOne();
+        assertThat(result.json().getString("reason"))
+                .contains("every document is restored, but a client's transaction", "cannot be undone exactly")
+                .doesNotContain("To undo it");
+        sandbox.cli().json("backup");
+    }
+
+    @Test
+    void aTimeThatIsWithdrawnDuringTheFillIsRefused() {
+        Rewinding db = withCollections("withdrawn", "orders");
+        ClusterTime since = ClusterTime.of(db.remember().time());
+        Snapshot bad = db.remember();
+        insertInto(db, 1, "orders");
+        String until = ClusterTime.of(db.remember().time()).toString();
+        Cli.Running restore;
+        try (Trap fill = Trap.on(sandbox.cluster().shard(0).primary().client(), "insert")) {
+            restore = db.restoring().start(bad, "--only", "withdrawn");
+            fill.awaitHits(1);
+            sandbox.cli()
+                    .json("withdraw", "--since", since.toString(), "--until", until, "--only", "withdrawn", "--yes");
+        }
+
+        Cli.Result result = restore.await();
+        sandbox.cli()
+                .json(
+                        "withdraw",
+                        "--reverse",
+                        "--since",
+                        since.toString(),
+                        "--until",
+                        until,
+                        "--only",
+                        "withdrawn",
+                        "--yes");
+
+        Attempts.assertRefused(result, "is withdrawn", "No live data was changed");
+        assertThat(ids(db, "orders")).containsExactlyInAnyOrder(0, 1);
+    }
+
+    @Test
+    void aDocumentThatAppearsAfterTheLookForItIsNotDoubled() {
+        Rewinding db = Rewinding.in(sandbox, "doubled");
+        db.shardByK("orders");
+        db.move("orders", 10, 20, 1, true);
+        db.insert("orders", 1, _ -> "{_id: 7, k: 1}");
+        Snapshot good = db.remember();
+        db.delete("orders", "{}");
+
+        Cli.Result result = restoreSeven(db, good, () -> db.insert("orders", 1, _ -> "{_id: 7, k: 11}"));
+
+        Attempts.assertRefused(result, "another shard key", "No live data was changed");
+        assertThat(db.collection("orders").countDocuments()).isOne();
+    }
+
+    @Test
+    void aDocumentThatIsBackIsReportedSoThoughAnotherShardFails() {
+        Rewinding db = Rewinding.in(sandbox, "reported");
+        db.insert("orders", 1, _ -> "{_id: 7}");
+        Snapshot good = db.remember();
+        db.delete("orders", "{}");
+
+        Cli.Result result = restoreSeven(db, good, () -> failNoOpsOnSecondShard("alwaysOn"));
+        failNoOpsOnSecondShard("off");
+
+        assertThat(result.succeeded().json().getString("reason")).contains("To undo it");
+        assertThat(ids(db, "orders")).containsExactly(7);
+    }
+
+    /** {@code meanwhile} runs when the transaction has begun, and has not reached the collection. */
+    private static Cli.Result restoreSeven(Rewinding db, Snapshot to, Runnable meanwhile) {
+        String hang = "{configureFailPoint: 'hangDuringBatchUpdate', mode: '%s', data: {nss: 'admin.cutline.tickets'}}";
+        long hits = onConfig(hang.formatted("alwaysOn")).getNumber("count").longValue();
+        Cli.Running restore = db.restoring().start(to, "--only", db.db() + ".orders", "--id", "7");
+        try {
+            onConfig("{waitForFailPoint: 'hangDuringBatchUpdate', timesEntered: %d, maxTimeMS: 90000}"
+                    .formatted(hits + 1));
+            meanwhile.run();
+        } finally {
+            onConfig(hang.formatted("off"));
+        }
+        return restore.await();
+    }
+
+    private static BsonDocument onConfig(String command) {
+        return Menagerie.run(sandbox.cluster().config().primary().client(), "admin", command);
+    }
+
+    private static void failNoOpsOnSecondShard(String mode) {
+        Menagerie.run(
+                sandbox.cluster().shard(1).primary().client(),
+                "admin",
+                "{configureFailPoint: 'failCommand', mode: '%s', data: {failCommands: ['appendOplogNote'], errorCode: 8}}"
+                        .formatted(mode));
+    }
+
+    private static Rewinding withCollections(String name, String... collections) {
+        Rewinding db = Rewinding.in(sandbox, name);
+        List.of(collections).forEach(collection -> db.collection(collection).insertOne(withId(0)));
+        return db;
+    }
+
+    private static void insertInto(Rewinding db, int id, String... collections) {
+        try (ClientSession session = db.restoring().client().startSession()) {
+            session.startTransaction();
+            List.of(collections).forEach(name -> db.collection(name).insertOne(session, withId(id)));
+            session.commitTransaction();
+        }
+    }
+
+    private static BsonDocument withId(int id) {
+        return new BsonDocument("_id", new BsonInt32(id));
+    }
+
+    private static Set<Integer> ids(Rewinding db, String name) {
+        return db.collection(name).distinct("_id", Integer.class).into(new HashSet<>());
+    }
+}
