@@ -2,7 +2,9 @@ package cutline.restore;
 
 import com.google.common.collect.Lists;
 import cutline.archive.Archive;
+import cutline.archive.ArchiveView;
 import cutline.archive.Group;
+import cutline.archive.Span;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
@@ -24,12 +26,14 @@ import cutline.oplog.ExcludedNames;
 import cutline.owner.Standing;
 import cutline.owner.StoreOwnership;
 import cutline.past.ClusterAt;
+import cutline.past.CollectionAt;
 import cutline.past.Name;
 import cutline.restore.fence.Hosts;
 import cutline.restore.files.FilePlacement;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
+import cutline.restore.plan.Unstored;
 import cutline.restore.preflight.SparedNames;
 import cutline.restore.preflight.TargetFit;
 import cutline.restore.preview.Preview;
@@ -81,6 +85,9 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
     public DesiredState check(Request request) {
         if (request.from() == null) {
             new StoreOwnership(cluster, control().requireSettings().store(), source(null)).require();
+            if (request.undoable() && request.scope().as() == null && dirty().isEmpty()) {
+                Unstored.requireNoneIn(request.scope(), unstoredNow(source(null)));
+            }
         }
         return check(request, hosts(request.routers()), dirty().orElse(null));
     }
@@ -98,9 +105,22 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
                         ClusterAt.of(source.view().about(asked.only()), time),
                         ofSource.names(),
                         ofTarget,
+                        from == null ? unstoredNow(source) : List.of(),
                         () -> LiveCatalog.read(hosts(cluster.connector().hosts()), asked::touches)
                                 .collections())
                 .applyTo(asked);
+    }
+
+    /** As far as the log has come. The leader asks again at the last moment. */
+    private static List<CollectionAt> unstoredNow(Archive own) {
+        if (own.exclusions().read().version() == 0) {
+            return List.of();
+        }
+        ArchiveView view = own.view().ignoringWithdrawals();
+        List<Span> spans = view.window().spans();
+        return spans.isEmpty()
+                ? List.of()
+                : ClusterAt.of(view, spans.getLast().to()).excluded();
     }
 
     /** The part of {@link #check} that depends on the method. */

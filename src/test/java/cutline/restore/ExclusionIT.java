@@ -185,6 +185,35 @@ class ExclusionIT {
         assertThat(cli.run("forget", "shop.people", "--id", "2", "--yes").err()).contains("still has the _id 2");
     }
 
+    @Test
+    @Order(6)
+    void whatTheStoreLacksNowIsNeverDestroyed() {
+        cli.json("init", "--exclude", "feed.incoming");
+        write("feed.stock", "stored");
+        String before = now();
+        Await.until("the log to leave it out", () -> {
+            write("feed.incoming", SECRET);
+            return cli.run("get", "feed.incoming", "--id", "1", "--time", now()).status() == 3;
+        });
+        rename("feed.incoming", "feed.prices");
+        List<Document> prices = read("feed.prices");
+        now();
+
+        Document result = cli.json("restore", "--yes", "--time", before, "--only", "feed");
+
+        assertThat(result.getString("reason")).contains("left alone: feed.incoming, feed.prices.");
+        assertThat(read("feed.prices")).isEqualTo(prices);
+
+        collection("feed.stock").drop();
+        rename("feed.prices", "feed.stock");
+        assertRefused(cli.run("restore", "--yes", "--time", before, "--only", "feed"));
+        assertThat(read("feed.stock")).isEqualTo(prices);
+        cli.json("restore", "--yes", "--time", before, "--only", "feed", "--no-undo");
+        assertThat(read("feed.stock"))
+                .extracting(document -> document.getString("text"))
+                .containsOnly("stored");
+    }
+
     private static void assertErased(String id, String time) {
         assertThat(cli.run("forget", "shop.people", "--id", id, "--yes")
                         .succeeded()

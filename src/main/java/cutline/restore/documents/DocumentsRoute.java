@@ -157,12 +157,12 @@ public final class DocumentsRoute implements Route {
             }
             Exchange due =
                     exchange == null ? planExchange(blockedAt, job.target().now()) : exchange;
-            Replacement.Outcome outcome =
-                    job.heldLease().waiting(new Replacement(job.hosts(), collection, ticket, due)::attempt);
-            if (outcome == Replacement.Outcome.COMMITTED) {
+            ExchangeTransaction.Outcome outcome =
+                    job.heldLease().waiting(new ExchangeTransaction(job.hosts(), collection, ticket, due)::attempt);
+            if (outcome == ExchangeTransaction.Outcome.COMMITTED) {
                 return;
             }
-            exchange = outcome == Replacement.Outcome.OUTDATED ? null : due;
+            exchange = outcome == ExchangeTransaction.Outcome.OUTDATED ? null : due;
         }
         // If the ticket was used, the leader makes a success of this.
         throw new Failure("an earlier leader could not put the documents back");

@@ -2,23 +2,17 @@ package cutline.restore.plan;
 
 import cutline.base.Refused;
 import cutline.base.Units;
-import cutline.past.ClusterAt;
+import cutline.past.CollectionAt;
 import cutline.past.Name;
-import java.util.Collection;
 import java.util.List;
 
 /** Collections whose documents the store lacks, as they are or were excluded. A restore would destroy the only copy. */
 public final class Unstored {
     private Unstored() {}
 
-    public static List<Name> names(ClusterAt cluster) {
-        return cluster.excluded().stream()
-                .map(collection -> new Name(collection.db(), collection.name()))
-                .toList();
-    }
-
-    public static void requireNoneIn(Scope scope, Collection<Name> unstored) {
+    public static void requireNoneIn(Scope scope, List<CollectionAt> unstored) {
         List<String> doomed = unstored.stream()
+                .map(collection -> new Name(collection.db(), collection.name()))
                 .filter(scope::covers)
                 .map(name -> name.visible().toString())
                 .toList();

@@ -21,10 +21,15 @@ import java.util.stream.Stream;
  *
  * @param ofSource what the store that is read excludes now
  * @param ofTarget what the target's own backups exclude now
+ * @param unstored what the target's own store lacks now, whatever it is called
  * @param live the target's collections
  */
 public record SparedNames(
-        ClusterAt past, List<String> ofSource, List<String> ofTarget, Supplier<Map<Name, UUID>> live) {
+        ClusterAt past,
+        List<String> ofSource,
+        List<String> ofTarget,
+        List<CollectionAt> unstored,
+        Supplier<Map<Name, UUID>> live) {
     /** Refuses a scope that names such a collection itself. */
     public Scope applyTo(Scope asked) {
         List<CollectionAt> missing = past.excluded();
@@ -41,7 +46,8 @@ public record SparedNames(
             Stream.concat(ofSource.stream(), ofTarget.stream())
                     .filter(entry -> isPartOf(asked, entry))
                     .forEach(spared::add);
-            spared.addAll(laterNames(missing, asked));
+            spared.addAll(laterNames(
+                    Stream.concat(missing.stream(), unstored.stream()).toList(), asked));
         }
         return new Scope(
                 asked.only(),
@@ -66,7 +72,7 @@ public record SparedNames(
         return asked.whole() || (!Scope.namesDatabase(excluded) && asked.only().contains(Scope.db(excluded)));
     }
 
-    /** One that has been renamed since stays too, unless the backup has another collection of that name. */
+    /** One that is missing then or now stays under the name that it has now, unless the backup has a collection of that name. */
     private List<String> laterNames(List<CollectionAt> missing, Scope asked) {
         if (missing.isEmpty()) {
             return List.of();

@@ -34,7 +34,8 @@ record WayBack(Supplier<TargetArchive> history, HeldLease heldLease) {
                                 .version()
                         > 0) {
             Unstored.requireNoneIn(
-                    state.request().scope(), heldLease.waiting(() -> Unstored.names(ClusterAt.of(view, time))));
+                    state.request().scope(),
+                    heldLease.waiting(() -> ClusterAt.of(view, time).excluded()));
         }
         return TargetArchive.isOffered(view, time);
     }

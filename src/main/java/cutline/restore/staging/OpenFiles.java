@@ -37,12 +37,12 @@ public record OpenFiles(Hosts hosts) {
         Parallel.forEach(
                 Hosts.SIDE_BY_SIDE,
                 needed.entrySet(),
-                group -> new Members(hosts, group.getKey())
+                group -> new MemberRoom(hosts, group.getKey())
                         .ask("hostInfo", "serverStatus")
                         .forEach(member -> requireRoom(member, group.getValue())));
     }
 
-    private static void requireRoom(Members.Replies member, long needed) {
+    private static void requireRoom(MemberRoom.Replies member, long needed) {
         long limit = member.each()
                 .getFirst()
                 .getDocument("extra")

@@ -65,7 +65,7 @@ public final class Throttle {
         BsonDocument stats = group.run(Server.ADMIN, Server.command("dbStats"));
         requireDisk("the primary", stats);
         if (clock.since(lastAskedPeers).compareTo(ASK_PEERS_EVERY) >= 0) {
-            new Members(job.hosts(), group)
+            new MemberRoom(job.hosts(), group)
                     .ask("dbStats")
                     .forEach(
                             member -> requireDisk(member.member(), member.each().getFirst()));

@@ -23,7 +23,7 @@ import org.bson.RawBsonDocument;
  * The transaction that carries out an {@link Exchange}, if the live documents are still those that it saw. It deletes and
  * inserts, as an update could neither change the shard key nor keep every odd field name.
  */
-record Replacement(Hosts hosts, Planned collection, Ticket ticket, Exchange due) {
+record ExchangeTransaction(Hosts hosts, Planned collection, Ticket ticket, Exchange due) {
 
     enum Outcome {
         COMMITTED,

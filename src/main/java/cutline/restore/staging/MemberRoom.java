@@ -16,8 +16,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Asks each member of a group what room it has: all of them take what a load gives the primary. */
-record Members(Hosts hosts, Endpoint primary) {
-    private static final Logger LOG = LoggerFactory.getLogger(Members.class);
+record MemberRoom(Hosts hosts, Endpoint primary) {
+    private static final Logger LOG = LoggerFactory.getLogger(MemberRoom.class);
     private static final Duration ANSWER_LIMIT = Duration.ofSeconds(2);
 
     /** One member's replies, in the order of the commands. */
