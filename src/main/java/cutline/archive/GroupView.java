@@ -72,6 +72,11 @@ public final class GroupView {
         return this;
     }
 
+    /** A base is copied only while the log runs. So either the store gave a wrong answer, or the log's folder is lost. */
+    public boolean seemsToLackItsLog() {
+        return log.epochs().isEmpty() && !bases.isEmpty();
+    }
+
     public LogState log() {
         return log;
     }

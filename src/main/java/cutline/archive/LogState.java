@@ -34,6 +34,14 @@ public record LogState(
         return epochs.stream().filter(Epoch::isOpen).findAny();
     }
 
+    /** For the config group's log: whether the cluster has a shard of that group's name at the log's end. */
+    public boolean hasAsShard(Group group) {
+        return !epochs.isEmpty()
+                && epochs.getLast().shards().stream()
+                        .anyMatch(member -> member.shard().equals(group.shard())
+                                && member.until().equals(ClusterTime.MAX));
+    }
+
     public ClusterTime settled() {
         return epochs.isEmpty() ? ClusterTime.MIN : epochs.getLast().settled();
     }

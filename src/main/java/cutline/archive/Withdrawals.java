@@ -73,6 +73,11 @@ public final class Withdrawals {
     }
 
     private static Optional<Withdrawal> remainderOf(Withdrawal stored, ArchiveView view) {
+        BadHistory bad = stored.cause();
+        if (bad != null
+                && view.group(bad.group()).filter(GroupView::seemsToLackItsLog).isPresent()) {
+            return Optional.of(stored);
+        }
         Withdrawal ended = ended(stored, view);
         return ended.through().isBefore(view.ledger().floor())
                 ? Optional.of(ended)

@@ -13,6 +13,7 @@ import cutline.control.Control;
 import cutline.control.Lease;
 import cutline.control.Row;
 import cutline.selfcheck.CheckProgress;
+import cutline.selfcheck.KeptBaseSearch;
 import cutline.selfcheck.PassRequest;
 import cutline.store.StoreAddress;
 import java.time.Duration;
@@ -52,7 +53,7 @@ record VerifyByAgents(Control control, StoreAddress address, Archive archive, Cl
             unfinished = unfinished(groups, request);
         }
         List<Withdrawal> bad = archive.view().withdrawnOnRecord().stream()
-                .filter(each -> each.cause() != null)
+                .filter(each -> each.cause() != null || KeptBaseSearch.hasMade(each))
                 .toList();
         return new Checked(request.time(), groups.size(), bad);
     }

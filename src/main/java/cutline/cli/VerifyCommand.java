@@ -251,7 +251,10 @@ final class VerifyCommand implements Callable<Integer> {
             if (!comparison.differingGroups().isEmpty()) {
                 askForImages(comparison.differingGroups());
             }
-            return result.differences().isEmpty();
+            if (!result.complete()) {
+                lines.add("INCOMPLETE: not everything could be compared. If the log is behind, see 'cutline status'.");
+            }
+            return result.differences().isEmpty() && result.complete();
         }
     }
 

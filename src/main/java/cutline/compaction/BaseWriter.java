@@ -1,20 +1,25 @@
 package cutline.compaction;
 
+import com.google.common.base.Suppliers;
 import cutline.archive.Archive;
 import cutline.archive.Base;
 import cutline.archive.Draft;
 import cutline.archive.Group;
 import cutline.archive.GroupView;
 import cutline.archive.Layer;
+import cutline.archive.Layers;
 import cutline.archive.LedgerState;
 import cutline.archive.Withdrawal;
+import cutline.archive.Withdrawals;
 import cutline.base.ClusterTime;
+import cutline.base.Damaged;
 import cutline.base.Failure;
 import cutline.base.Refused;
 import cutline.compaction.LayersWriter.Written;
 import cutline.retention.Needs;
 import cutline.run.RunReader;
 import cutline.run.RunRef;
+import cutline.store.MissingObject;
 import cutline.store.StoreAddress;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Folds a base and the log after it into a new base, and lets go of the bases and layers that have expired. */
@@ -68,15 +74,21 @@ public final class BaseWriter {
     public boolean step() {
         LedgerState ledger = archive.contents();
         GroupView view = archive.group(group, ledger);
+        // A store can answer a listing with nothing for a while.
+        if (view.seemsToLackItsLog()
+                || (view.layers().equals(Layers.EMPTY) && !writer.state().equals(Layers.EMPTY))) {
+            return false;
+        }
+        Supplier<List<Withdrawal>> withdrawn = Suppliers.memoize(archive.withdrawals()::read);
         Needs needs = Needs.of(view, ledger.floor());
         writer.commit(needs::trim, List.of());
         rules.keySet().retainAll(needs.bases());
         Optional<BasesAfterRestores.Pending> pending = afterRestores.next(ledger, view);
         Optional<Plan> plan = (pending.isPresent()
                         ? planFor(pending.get(), view)
-                        : planByRule(needs, view).or(() -> planAtFloor(ledger.floor(), view)))
+                        : planByRule(needs, view, withdrawn).or(() -> planAtFloor(ledger.floor(), view)))
                 // A base folded from bad history would be of no use, and an older release would read it.
-                .filter(_ -> archive.withdrawals().imageWantedAfter(view).isEmpty());
+                .filter(_ -> Withdrawals.awaitingImage(withdrawn.get(), view).isEmpty());
         if (plan.isEmpty()) {
             rewrite = null;
             writer.commit(state -> state.withBaseDraft(null), List.of());
@@ -101,13 +113,22 @@ public final class BaseWriter {
                 .map(base -> new Plan(base, pending.time()));
     }
 
-    /** Newest first, so that an old base with damage that is not known yet holds up nothing after the next full backup. */
-    private Optional<Plan> planByRule(Needs needs, GroupView view) {
-        List<Withdrawal> withdrawn = archive.withdrawals().read();
-        return needs.bases().reversed().stream()
-                .filter(base -> withdrawn.stream().noneMatch(each -> each.damages(base, view)))
-                .flatMap(base -> planAfter(base, view).stream())
-                .findFirst();
+    /** Newest first, and not from what is known to be damaged, so that one lost object holds up no other base. */
+    private Optional<Plan> planByRule(Needs needs, GroupView view, Supplier<List<Withdrawal>> withdrawn) {
+        Predicate<Base> isSound = base -> withdrawn.get().stream().noneMatch(each -> each.damages(base, view));
+        for (Base base : needs.bases().reversed()) {
+            try {
+                Optional<Plan> plan = planAfter(base, view);
+                if (plan.isPresent() && isSound.test(base)) {
+                    return plan;
+                }
+            } catch (Damaged | MissingObject unreadable) {
+                if (isSound.test(base)) {
+                    throw unreadable;
+                }
+            }
+        }
+        return Optional.empty();
     }
 
     /** Not from history that was found bad: to an older release, a base at the floor has mended it. */

@@ -15,13 +15,16 @@ import cutline.archive.ArchiveView;
 import cutline.archive.Group;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
+import cutline.base.Failure;
 import cutline.base.InFlight;
 import cutline.base.Parallel;
+import cutline.base.Units;
 import cutline.bson.Fields;
 import cutline.bson.Fingerprint;
 import cutline.fold.Folded;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.RawCursor;
+import cutline.mongo.Release;
 import cutline.mongo.Server;
 import cutline.oplog.Namespaces;
 import cutline.past.ClusterAt;
@@ -43,6 +46,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
 
@@ -55,6 +59,9 @@ public final class LiveComparison {
 
     private static final Duration TIME_STAYS_FRESH = Duration.ofSeconds(30);
     private static final Duration UNTIL_A_NEWER_TIME = Duration.ofSeconds(3);
+    private static final Duration LONGEST_WAIT_FOR_THE_LOG = Duration.ofSeconds(30);
+    private static final Set<String> CAUSED_BY_DDL =
+            Set.of("SnapshotUnavailable", "QueryPlanKilled", "NamespaceNotFound", "MigrationConflict", "StaleConfig");
     private static final int TRIES = 3;
     private static final int PARTS_AT_ONCE = 4;
 
@@ -69,17 +76,26 @@ public final class LiveComparison {
     private final List<String> skipped = Collections.synchronizedList(new ArrayList<>());
     private final LongAdder documents = new LongAdder();
     private final Map<Group, ClusterTime> differingGroups = new ConcurrentHashMap<>();
+    private final boolean readsCapped;
+    private volatile boolean complete = true;
     private ClusterAt recent;
     private Duration takenAt;
 
-    /** {@code skipped} says what the server would not read at a snapshot, and why. */
-    public record Result(long documents, List<String> differences, List<String> skipped) {}
+    /**
+     * @param skipped what was not compared, and why
+     * @param complete whether all of that is excluded, or was being changed by DDL
+     */
+    public record Result(long documents, List<String> differences, List<String> skipped, boolean complete) {}
+
+    /** @param excused if there is nothing to compare, or DDL was changing it */
+    private record Obstacle(String reason, boolean excused) {}
 
     public LiveComparison(Archive archive, Server router, Clock clock, long pieceBytes) {
         this.archive = archive;
         this.router = router;
         this.clock = clock;
         this.pieceBytes = pieceBytes;
+        this.readsCapped = Release.of(router).readsCappedAtSnapshot();
         this.recent = newest();
         this.takenAt = clock.uptime();
     }
@@ -98,7 +114,8 @@ public final class LiveComparison {
                 Optional<CollectionAt> stored = find(cluster, name);
                 boolean alone = stored.filter(found -> cluster.hasLargeDocuments(found.parts()))
                         .isPresent();
-                for (IdRange range : stored.map(found -> IdRange.cut(cluster, found, pieceBytes))
+                for (IdRange range : stored.filter(this::hasSnapshots)
+                        .map(found -> IdRange.cut(cluster, found, pieceBytes))
                         .orElse(List.of(IdRange.ALL))) {
                     comparisons.add(() -> compareWithRetries(name, range), true);
                     if (alone) {
@@ -111,7 +128,8 @@ public final class LiveComparison {
         return new Result(
                 documents.sum(),
                 Ordering.natural().sortedCopy(differences),
-                Ordering.natural().sortedCopy(skipped));
+                Ordering.natural().sortedCopy(skipped),
+                complete);
     }
 
     /** After {@link #run}: the groups that hold what differs, and a time at which it did. */
@@ -122,7 +140,7 @@ public final class LiveComparison {
     /** Only what differs at two times counts, as a router may show a DDL command half done. */
     private void compareCatalogs() {
         Table<Group, UUID, String> earlier = null;
-        String obstacle = "";
+        Obstacle obstacle = new Obstacle("", false);
         for (int attempt = 0; attempt <= TRIES; attempt++) {
             if (attempt > 0) {
                 refreshLater();
@@ -145,11 +163,22 @@ public final class LiveComparison {
                     | MongoSocketReadTimeoutException
                     | MissingObject e) {
                 obstacle = e instanceof MongoCommandException refusal
-                        ? refusal.getErrorMessage()
-                        : String.valueOf(e.getMessage());
+                        ? obstacleOf(refusal)
+                        : new Obstacle(String.valueOf(e.getMessage()), false);
             }
         }
-        skipped.add("indexes and options: " + obstacle);
+        skip("indexes and options", obstacle);
+    }
+
+    private void skip(String what, Obstacle obstacle) {
+        skipped.add(what + ": " + obstacle.reason());
+        if (!obstacle.excused()) {
+            complete = false;
+        }
+    }
+
+    private static Obstacle obstacleOf(MongoCommandException refusal) {
+        return new Obstacle(refusal.getErrorMessage(), CAUSED_BY_DDL.contains(refusal.getErrorCodeName()));
     }
 
     private Table<Group, UUID, String> catalogDifferences(ClusterAt cluster) {
@@ -165,7 +194,8 @@ public final class LiveComparison {
             }
         });
         Table<Group, UUID, String> found = HashBasedTable.create();
-        comparisons.forEach((group, comparison) -> found.row(group).putAll(comparison.differences()));
+        comparisons.forEach((group, comparison) -> found.row(group)
+                .putAll(Maps.transformValues(comparison.differences(), CatalogComparison.Difference::sentence)));
         return found;
     }
 
@@ -186,25 +216,32 @@ public final class LiveComparison {
 
     /** DDL makes the server refuse older snapshots, or answer them from the wrong shards, so those get a newer time. */
     private void compareWithRetries(MongoNamespace name, IdRange range) {
-        Optional<String> obstacle = compareOnce(name, range);
+        Optional<Obstacle> obstacle = compareOnce(name, range);
         for (int attempt = 1; attempt < TRIES && obstacle.isPresent(); attempt++) {
             refreshLater();
             obstacle = compareOnce(name, range);
         }
-        obstacle.ifPresent(reason -> skipped.add(name + range.describe() + ": " + reason));
+        obstacle.ifPresent(last -> skip(name + range.describe(), last.excused() ? last : explained(last, name)));
+    }
+
+    private Obstacle explained(Obstacle obstacle, MongoNamespace name) {
+        return ddlSince(recent(), name).map(ddl -> new Obstacle(ddl, true)).orElse(obstacle);
     }
 
     /** Returns what kept it from an answer, if anything did. */
-    private Optional<String> compareOnce(MongoNamespace name, IdRange range) {
+    private Optional<Obstacle> compareOnce(MongoNamespace name, IdRange range) {
         try {
             ClusterAt cluster = recent();
             if (cluster.isExcluded(name.getDatabaseName(), name.getCollectionName())) {
-                return Optional.of("it is excluded");
+                return Optional.of(new Obstacle("it is excluded", true));
             }
-            Optional<String> difference = compare(cluster, name, range).flatMap(_ -> {
-                awaitTransactions(name, range, cluster.time());
-                return compare(cluster, name, range);
-            });
+            Optional<String> difference =
+                    find(cluster, name).map(this::hasSnapshots).orElse(true)
+                            ? compare(cluster, name, range).flatMap(_ -> {
+                                awaitTransactions(name, range, cluster.time());
+                                return compare(cluster, name, range);
+                            })
+                            : compareUntimed(name);
             Optional<String> ddl = difference.flatMap(_ -> ddlSince(cluster, name));
             if (ddl.isEmpty() && difference.isPresent()) {
                 differences.add(difference.get());
@@ -214,16 +251,48 @@ public final class LiveComparison {
                                 .filter(group -> group.shard().equals(part.shard())))
                         .forEach(group -> differingGroups.put(group, cluster.time()));
             }
-            return ddl;
+            return ddl.map(reason -> new Obstacle(reason, true));
         } catch (MongoCommandException e) {
             if (e.getCode() == ErrorCodes.UNAUTHORIZED) {
                 throw e;
             }
-            return Optional.of(e.getErrorMessage());
+            return Optional.of(obstacleOf(e));
         } catch (MongoSocketReadTimeoutException e) { // A DDL command holds reads back while it commits.
-            return Optional.of("the cluster did not answer in time");
-        } catch (MissingObject e) { // Compaction has replaced it.
-            return Optional.of(String.valueOf(e.getMessage()));
+            return Optional.of(new Obstacle("the cluster did not answer in time", false));
+        } catch (MissingObject | LogBehind e) { // Compaction has replaced it, or the agents are away.
+            return Optional.of(new Obstacle(String.valueOf(e.getMessage()), false));
+        }
+    }
+
+    private boolean hasSnapshots(CollectionAt collection) {
+        return readsCapped
+                || !collection.options().getBoolean("capped", BsonBoolean.FALSE).getValue();
+    }
+
+    private Optional<String> compareUntimed(MongoNamespace name) {
+        UntimedComparison.Result result = new UntimedComparison(router, name, this::reaching).run();
+        documents.add(result.equal());
+        return result.differing() == 0
+                ? Optional.empty()
+                : Optional.of(name + " differs: " + Units.count(result.differing(), "document version")
+                        + " on one side only");
+    }
+
+    /** The newest stored time, once that is no earlier than {@code time}. */
+    private ClusterAt reaching(ClusterTime time) {
+        Duration start = clock.uptime();
+        while (recent().time().isBefore(time)) {
+            if (clock.since(start).compareTo(LONGEST_WAIT_FOR_THE_LOG) > 0) {
+                throw new LogBehind();
+            }
+            refreshLater();
+        }
+        return recent();
+    }
+
+    private static final class LogBehind extends Failure {
+        LogBehind() {
+            super("the stored log does not reach the present");
         }
     }
 

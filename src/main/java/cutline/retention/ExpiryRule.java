@@ -175,7 +175,7 @@ public record ExpiryRule(Archive archive, Duration retain) {
                 .max(Comparator.naturalOrder());
         Optional<GroupView> leader =
                 view.groups().stream().filter(group -> group.group().leads()).findAny();
-        if (lastGood.isEmpty() || leader.isEmpty()) {
+        if (lastGood.isEmpty() || leader.isEmpty() || lacksALog(view, leader.get())) {
             return Optional.empty();
         }
         long present = presentSecond(leader.get());
@@ -183,6 +183,14 @@ public record ExpiryRule(Archive archive, Duration retain) {
         ClusterTime highest =
                 view.ledger().pins().stream().map(Pin::time).reduce(byAge.min(lastGood.get()), ClusterTime::min);
         return Optional.of(new Keeping(view, highest, Instant.ofEpochSecond(present)));
+    }
+
+    /** The window then shows too little to go by. A removed shard's lost log never comes back, so that holds nothing up. */
+    private static boolean lacksALog(ArchiveView view, GroupView leader) {
+        return view.groups().stream()
+                .filter(GroupView::seemsToLackItsLog)
+                .map(GroupView::group)
+                .anyMatch(group -> group.leads() || leader.log().hasAsShard(group));
     }
 
     /**

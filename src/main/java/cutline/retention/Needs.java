@@ -17,6 +17,9 @@ import java.util.List;
 public record Needs(List<Base> bases, List<Base> unneededBases, ClusterTime logAfter) {
     public static Needs of(GroupView group, ClusterTime floor) {
         Coverage coverage = group.requireSound().coverage();
+        if (group.seemsToLackItsLog()) {
+            return new Needs(group.storedBases(), List.of(), ClusterTime.MIN);
+        }
         List<Base> needed = new ArrayList<>();
         for (Epoch epoch : coverage.epochs()) {
             for (Base base : coverage.basesIn(epoch)) {

@@ -3,9 +3,11 @@ package cutline.selfcheck;
 import com.mongodb.MongoException;
 import cutline.archive.Archive;
 import cutline.archive.BadHistory;
+import cutline.archive.Outcome;
 import cutline.base.ClusterTime;
 import cutline.base.Units;
 import cutline.job.AgentContext;
+import cutline.selfcheck.CatalogComparison.Difference;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,11 +18,13 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Has a group copied again if its folded catalog is not its members'. A difference counts if every member that answers has
- * it, at two times: while an index is built on one member after another, no copy would be right. It withdraws no time, as
- * the documents are not in doubt.
+ * it, at two times: while an index is built on one member after another, no copy would be right. Nothing tells when it came in, so the
+ * collections that differ are withdrawn from the last backup on.
  */
 public record CatalogCheck(AgentContext context, Archive archive) {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogCheck.class);
+
+    private static final int MOST_WITHDRAWALS = 20;
 
     /** Returns a line about what differs, if anything does. */
     public List<String> run() {
@@ -43,7 +47,7 @@ public record CatalogCheck(AgentContext context, Archive archive) {
 
     private List<String> run(Moment first) {
         Witnesses members = Witnesses.of(context);
-        Map<UUID, String> lasting = differences(members, first);
+        Map<UUID, Difference> lasting = differences(members, first);
         Optional<Moment> second = lasting.isEmpty() ? Optional.empty() : first.later(context.clock());
         lasting.keySet()
                 .retainAll(second.map(moment -> differences(members, moment).keySet())
@@ -53,13 +57,27 @@ public record CatalogCheck(AgentContext context, Archive archive) {
         }
 
         String reason = "in " + context.group().name() + ", "
-                + Units.some(lasting.values().stream().sorted().toList());
-        BadHistory bad = new BadHistory(context.group().id(), BadHistory.Kind.WRONG, ClusterTime.MAX, first.time());
-        archive.withdrawals().report(bad, null, reason, context.clock().now());
+                + Units.some(lasting.values().stream()
+                        .map(Difference::sentence)
+                        .sorted()
+                        .toList());
+        ClusterTime lastGood = archive.contents().lastDone().map(Outcome::time).orElse(ClusterTime.MIN);
+        BadHistory bad = new BadHistory(context.group().id(), BadHistory.Kind.WRONG, lastGood, first.time());
+        List<String> scopes = lasting.values().stream()
+                .flatMap(each -> each.scopes().stream())
+                .distinct()
+                .sorted()
+                .toList();
+        if (scopes.size() > MOST_WITHDRAWALS) {
+            archive.withdrawals().report(bad, null, reason, context.clock().now());
+        } else {
+            scopes.forEach(scope -> archive.withdrawals()
+                    .report(bad, scope, reason, context.clock().now()));
+        }
         return List.of(reason);
     }
 
-    private static Map<UUID, String> differences(Witnesses members, Moment moment) {
+    private static Map<UUID, Difference> differences(Witnesses members, Moment moment) {
         return members.agreeOn(moment.time(), member -> {
             CatalogComparison comparison = new CatalogComparison(moment.state());
             member.listCatalog(comparison::add);

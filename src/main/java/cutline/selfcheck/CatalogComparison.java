@@ -6,10 +6,12 @@ import cutline.past.Comparables;
 import cutline.past.GroupAt;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 
 /**
@@ -19,7 +21,10 @@ import org.bson.BsonDocument;
 public final class CatalogComparison {
     private final GroupAt stored;
     private final Set<UUID> listed = new HashSet<>();
-    private final Map<UUID, String> differences = new HashMap<>();
+    private final Map<UUID, Difference> differences = new HashMap<>();
+
+    /** @param scopes the names, on either side, that a withdrawal must have */
+    public record Difference(String sentence, List<String> scopes) {}
 
     public CatalogComparison(GroupAt stored) {
         this.stored = stored;
@@ -36,16 +41,23 @@ public final class CatalogComparison {
             stored.collection(live.uuid())
                     .map(folded -> difference(live, folded))
                     .orElse(Optional.of("is not in the store"))
-                    .ifPresent(how -> differences.put(live.uuid(), live.namespace() + " " + how));
+                    .ifPresent(how -> note(live, how));
         }
     }
 
-    /** A sentence about each collection that differs. Ask once all have been added. */
-    public Map<UUID, String> differences() {
+    /** Each collection that differs. Ask once all have been added. */
+    public Map<UUID, Difference> differences() {
         stored.catalog().stream()
                 .filter(folded -> Comparables.isRestored(folded) && !listed.contains(folded.uuid()))
-                .forEach(folded -> differences.put(folded.uuid(), folded.namespace() + " is only in the store"));
+                .forEach(folded -> note(folded, "is only in the store"));
         return differences;
+    }
+
+    private void note(CatalogEntry collection, String how) {
+        List<String> scopes = Stream.concat(Stream.of(collection), stored.collection(collection.uuid()).stream())
+                .flatMap(side -> Stream.ofNullable(ClusterCheck.scopeOf(side)))
+                .toList();
+        differences.put(collection.uuid(), new Difference(collection.namespace() + " " + how, scopes));
     }
 
     private static Optional<String> difference(CatalogEntry live, CatalogEntry folded) {

@@ -42,7 +42,7 @@ record Dependency(
         return isBase() || run.newest().isAfter(changesAfter);
     }
 
-    private static Dependency of(Base base) {
+    static Dependency of(Base base) {
         return new Dependency(base.manifest(), base.storedBytes(), base.time(), base.from(), ClusterTime.MAX);
     }
 

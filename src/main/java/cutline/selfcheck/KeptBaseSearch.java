@@ -8,6 +8,7 @@ import cutline.archive.Manifest;
 import cutline.archive.Withdrawal;
 import cutline.base.Clock;
 import cutline.run.RunRef;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -19,7 +20,15 @@ import java.util.function.UnaryOperator;
  * it asks for no image. Each method returns a line about each backup that was not withdrawn before.
  */
 public record KeptBaseSearch(Archive archive, Group group, Clock clock) {
-    /** Lists the objects, and reads only the manifests: kept backups can be many times the size of the window. */
+    private static final String PLACE = "in the kept backup ";
+    private static final Duration BEFORE_LOOKING_AGAIN = Duration.ofSeconds(2);
+
+    /** Such a withdrawal has no cause, as that would ask for an image. */
+    public static boolean hasMade(Withdrawal withdrawal) {
+        return withdrawal.reason().startsWith(PLACE);
+    }
+
+    /** Lists the objects, and reads only the manifests. A {@link StorePass} reads the rest. */
     public List<String> missing() {
         return search(runs -> new ListedSlots(archive.store()).absent(runs));
     }
@@ -34,11 +43,15 @@ public record KeptBaseSearch(Archive archive, Group group, Clock clock) {
         List<String> news = new ArrayList<>();
         for (KeptBackup backup : archive.keptBackups().read().written()) {
             backup.baseOf(group)
-                    .flatMap(base -> problemWith(base, suspects))
+                    .filter(base -> problemWith(base, suspects).isPresent() && !isWithdrawn(backup))
+                    .flatMap(base -> {
+                        clock.sleep(BEFORE_LOOKING_AGAIN);
+                        return problemWith(base, suspects);
+                    })
                     // It may have expired meanwhile.
                     .filter(_ ->
                             archive.keptBackups().read().backup(backup.id()).isPresent() && !isWithdrawn(backup))
-                    .map(problem -> "in the kept backup " + backup.id() + " of " + group.name() + ", " + problem)
+                    .map(problem -> PLACE + backup.id() + " of " + group.name() + ", " + problem)
                     .ifPresent(reason -> {
                         archive.withdrawals()
                                 .withdraw(new Withdrawal(

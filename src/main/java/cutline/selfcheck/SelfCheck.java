@@ -10,6 +10,7 @@ import cutline.base.ClusterTime;
 import cutline.base.Damaged;
 import cutline.base.Failure;
 import cutline.base.Fenced;
+import cutline.base.Refused;
 import cutline.control.Operation;
 import cutline.fold.CatalogEntry;
 import cutline.fold.Unfoldable;
@@ -24,9 +25,9 @@ import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +56,7 @@ public final class SelfCheck {
     private final Archive archive;
     private final HeldLease heldLease;
     private final Supplier<Duration> retain;
-    private final DamageSearch damage;
+    private final AtomicBoolean toldOfRefusal = new AtomicBoolean();
     private @Nullable CheckProgress progress;
 
     public SelfCheck(AgentContext context, StoreAddress address, HeldLease heldLease, Supplier<Duration> retain) {
@@ -65,7 +66,7 @@ public final class SelfCheck {
         this.archive = context.archive(address);
         this.heldLease = heldLease;
         this.retain = retain;
-        this.damage = new DamageSearch(archive, context.group(), clock);
+
         this.progress = CheckProgress.in(heldLease.lease(), address).orElse(null);
     }
 
@@ -100,14 +101,17 @@ public final class SelfCheck {
     }
 
     private void suspect(String object) {
-        damage.among(Set.of(object)).forEach(this::announce);
+        charge().followUp(object).forEach(this::announce);
+    }
+
+    private Charge charge() {
+        return Charge.of(archive, context.group(), clock);
     }
 
     /** Finds what a bucket's expiry rule or a person has removed, long before its turn to be read. */
     private Duration listObjects() {
         Duration start = clock.uptime();
-        damage.missing().forEach(this::announce);
-        new KeptBaseSearch(archive, context.group(), clock).missing().forEach(this::announce);
+        charge().missing().forEach(this::announce);
         if (context.group().leads() && !archive.withdrawals().read().isEmpty()) {
             archive.withdrawals().forgetExpired(archive.viewOnDemand());
         }
@@ -115,7 +119,8 @@ public final class SelfCheck {
     }
 
     private Duration readObjects() {
-        GroupView view = archive.group(context.group(), archive.contents());
+        Charge charge = charge();
+        GroupView view = charge.own();
         if (view.bases().isEmpty()) {
             return SHORTEST_REST;
         }
@@ -128,7 +133,7 @@ public final class SelfCheck {
                 .filter(place -> !place.start().isBefore(asked.orElse(ClusterTime.MIN)))
                 .orElse(StorePass.beginning(now));
         StorePass pass = new StorePass(archive.store(), retain.get(), this::rest, this::suspect);
-        Optional<Place> next = asked.isPresent() ? pass.stepAtFullSpeed(view, from) : pass.step(view, from);
+        Optional<Place> next = asked.isPresent() ? pass.stepAtFullSpeed(charge, from) : pass.step(charge, from);
         save(now, saved -> next.map(saved::at).orElse(saved.read(from.start())));
         return next.isPresent() ? Duration.ZERO : BETWEEN_PASSES;
     }
@@ -230,6 +235,9 @@ public final class SelfCheck {
         } catch (RuntimeException e) {
             LOG.info("a self-check will be tried again: {}", e.toString());
             LOG.debug("its trace", e);
+            if (e instanceof Refused && !toldOfRefusal.getAndSet(true)) {
+                heldLease.post("a self-check cannot go on: " + e.getMessage());
+            }
             return restAfter(clock.since(start), SHORTEST_REST, LONGEST_REST);
         }
     }

@@ -1,10 +1,10 @@
 package cutline.selfcheck;
 
-import cutline.archive.GroupView;
 import cutline.archive.Manifest;
 import cutline.base.Budget;
 import cutline.base.ClusterTime;
 import cutline.base.Damaged;
+import cutline.base.Refused;
 import cutline.run.RunRef;
 import cutline.selfcheck.CheckProgress.Place;
 import cutline.store.MissingObject;
@@ -13,9 +13,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
- * Reads every byte of a group's bases and layers, in order of their manifests' keys, so that a place in that order is all
+ * Reads every byte of the bases and layers in a {@link Charge}, in order of their manifests' keys, so that a place in that order is all
  * the progress to save. What compaction writes meanwhile has later keys.
  *
  * @param pause is told how long to rest after each read
@@ -41,8 +42,8 @@ record StorePass(ObjectStore store, Duration retain, Consumer<Duration> pause, C
     }
 
     /** Reads on for about twenty seconds. Returns where to go on from, or nothing if the pass is finished. */
-    Optional<Place> step(GroupView group, Place from) {
-        List<Dependency> all = Dependency.of(group, group.bases());
+    Optional<Place> step(Charge charge, Place from) {
+        List<Dependency> all = charge.toRead();
         long bytes = all.stream().mapToLong(Dependency::storedBytes).sum();
         Step step = new Step(
                 Math.clamp(
@@ -50,15 +51,15 @@ record StorePass(ObjectStore store, Duration retain, Consumer<Duration> pause, C
                         LEAST_BYTES_PER_SECOND,
                         MOST_BYTES_PER_SECOND),
                 true);
-        return step(all, from, step);
+        return step(charge, all, from, step);
     }
 
     /** The same with no rests, several runs at once, for an operator who is waiting. */
-    Optional<Place> stepAtFullSpeed(GroupView group, Place from) {
-        return step(Dependency.of(group, group.bases()), from, new Step(MOST_BYTES_PER_SECOND * RUNS_AT_ONCE, false));
+    Optional<Place> stepAtFullSpeed(Charge charge, Place from) {
+        return step(charge, charge.toRead(), from, new Step(MOST_BYTES_PER_SECOND * RUNS_AT_ONCE, false));
     }
 
-    private static Optional<Place> step(List<Dependency> all, Place from, Step step) {
+    private static Optional<Place> step(Charge charge, List<Dependency> all, Place from, Step step) {
 
         for (Dependency dependency : all) {
             int order = dependency.manifest().compareTo(from.manifest());
@@ -70,6 +71,11 @@ record StorePass(ObjectStore store, Duration retain, Consumer<Duration> pause, C
                 }
             }
         }
+        charge.slicesToRead()
+                .forEach(slice -> step.orSuspect(slice.object(), () -> {
+                    step.rest(step.check(slice));
+                    return Optional.empty();
+                }));
         return Optional.empty();
     }
 
@@ -86,7 +92,7 @@ record StorePass(ObjectStore store, Duration retain, Consumer<Duration> pause, C
         /** Returns where it stopped, if the step ended first. One bad object spoils the rest, which is then left. */
         Optional<Place> read(Dependency dependency, Place from) {
             int atOnce = isPaced ? 1 : RUNS_AT_ONCE;
-            try {
+            return orSuspect(dependency.manifest(), () -> {
                 Manifest manifest = new Manifest(store, dependency.manifest());
                 rest(0);
                 for (int page = from.page(); page < manifest.pages().size(); page++) {
@@ -101,6 +107,15 @@ record StorePass(ObjectStore store, Duration retain, Consumer<Duration> pause, C
                         store.each(needed, this::check).forEach(this::rest);
                     }
                 }
+                return Optional.empty();
+            });
+        }
+
+        private Optional<Place> orSuspect(String object, Supplier<Optional<Place>> reading) {
+            try {
+                return reading.get();
+            } catch (Refused otherKey) {
+                suspect.accept(object);
             } catch (Damaged damaged) {
                 suspect.accept(damaged.key());
             } catch (MissingObject missing) {

@@ -6,6 +6,7 @@ import com.google.crypto.tink.StreamingAead;
 import cutline.base.Damaged;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
 
 /** Encrypts what it writes and authenticates what it reads. Names stay readable, and empty objects stay empty. */
 final class EncryptedStore implements ObjectStore {
@@ -39,7 +40,7 @@ final class EncryptedStore implements ObjectStore {
                 return stored;
             }
             Envelope envelope = new Envelope(key, stored);
-            return envelope.openWhole(cipher(key, envelope.keyId()), stored);
+            return open(key, envelope, (opened, cipher) -> opened.openWhole(cipher, stored));
         });
     }
 
@@ -61,7 +62,7 @@ final class EncryptedStore implements ObjectStore {
             }
         }
         Envelope envelope = new Envelope(key, from == 0 ? segments : store.getRange(key, 0, Envelope.HEAD_BYTES));
-        byte[] plain = envelope.open(cipher(key, envelope.keyId()), segments, offset, length);
+        byte[] plain = open(key, envelope, (opened, cipher) -> opened.open(cipher, segments, offset, length));
         envelopes.put(key, envelope);
         return plain;
     }
@@ -84,6 +85,10 @@ final class EncryptedStore implements ObjectStore {
     @Override
     public void close() {
         store.close();
+    }
+
+    private byte[] open(String key, Envelope envelope, BiFunction<Envelope, StreamingAead, byte[]> opening) {
+        return keys.open(keys.current(), key, envelope, opening);
     }
 
     private StreamingAead cipher(String key, int id) {

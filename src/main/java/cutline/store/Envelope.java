@@ -77,6 +77,11 @@ final class Envelope {
         return keyId;
     }
 
+    Envelope withKeyId(int id) {
+        return new Envelope(
+                name, ByteBuffer.wrap(head.clone()).putInt(Integer.BYTES, id).array());
+    }
+
     byte[] openWhole(StreamingAead cipher, byte[] stored) {
         if (stored.length != storedLength(plainLength)) {
             throw new Damaged(name, "it is not as long as it was written");

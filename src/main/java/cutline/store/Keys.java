@@ -12,6 +12,7 @@ import java.security.GeneralSecurityException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** A Tink keyset. The primary key encrypts, and every key decrypts what it wrote. */
 final class Keys {
@@ -54,6 +55,10 @@ final class Keys {
 
     int primaryId() {
         return keyset.getPrimary().getId();
+    }
+
+    Set<Integer> ids() {
+        return Set.copyOf(ciphers.keySet());
     }
 
     Optional<StreamingAead> cipher(int id) {

@@ -3,6 +3,8 @@ package cutline.store;
 import com.google.crypto.tink.StreamingAead;
 import cutline.base.Damaged;
 import cutline.base.Refused;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,9 +61,25 @@ final class ProvenKeys {
                         + " at the latest copy of this store's key file." + KeyFile.OTHER_STORE));
     }
 
+    /** The key id is authenticated too. So if a key in hand opens the object under its own id, the id was changed. */
+    byte[] open(Keys keys, String object, Envelope envelope, BiFunction<Envelope, StreamingAead, byte[]> opening) {
+        if (keys.cipher(envelope.keyId()).isEmpty()) {
+            for (int id : keys.ids()) {
+                if (succeeds(() -> opening.apply(envelope.withKeyId(id), cipher(keys, object, id)))) {
+                    throw new Damaged(object, "the id of its key was changed");
+                }
+            }
+        }
+        return opening.apply(envelope, cipher(keys, object, envelope.keyId()));
+    }
+
     private boolean opens(Keys keys, String name, byte[] mark) {
+        return succeeds(() -> open(keys, name, mark));
+    }
+
+    private static boolean succeeds(Supplier<byte[]> opening) {
         try {
-            open(keys, name, mark);
+            byte[] _ = opening.get();
             return true;
         } catch (Refused | Damaged otherKeys) {
             return false;
@@ -69,8 +87,7 @@ final class ProvenKeys {
     }
 
     private byte[] open(Keys keys, String name, byte[] mark) {
-        Envelope envelope = new Envelope(name, mark);
-        return envelope.openWhole(cipher(keys, name, envelope.keyId()), mark);
+        return open(keys, name, new Envelope(name, mark), (envelope, cipher) -> envelope.openWhole(cipher, mark));
     }
 
     @Override

@@ -213,7 +213,7 @@ class RecordsIT {
         assertThat(cutline("verify", "no-such-backup").status()).isEqualTo(3);
         try (ObjectStore opened = open()) {
             assertThat(compare(new Archive(opened)))
-                    .isEqualTo(new LiveComparison.Result(live.getInteger("documents"), List.of(), List.of()));
+                    .isEqualTo(new LiveComparison.Result(live.getInteger("documents"), List.of(), List.of(), true));
         }
     }
 

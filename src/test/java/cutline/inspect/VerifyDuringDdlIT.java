@@ -12,6 +12,7 @@ import cutline.kit.Lab;
 import cutline.lab.judge.Judge;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Child;
+import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.Sandbox;
@@ -80,6 +81,23 @@ class VerifyDuringDdlIT {
                 .allMatch(line -> line.startsWith("doomed."))
                 .anyMatch(line -> line.contains("dropDatabase"));
         assertThat(live.getInteger("documents")).isGreaterThanOrEqualTo(DOCUMENTS);
+    }
+
+    @Test
+    void whatTheServerWillNotReadForAnotherReasonFailsTheCheck() {
+        Node primary = sandbox.cluster().shard(0).primary();
+        primary.admin(Document.parse("{configureFailPoint: 'failCommand', mode: 'alwaysOn', data: {errorCode: 239,"
+                + " failCommands: ['find'], namespace: 'lasting.orders', failInternalCommands: true}}"));
+        try {
+            Cli.Result verify = sandbox.cli().run("verify");
+
+            assertThat(verify.out())
+                    .contains("Not compared: lasting.orders", "INCOMPLETE")
+                    .doesNotContain("DIFFERENT");
+            assertThat(verify.status()).isOne();
+        } finally {
+            primary.admin(Document.parse("{configureFailPoint: 'failCommand', mode: 'off'}"));
+        }
     }
 
     /** The router then answers, even for a snapshot from before the drop, that there are no documents. */

@@ -168,7 +168,7 @@ class DamageSearchTest {
 
         StorePass pass = new StorePass(store, Compactor.WEEK, rests::add, suspects::add);
 
-        assertThat(pass.stepAtFullSpeed(view(), StorePass.beginning(group.now())))
+        assertThat(pass.stepAtFullSpeed(charge(), StorePass.beginning(group.now())))
                 .isEmpty();
         assertThat(suspects).containsExactly(lost);
         assertThat(rests).containsOnly(Duration.ZERO);
@@ -178,9 +178,13 @@ class DamageSearchTest {
     private int pass(Consumer<Duration> pause, Consumer<String> suspect) {
         int steps = 0;
         for (Optional<Place> place = Optional.of(StorePass.beginning(group.now())); place.isPresent(); steps++) {
-            place = new StorePass(store, Compactor.WEEK, pause, suspect).step(view(), place.get());
+            place = new StorePass(store, Compactor.WEEK, pause, suspect).step(charge(), place.get());
         }
         return steps;
+    }
+
+    private Charge charge() {
+        return Charge.of(archive, ModelGroup.PLAIN, new ManualClock());
     }
 
     private void forgetAll() {

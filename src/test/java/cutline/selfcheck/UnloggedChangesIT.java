@@ -3,6 +3,7 @@ package cutline.selfcheck;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.client.MongoDatabase;
+import com.mongodb.client.model.CreateCollectionOptions;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.IndexOptions;
 import com.mongodb.client.model.Updates;
@@ -30,10 +31,14 @@ class UnloggedChangesIT {
         Node member = shop.sandbox().cluster().members().getFirst();
         assertThat(bytesRead(shop.backUp())).isZero();
 
+        String before = shop.backups().getLast().getString("time");
         shop.changeUnlogged(member, index("_id", "text"));
         assertThat(bytesRead(shop.backUp())).isPositive();
         assertThat(bytesRead(shop.backUp())).isZero();
-        assertThat(shop.withdrawn()).isEmpty();
+        assertThat(shop.withdrawn())
+                .singleElement()
+                .returns("shop.orders", each -> each.getString("only"))
+                .returns(before, each -> each.getString("since"));
 
         shop.changeUnlogged(member, index("text", "_id"));
         shop.remember();
@@ -74,6 +79,32 @@ class UnloggedChangesIT {
         Await.until("a new image", () -> shop.backups().size() == 2);
         shop.awaitIdle();
         shop.assertRestores(shop.remember());
+    }
+
+    @Test
+    void verifyComparesACappedCollectionThatHasNoSnapshots() {
+        Operating shop =
+                new Operating(LAB.sandbox(ClusterSpec.replicaSet().members(1).version("7.0.34")));
+        shop.sandbox()
+                .cluster()
+                .client()
+                .getDatabase("shop")
+                .createCollection(
+                        "audit", new CreateCollectionOptions().capped(true).sizeInBytes(1 << 20));
+        shop.collection("audit").insertOne(new Document("_id", 1).append("who", "a"));
+        shop.sandbox().init();
+        shop.backUp();
+        assertThat(shop.cli().json("verify").get("live", Document.class).getInteger("documents"))
+                .isOne();
+
+        shop.changeUnlogged(
+                shop.sandbox().cluster().members().getFirst(),
+                db -> db.getCollection("audit").updateOne(Filters.eq(1), Updates.set("who", "b")));
+        shop.remember();
+        Cli.Result verify = shop.cli().run("verify");
+
+        assertThat(verify.out()).contains("DIFFERENT: shop.audit");
+        assertThat(verify.status()).isOne();
     }
 
     private static Operating backedUp(ClusterSpec spec) {

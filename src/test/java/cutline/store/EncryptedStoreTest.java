@@ -115,6 +115,17 @@ class EncryptedStoreTest extends StoreContract {
     }
 
     @Test
+    void aChangedKeyIdIsDamageAndNotAWrongKey() {
+        store.create("a", BYTES);
+        byte[] changed = raw.require("a").clone();
+        changed[7] ^= 1;
+        raw.overwrite("a", changed);
+
+        assertThatThrownBy(() -> store.get("a")).isInstanceOf(Damaged.class);
+        assertThatThrownBy(() -> store.getRange("a", 1, 1)).isInstanceOf(Damaged.class);
+    }
+
+    @Test
     void refusesAKeyForAPlainStore() {
         new MarkedStore(raw, null).create("a", BYTES);
         assertRefused(store, "not encrypted");

@@ -3,6 +3,7 @@ package cutline.restore.rewind;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.Group;
+import cutline.archive.GroupView;
 import cutline.archive.Span;
 import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
@@ -54,6 +55,16 @@ public final class Rewindable {
 
     /** A rewind visits only what the log names, so it would miss whatever a copy has found besides. */
     private static void requireTrustedLog(ClusterAtHorizon present, ClusterAt past) {
+        for (GroupView group : present.view().groups()) {
+            if (present.cluster().groups().contains(group.group())) {
+                present.view().awaitingImage(group).stream()
+                        .filter(found -> found.after().equals(ClusterTime.MAX))
+                        .findAny()
+                        .ifPresent(found -> {
+                            throw cannot(group.group().name() + " needs a new image first: " + found.reason());
+                        });
+            }
+        }
         Predicate<String> isRestored = namespace -> {
             int dot = namespace.indexOf('.');
             return !past.isExcluded(namespace.substring(0, dot), namespace.substring(dot + 1));
