@@ -61,7 +61,7 @@ final class ChangesCommand implements Runnable {
         TypedName typedName = scope == null ? null : new TypedName("the name", scope);
         try (TypedFilter typed = new TypedFilter("--bad", bad, store);
                 ObjectStore opened = store.open()) {
-            Span span = times.settle(new Archive(opened), output);
+            Span span = times.settle(new Archive(opened), typedName, output);
             Past.read(opened, view -> {
                 scope = typedName == null
                         ? null

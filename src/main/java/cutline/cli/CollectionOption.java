@@ -38,9 +38,13 @@ class CollectionOption {
         }
     }
 
+    TypedName typed() {
+        return new TypedName("the name", namespace);
+    }
+
     /** See {@link TypedName#among} for {@code known}. */
     MongoNamespace name(Supplier<Set<String>> known) {
-        String name = new TypedName("the name", namespace).among(known);
+        String name = typed().among(known);
         if (Scope.namesDatabase(name) || name.equals(Scope.db(name) + ".")) {
             throw new WrongUsage("'" + namespace + "' is not DB.COLL; write it like tollmere.shipments");
         }

@@ -82,7 +82,7 @@ final class DiffCommand implements Runnable {
         }
         try (TypedFilter typed = new TypedFilter("--where", filter, store);
                 ObjectStore opened = store.open()) {
-            Span span = times.settle(new Archive(opened), output);
+            Span span = times.settle(new Archive(opened), collection.typed(), output);
             Past.read(opened, view -> compare(view, span, typed.where()));
         }
     }

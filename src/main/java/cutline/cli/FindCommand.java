@@ -87,8 +87,9 @@ final class FindCommand implements Runnable {
         try (TypedFilter typed = new TypedFilter("--where", filter, store);
                 ObjectStore opened = store.open()) {
             Archive archive = new Archive(opened);
-            time = time == null ? null : TypedTime.settle(archive, time, output);
-            since = since == null ? null : TypedTime.settle(archive, since, output);
+            List<String> names = List.of(collection.typed().tidy());
+            time = time == null ? null : TypedTime.settle(archive, names, time, output);
+            since = since == null ? null : TypedTime.settle(archive, names, since, output);
             Past.read(opened, view -> find(view, typed.where()));
         }
     }

@@ -35,7 +35,7 @@ final class Past {
             return;
         }
         Duration start = clock.uptime();
-        while (endsBefore(source.view().window().spans(), time)
+        while (endsBefore(source.view().ignoringWithdrawals().window().spans(), time)
                 && clock.since(start).compareTo(LOG_LAG) < 0) {
             clock.sleep(POLL);
         }

@@ -4,14 +4,21 @@ import cutline.archive.Archive;
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
+import cutline.base.Units;
 import cutline.cli.input.Converters;
+import cutline.cli.input.Times;
 import cutline.cli.input.WrongUsage;
 import cutline.cli.output.Output;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Mixed into a command, this gives it {@code --since} and {@code --until}. */
 final class SpanOptions {
+    private static final Duration USUAL_AGE = Duration.ofMinutes(1);
+
     @Option(
             names = "--since",
             paramLabel = "T",
@@ -27,19 +34,38 @@ final class SpanOptions {
     @Nullable
     ClusterTime until;
 
-    /** Waits for the log if it is about to reach the end. The span's {@code from} is {@code --since}, and is excluded. */
-    Span settle(Archive archive, Output output) {
-        ClusterTime last = until == null ? Past.newest(archive.view()) : TypedTime.settle(archive, until, output);
-        ClusterTime first = TypedTime.settle(archive, since, output);
+    /** Whether the end is left to the newest time, so that the same words mean a longer span later. */
+    boolean isOpenEnded() {
+        return until == null || until.equals(Times.LATEST);
+    }
+
+    /**
+     * Waits for the log if it is about to reach the end. The span's {@code from} is {@code --since}, and is excluded.
+     *
+     * @param subject what the command is about, or null for everything. What is withdrawn for others does not end its span
+     */
+    Span settle(Archive archive, @Nullable TypedName subject, Output output) {
+        List<String> names = subject == null
+                ? List.of()
+                : List.of(subject.among(() -> TypedName.namesAt(archive.view(), List.of(since))));
+        ClusterTime last = until == null
+                ? Past.newest(archive.view().about(names))
+                : TypedTime.settle(archive, names, until, output);
+        ClusterTime first = TypedTime.settle(archive, names, since, output);
         if (until != null && first.isAfter(last)) {
             throw new WrongUsage("--since is after --until");
         }
         if (first.isAfter(last)) {
             // The log may have reached it during the wait.
-            last = Past.newest(archive.view());
+            last = Past.newest(archive.view().about(names));
         }
         if (first.isAfter(last)) {
             throw new Refused("the stored log ends at " + last.describe() + ", before --since");
+        }
+        Duration age = Duration.between(last.instant(), Instant.now());
+        if (until == null && age.compareTo(USUAL_AGE) > 0) {
+            output.note("The span ends at " + last.describe() + ", " + Units.span(age)
+                    + " ago, as no later time can be restored; see 'cutline list'.");
         }
         return new Span(first, last);
     }

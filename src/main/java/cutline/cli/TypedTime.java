@@ -4,6 +4,7 @@ import cutline.archive.Archive;
 import cutline.base.ClusterTime;
 import cutline.cli.input.Times;
 import cutline.cli.output.Output;
+import java.util.List;
 
 /** Turns a time as it was typed into one that the store can be asked about. */
 final class TypedTime {
@@ -11,11 +12,16 @@ final class TypedTime {
 
     /** Says what {@code latest} is, or waits for a time that the log is about to reach. */
     static ClusterTime settle(Archive archive, ClusterTime time, Output output) {
+        return settle(archive, List.of(), time, output);
+    }
+
+    /** The same for a reader of only {@code names}; see {@link cutline.archive.ArchiveView#about}. */
+    static ClusterTime settle(Archive archive, List<String> names, ClusterTime time, Output output) {
         if (!time.equals(Times.LATEST)) {
             Past.awaitIfRecent(archive, time);
             return time;
         }
-        ClusterTime newest = Past.newest(archive.view());
+        ClusterTime newest = Past.newest(archive.view().about(names));
         output.note("Taking latest as " + Times.exactly(newest) + ".");
         return newest;
     }

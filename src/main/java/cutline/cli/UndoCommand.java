@@ -13,6 +13,7 @@ import cutline.filter.FieldPath;
 import cutline.mongo.Cluster;
 import cutline.restore.Restores;
 import cutline.store.FreshView;
+import cutline.undo.SecondRun;
 import cutline.undo.UndoPlan;
 import cutline.undo.UndoRequest;
 import cutline.undo.Undos;
@@ -103,6 +104,9 @@ final class UndoCommand implements Callable<Integer> {
     @Mixin
     Output output;
 
+    /** Without {@code --bad}, a span that grew during a wait for the lock would take back the good writes of that time. */
+    private @Nullable Span beforeWaiting;
+
     @Override
     public Integer call() {
         validate();
@@ -115,12 +119,20 @@ final class UndoCommand implements Callable<Integer> {
     private int attempt(Restores restores) {
         Cluster cluster = restores.cluster();
         Archive archive = Failovers.outlast(() -> {
+            if (beforeWaiting == null && span != null && bad == null && lockWait.limit != null) {
+                beforeWaiting = span.settle(restores.source(null), collection.typed(), output);
+            }
             if (!dryRun) {
                 restores.requireIdle();
             }
             return restores.source(null);
         });
-        UndoRequest request = Failovers.outlast(() -> request(cluster, archive));
+        UndoRequest asked = Failovers.outlast(() -> request(cluster, archive));
+        UndoRequest request = Failovers.outlast(() -> SecondRun.limit(cluster.control(), asked));
+        if (!request.until().equals(asked.until())) {
+            output.note("This undo has been run before, so it ends where it did then, at "
+                    + request.until().describe() + ". To take back later writes too, name a time with --until.");
+        }
         if (yes && !dryRun) {
             reading(() -> Undos.check(cluster, archive, request));
         } else {
@@ -150,7 +162,8 @@ final class UndoCommand implements Callable<Integer> {
     private UndoRequest request(Cluster cluster, Archive archive) {
         UndoRequest reversal = reverse == null ? null : Undos.reversal(cluster.control(), reverse.strip(), archive);
         Span times = reversal == null
-                ? Objects.requireNonNull(span).settle(archive, output)
+                ? Objects.requireNonNullElseGet(
+                        beforeWaiting, () -> Objects.requireNonNull(span).settle(archive, collection.typed(), output))
                 : new Span(reversal.since(), reversal.until());
         String name = collection
                 .name(() -> TypedName.namesAt(archive.view(), List.of(times.from())))
@@ -163,6 +176,7 @@ final class UndoCommand implements Callable<Integer> {
                 name,
                 times.from(),
                 times.to(),
+                span == null || !span.isOpenEnded(),
                 filter("--where", where),
                 filter("--bad", bad),
                 dotted(fields),

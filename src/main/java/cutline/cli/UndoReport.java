@@ -102,7 +102,11 @@ record UndoReport(BsonDocument json, String text) {
     }
 
     static String why(Conflict conflict) {
-        String verb = conflict.reason().equals(Conflict.OVERWRITTEN) ? "overwrote" : "kept";
+        String verb = switch (conflict.reason()) {
+            case Conflict.OVERWRITTEN -> "overwrote";
+            case Conflict.REINSERTED_BESIDE_TWIN -> "reinserted";
+            default -> "kept";
+        };
         return (conflict.fields().isEmpty() ? verb : verb + " " + String.join(", ", conflict.fields())) + ": "
                 + conflict.reason();
     }

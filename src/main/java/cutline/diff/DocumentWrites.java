@@ -211,7 +211,7 @@ public final class DocumentWrites {
                         : Iterables.any(section.document(), field -> fields.contains(field.name())));
     }
 
-    /** A range can take a document to or from a shard whose log of the span does not name it, so that one is asked too. */
+    /** A range can take a document through several shards whose logs of the span do not name it, so those are asked too. */
     private void addCopies(PeekingIterator<Version> marks, Sorter versions) {
         while (marks.hasNext()) {
             ListMultimap<String, Key> wanted = ArrayListMultimap.create();
@@ -220,8 +220,7 @@ public final class DocumentWrites {
                 Set<String> holders = new HashSet<>();
                 while (marks.hasNext() && marks.peek().key().equals(first.key())) {
                     String shard = shards.get((int) marks.next().ordinal());
-                    holders.add(shard);
-                    holders.addAll(owners.partnersOf(shard));
+                    holders.addAll(owners.connectedTo(shard));
                 }
                 if (first.time().equals(CHOSEN)) {
                     add(versions, OwnerReplay.opening(first.key()));

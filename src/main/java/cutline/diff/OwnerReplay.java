@@ -70,12 +70,11 @@ final class OwnerReplay extends AbstractIterator<Write> implements Cursor<Write>
                 open(versions.next());
             } else if (versions.hasNext() && versions.peek().key().equals(key)) {
                 ClusterTime time = versions.peek().time();
+                compareAfterMoves(key, time.previous());
                 applyAt(key, time);
-                compareAt(key, time);
+                compareAt(key, time, false);
             } else {
-                if (owners.hasMoves()) {
-                    compareAt(key, fold.time());
-                }
+                compareAfterMoves(key, fold.time());
                 key = null;
             }
         }
@@ -153,7 +152,13 @@ final class OwnerReplay extends AbstractIterator<Write> implements Cursor<Write>
         return found;
     }
 
-    private void compareAt(Key document, ClusterTime time) {
+    private void compareAfterMoves(Key document, ClusterTime time) {
+        if (owners.hasMoves()) {
+            compareAt(document, time, true);
+        }
+    }
+
+    private void compareAt(Key document, ClusterTime time, boolean byMove) {
         List<Copy> now = ownedAt(time);
         if (Iterables.any(now, Copy::inDoubt)) {
             throw fold.ambiguous(document, time);
@@ -168,7 +173,8 @@ final class OwnerReplay extends AbstractIterator<Write> implements Cursor<Write>
                     shards.get((i < came.size() ? came : left).get(i).shard()),
                     i < left.size() ? left.get(i).bytes() : null,
                     i < came.size() ? came.get(i).bytes() : null,
-                    twin));
+                    twin,
+                    byMove));
         }
         owned = now;
     }

@@ -1,8 +1,10 @@
 package cutline.diff;
 
-import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.graph.GraphBuilder;
+import com.google.common.graph.Graphs;
+import com.google.common.graph.MutableGraph;
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
 import cutline.bson.RawDocument;
@@ -30,7 +32,9 @@ import org.bson.BsonType;
 final class Owners {
     private final NavigableMap<ClusterTime, Routes> layouts = new TreeMap<>();
     private final Set<String> shards = new TreeSet<>();
-    private final SetMultimap<String, String> partners = HashMultimap.create();
+    private final MutableGraph<String> moves =
+            GraphBuilder.undirected().allowsSelfLoops(true).build();
+    private final Map<String, Set<String>> connected;
 
     /** The owners from a time at which the whole table was read. */
     private interface Routes {
@@ -55,8 +59,9 @@ final class Owners {
             through = layout.getKey().previous();
         }
         if (layouts.size() > 1) {
-            shards.forEach(shard -> partners.putAll(shard, shards));
+            shards.forEach(shard -> moves.putEdge(shard, shards.iterator().next()));
         }
+        this.connected = Maps.toMap(moves.nodes(), shard -> Graphs.reachableNodes(moves, shard));
     }
 
     String shardOf(byte[] document, ClusterTime time) {
@@ -69,12 +74,12 @@ final class Owners {
     }
 
     boolean hasMoves() {
-        return !partners.isEmpty();
+        return !connected.isEmpty();
     }
 
-    /** The shards that gave a range to {@code shard}, or took one from it. */
-    Set<String> partnersOf(String shard) {
-        return partners.get(shard);
+    /** Itself, and the shards that a range can have passed from or to, also by way of others. */
+    Set<String> connectedTo(String shard) {
+        return connected.getOrDefault(shard, Set.of(shard));
     }
 
     private Routes routes(CollectionAt collection, Stream<Assignment> later) {
@@ -89,8 +94,7 @@ final class Owners {
             if (!donor.equals(chunk.shard())) {
                 ranges.move(chunk.min(), chunk.max(), chunk.shard(), chunk.time());
                 shards.add(chunk.shard());
-                partners.put(donor, chunk.shard());
-                partners.put(chunk.shard(), donor);
+                moves.putEdge(donor, chunk.shard());
             }
         });
         ShardKey key = ShardKey.of(sharding.key());

@@ -11,7 +11,12 @@ import org.jspecify.annotations.Nullable;
  * @param shard the owner of {@code after}, or if there is none, of {@code before}
  * @param twin whether two shards each owned a document with this id just before or just after; which of them became which
  *     is then a guess, and one write's {@code after} need not be the next one's {@code before}
+ * @param byMove whether no write made it: a range passed to a shard that held something else under this id
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Write(
-        Key key, ClusterTime time, String shard, byte @Nullable [] before, byte @Nullable [] after, boolean twin) {}
+        Key key, ClusterTime time, String shard, byte @Nullable [] before, byte @Nullable [] after, boolean twin, boolean byMove) {
+    public Write(Key key, ClusterTime time, String shard, byte @Nullable [] before, byte @Nullable [] after, boolean twin) {
+        this(key, time, shard, before, after, twin, false);
+    }
+}

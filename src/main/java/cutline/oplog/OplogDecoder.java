@@ -35,6 +35,7 @@ public final class OplogDecoder implements AutoCloseable {
     private ClusterTime last = ClusterTime.MIN;
     private long term;
     private long heapBytes;
+    private boolean onlyClientWrites;
 
     public OplogDecoder(ClusterTime emitAfter) {
         this(emitAfter, List.of());
@@ -57,6 +58,13 @@ public final class OplogDecoder implements AutoCloseable {
         this.diffs = diffs;
         this.emitAfter = emitAfter;
         decidedEarly.forEach(decision -> this.decidedEarly.put(decision.prepared(), decision));
+    }
+
+    /** One that leaves out migrations, and changes to the catalog. */
+    public static OplogDecoder ofClientWrites(ClusterTime emitAfter) {
+        OplogDecoder decoder = new OplogDecoder(emitAfter);
+        decoder.onlyClientWrites = true;
+        return decoder;
     }
 
     /** Throws {@link NotUnderstood} before it emits anything of the entry. May keep {@code bytes}. */
@@ -212,7 +220,7 @@ public final class OplogDecoder implements AutoCloseable {
     }
 
     private void emit(EntryEffects effects, boolean whole, Consumer<Version> out) {
-        effects.versions().forEach(out);
+        (onlyClientWrites ? effects.clientWrites() : effects.versions()).forEach(out);
         if (notes != null) {
             notes.count(effects, whole);
         }

@@ -1,7 +1,9 @@
 package cutline.undo;
 
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Maps;
 import com.google.common.collect.PeekingIterator;
 import cutline.base.ClusterTime;
 import cutline.diff.Write;
@@ -21,7 +23,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -86,25 +90,44 @@ final class DamageCursor extends AbstractIterator<Found> implements Cursor<Found
     }
 
     private void judge(List<Write> batch) {
-        BitSet chosenBefore = matching(rules.where(), batch, Write::before);
-        BitSet chosenAfter = matching(rules.where(), batch, Write::after);
-        BitSet damages = matching(rules.bad(), batch, Write::after);
-        damages.andNot(matching(rules.bad(), batch, Write::before));
+        UndoRequest request = rules.request();
+        BitSet chosenBefore = matching(rules.where(), batch, request::covers, Write::before);
+        BitSet chosenAfter = matching(rules.where(), batch, request::covers, Write::after);
+        BitSet damages = startMatching(rules.bad(), batch, request.since()::isBefore);
+        Map<String, BitSet> earlier = new HashMap<>();
+        rules.earlierBad().forEach((undo, bad) -> earlier.put(undo.id(), startMatching(bad, batch, undo.request()::covers)));
         boolean all = rules.where() == null;
         for (int i = 0; i < batch.size(); i++) {
+            int place = i;
             Write write = batch.get(i);
             judged.add(new JudgedWrite(
-                    write, all || chosenBefore.get(i), all || chosenAfter.get(i), damages.get(i), authorOf(write)));
+                    write,
+                    all || chosenBefore.get(i),
+                    all || chosenAfter.get(i),
+                    damages.get(i),
+                    earlier.isEmpty() ? Set.of() : Maps.filterValues(earlier, found -> found.get(place)).keySet(),
+                    Iterables.any(rules.restores(), restore -> restore.contains(write.time())),
+                    authorOf(write)));
         }
     }
 
+    private static BitSet startMatching(@Nullable FilterJudge judge, List<Write> batch, Predicate<ClusterTime> times) {
+        BitSet starts = matching(judge, batch, times, Write::after);
+        starts.andNot(matching(judge, batch, times, Write::before));
+        return starts;
+    }
+
     /** An absent document matches nothing. */
-    private BitSet matching(@Nullable FilterJudge judge, List<Write> batch, Function<Write, byte @Nullable []> side) {
+    private static BitSet matching(
+            @Nullable FilterJudge judge,
+            List<Write> batch,
+            Predicate<ClusterTime> times,
+            Function<Write, byte @Nullable []> side) {
         BitSet matches = new BitSet();
         if (judge != null) {
             int[] asked = IntStream.range(0, batch.size())
                     .filter(i -> side.apply(batch.get(i)) != null
-                            && rules.request().covers(batch.get(i).time()))
+                            && times.test(batch.get(i).time()))
                     .toArray();
             List<byte[]> documents = IntStream.of(asked)
                     .mapToObj(i -> Objects.requireNonNull(side.apply(batch.get(i))))

@@ -1,6 +1,8 @@
 package cutline.undo;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
@@ -25,13 +27,13 @@ import cutline.undo.write.DamagedDocument;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.bson.BsonDocument;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a request's damaged documents in the store, each with what happened to it up to a horizon. The plan and the
@@ -58,28 +60,53 @@ public final class DamageSurvey {
 
     /** {@code cluster} gives the earlier undos, and judges the filters that only a server can. */
     DamageSurvey(UndoRequest request, ArchiveView view, ClusterTime horizon, Cluster cluster) {
-        Name name = request.name();
-        Span history = new Span(request.since(), horizon);
         this.request = request;
         this.view = view.about(List.of(request.namespace()));
         this.reader = new RunReader(view.store());
-        this.writes = CollectionHistory.read(this.view, reader, name.db(), name.collection(), history)
-                .requireOneCollection();
-        requireUndoable(writes.collection());
         List<UndoState> undos =
                 Lists.transform(UndoState.rows(cluster.control()).list(), Row::value);
+        this.writes = widened(writesAfter(request.since(), horizon), undos);
+        requireUndoable(writes.collection());
+        EarlierUndos earlier = new EarlierUndos(undos, collection().uuid(), writes.span());
         ErasedDocuments erased = ErasedDocuments.of(view.store(), writes.collection(), request.since(), horizon);
         this.rules = new DamageRules(
                 request,
                 request.selection(),
-                judge(request.where(), cluster),
-                judge(request.bad(), cluster),
-                new EarlierUndos(undos, collection().uuid(), history),
+                request.where() == null ? null : judge(request.where(), cluster),
+                request.bad() == null ? null : judge(request.bad(), cluster),
+                earlier,
+                Maps.toMap(
+                        earlier.filteringWithin(request).toList(),
+                        undo -> judge(Objects.requireNonNull(undo.request().bad()), cluster)),
+                new Archive(view.store()).contents().dirty(),
                 erased::contains);
         requireEarlierUndosKnown();
     }
 
-    /** As it was at the span's start. */
+    private DocumentWrites writesAfter(ClusterTime start, ClusterTime horizon) {
+        Name name = request.name();
+        return CollectionHistory.read(view, reader, name.db(), name.collection(), new Span(start, horizon))
+                .requireOneCollection();
+    }
+
+    /** Which write an earlier {@code --bad} chose shows only from that undo's start. A counter needs to know. */
+    private DocumentWrites widened(DocumentWrites needed, List<UndoState> undos) {
+        ClusterTime start = new EarlierUndos(undos, needed.collection().uuid(), needed.span())
+                .filteringWithin(request)
+                .map(undo -> undo.request().since())
+                .reduce(request.since(), ClusterTime::min);
+        if (request.counters().isEmpty() || start.equals(request.since())) {
+            return needed;
+        }
+        try {
+            return writesAfter(start, needed.span().to());
+        } catch (Refused noLongerStored) {
+            // The counters that are in doubt are then listed.
+            return needed;
+        }
+    }
+
+    /** As it was at the start of what is read. */
     CollectionAt collection() {
         return writes.collection();
     }
@@ -98,14 +125,21 @@ public final class DamageSurvey {
     /**
      * Shares the ids out among the shards with the most damage. There are only as many parts as keep the busiest shard at
      * one worker's pace: where one shard has all the damage, 48 workers would all write to it.
+     *
+     * @param present the shards that the cluster has now
+     * @param leading the group that does it all if none of those had any of the collection
      */
-    List<UndoState.Part> parts() {
+    List<UndoState.Part> parts(List<String> present, String leading) {
         Map<String, Long> bytes = writes.shards().stream()
                 .collect(Collectors.toMap(Function.identity(), shard -> writes.loggedBytes(shard, writes.range())));
         List<String> busiestFirst = bytes.keySet().stream()
+                .filter(present::contains)
                 .sorted(Comparator.<String, Long>comparing(shard -> bytes.getOrDefault(shard, 0L))
                         .reversed())
                 .toList();
+        if (busiestFirst.isEmpty()) {
+            return List.of(new UndoState.Part(leading, writes.range()));
+        }
         double total = bytes.values().stream().mapToLong(Long::longValue).sum();
         long workers =
                 (long) Math.ceil(total / Math.max(1, bytes.getOrDefault(busiestFirst.getFirst(), 0L)) - NEGLIGIBLE);
@@ -186,10 +220,8 @@ public final class DamageSurvey {
         return new LoggedTransactions(ClusterLog.of(view, reader, span));
     }
 
-    private @Nullable FilterJudge judge(@Nullable BsonDocument filter, Cluster cluster) {
-        return filter == null
-                ? null
-                : FilterJudge.of(filter, collection().options(), cluster.router(request.routers()));
+    private FilterJudge judge(BsonDocument carried, Cluster cluster) {
+        return FilterJudge.of(CarriedFilter.unpack(carried), collection().options(), cluster.router(request.routers()));
     }
 
     private static void requireUndoable(CollectionAt collection) {
@@ -209,7 +241,7 @@ public final class DamageSurvey {
             return;
         }
         for (EarlierUndos.Run run : rules.earlier().runs()) {
-            if (!isRecorded(run.span())) {
+            if (run.span().to().isAfter(request.since()) && !isRecorded(run.span())) {
                 throw new Refused("an agent of an older release kept the log while undo "
                         + run.undo().id()
                         + " ran, so its writes cannot be told from others, as --counter and --reverse need");

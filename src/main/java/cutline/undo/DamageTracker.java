@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class DamageTracker {
     private final UndoRequest request;
     private final FieldSelection fields;
-    private final EarlierUndos earlier;
+    private final Authorship authorship;
 
     /** The first and last of the writes to take back. */
     private @Nullable Write first;
@@ -30,7 +30,9 @@ final class DamageTracker {
     private int writesInSpan;
     private boolean chosenAtStart;
     private boolean chosenAtEnd;
+    private boolean absentAtStart;
     private boolean hasTwin;
+    private boolean changedWithoutWrite;
 
     /** While an id is on two shards its writes form no chain, so each is looked at alone. */
     private @Nullable Write damagedTwin;
@@ -42,13 +44,19 @@ final class DamageTracker {
     DamageTracker(UndoRequest request, FieldSelection fields, EarlierUndos earlier) {
         this.request = request;
         this.fields = fields;
-        this.earlier = earlier;
+        this.authorship = new Authorship(request, earlier);
     }
 
     void add(JudgedWrite judged) {
         Write write = judged.write();
+        authorship.add(judged);
+        if (!write.time().isAfter(request.since())) {
+            return;
+        }
+        changedWithoutWrite |= write.byMove();
         boolean inSpan = request.covers(write.time());
         if (inSpan) {
+            absentAtStart |= writesInSpan == 0 && write.before() == null;
             chosenAtStart |= writesInSpan++ == 0 && judged.chosenBefore();
             chosenAtEnd = judged.chosenAfter();
         }
@@ -60,11 +68,21 @@ final class DamageTracker {
                 && !alone(write).isEmpty()) {
             damagedTwin = write;
         }
-        if (isDamage && (first == null || request.takesWholeSpan())) {
+        if (isDamage && startsFieldsAfresh(write)) {
+            first = null;
+        } else if (isDamage && (first == null || request.takesWholeSpan())) {
             extend(write);
         } else if (first != null) {
             noteLater(judged);
         }
+    }
+
+    /** The fields of a document that is newer than the span go back to what it was inserted with. */
+    private boolean startsFieldsAfresh(Write write) {
+        return absentAtStart
+                && write.before() == null
+                && request.takesWholeSpan()
+                && !request.fields().isEmpty();
     }
 
     /** An undo's write and its reversal cancel out, even if the first removed the document. So it is held back for one write. */
@@ -85,8 +103,7 @@ final class DamageTracker {
 
     private void release() {
         if (held != null) {
-            UndoState author = held.author();
-            reversal().noteWrite(held.write().after(), author != null && earlier.concerns(author, writes()));
+            reversal().noteWrite(held.write().after(), authorship.of(held, writes()));
             held = null;
         }
     }
@@ -107,7 +124,10 @@ final class DamageTracker {
             return Optional.empty();
         }
         DamagedDocument document = document(first, writes(), reversal());
-        return Optional.of(hasTwin && !reversal().isEmpty() ? document.stoppedBy(Obstacle.SHARED_ID) : document);
+        if (reversal().isEmpty() || !(hasTwin || changedWithoutWrite)) {
+            return Optional.of(document);
+        }
+        return Optional.of(document.stoppedBy(hasTwin ? Obstacle.SHARED_ID : Obstacle.UNEXPLAINED));
     }
 
     /** Whether two of the writes to take back changed one field. Then one of them may well have been good. */

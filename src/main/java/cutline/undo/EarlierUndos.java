@@ -12,6 +12,7 @@ import cutline.run.Version;
 import cutline.run.Version.Kind;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -25,6 +26,7 @@ final class EarlierUndos {
     private static final byte[] NO_BODY = {};
 
     private final Map<String, UndoState> byId;
+    private final Span history;
     private final List<Run> runs;
 
     /** When one undo wrote. */
@@ -33,6 +35,7 @@ final class EarlierUndos {
     /** {@code history} excludes its start. */
     EarlierUndos(List<UndoState> all, UUID collection, Span history) {
         this.byId = Maps.uniqueIndex(all, UndoState::id);
+        this.history = history;
         this.runs =
                 all.stream().flatMap(undo -> runOf(undo, collection, history)).toList();
     }
@@ -52,12 +55,21 @@ final class EarlierUndos {
         return runs;
     }
 
-    /** Whether {@code undo} was aimed at any of {@code writes}, or reversed one that was. */
-    boolean concerns(UndoState undo, Span writes) {
-        UndoState reversed = undo.request().reverses() == null
-                ? null
-                : byId.get(undo.request().reverses());
-        return undo.request().overlaps(writes) || (reversed != null && concerns(reversed, writes));
+    /** Whether the history holds all of the span of {@code undo}, and so shows which write its {@code --bad} chose. */
+    boolean seesSpanOf(UndoState undo) {
+        return !undo.request().since().isBefore(history.from());
+    }
+
+    Optional<UndoState> reversedBy(UndoState undo) {
+        return Optional.ofNullable(undo.request().reverses()).map(byId::get);
+    }
+
+    /** Those that chose by {@code --bad}, perhaps among the writes that {@code request} is about. */
+    Stream<UndoState> filteringWithin(UndoRequest request) {
+        Span span = new Span(request.since().next(), request.until());
+        return runs.stream()
+                .map(Run::undo)
+                .filter(undo -> undo.request().bad() != null && undo.request().overlaps(span));
     }
 
     /** Their writes in {@code range}, by key and time, to be told apart by {@link #authorOf}. */

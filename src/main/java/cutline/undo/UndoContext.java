@@ -17,11 +17,14 @@ import cutline.mongo.Endpoint;
 import cutline.mongo.Shard;
 import cutline.restore.fence.Hosts;
 import cutline.restore.protocol.TargetArchive;
+import cutline.restore.route.MongoTarget;
 import cutline.run.Key;
+import cutline.run.KeyRange;
 import cutline.undo.UndoState.Scope;
 import cutline.undo.write.BatchWriter;
 import cutline.undo.write.LiveCollection;
 import cutline.undo.write.Receipt;
+import cutline.undo.write.RecentWrites;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -78,10 +81,17 @@ record UndoContext(AgentContext agent, Operation operation, UndoRequest request,
                         new Refused("the log has a gap, so what was written since is not known; see 'cutline status'"));
     }
 
-    DamageSurvey survey(Scope scope) {
+    /** Seal first. Each holder takes a horizon of its own, so that it has little of the oplog to read. */
+    RecentWrites recentWrites(KeyRange range) {
+        RecentWrites recent = new RecentWrites(hosts, range, new MongoTarget(hosts)::now, clock());
+        awaitLogged(recent.horizon());
+        return recent;
+    }
+
+    DamageSurvey survey(ClusterTime horizon) {
         // The times were checked at the start. Refusing them now would leave the work half done.
         return until(() ->
-                new DamageSurvey(request, archive().view().ignoringWithdrawals(), scope.horizon(), agent.cluster()));
+                new DamageSurvey(request, archive().view().ignoringWithdrawals(), horizon, agent.cluster()));
     }
 
     LiveCollection collection(Scope scope) {
@@ -89,9 +99,12 @@ record UndoContext(AgentContext agent, Operation operation, UndoRequest request,
     }
 
     /** Shuts out the earlier holders of {@code worker}, everywhere. */
-    BatchWriter seal(UndoState state, LiveCollection collection, int worker) {
+    void seal(UndoState state, int worker) {
         inEveryGroup(state, group -> state.fence().seal(group, worker, lease.token()));
-        return new BatchWriter(collection, state.fence(), worker, lease, clock());
+    }
+
+    BatchWriter writer(UndoState state, LiveCollection collection, RecentWrites recent, int worker) {
+        return new BatchWriter(collection, recent, state.fence(), worker, lease, clock());
     }
 
     /** The documents from {@code from} on that are in a receipt of {@code worker}, and perhaps some before. Seal first. */

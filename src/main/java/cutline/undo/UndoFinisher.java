@@ -44,16 +44,16 @@ record UndoFinisher(UndoContext context) {
         context.inEveryGroup(state, group -> state.fence().close(group, scope.writers()));
         ClusterTime endedAt = new MongoTarget(context.hosts()).now();
         Summary summary = readLog
-                ? fromLog(state, context.survey(scope), endedAt)
+                ? fromLog(state, context.survey(scope.horizon()), endedAt)
                 : new Summary(listConflicts(state, Map.of(), _ -> {}), 0, false, endedAt);
         context.advance(unsummarized -> unsummarized.with(summary));
     }
 
     private Summary fromLog(UndoState state, DamageSurvey survey, ClusterTime endedAt) {
         ArchiveView view = context.awaitLogged(endedAt).ignoringWithdrawals();
-        Map<Key, Conflict> overwritten = context.until(() -> OverwriteFinder.find(state, view, endedAt));
+        Map<Key, Conflict> twins = context.until(() -> TwinFinder.find(state, view, endedAt));
         try (SplitFinder finder = context.until(survey::splitFinder)) {
-            UndoCounts counts = listConflicts(state, overwritten, finder::add);
+            UndoCounts counts = listConflicts(state, twins, finder::add);
             long splits = context.until(
                     () -> UndoList.splits(context.control(), state.id()).write(finder::visit));
             return new Summary(counts, splits, survey.knowsTransactions(), endedAt);
@@ -61,15 +61,15 @@ record UndoFinisher(UndoContext context) {
     }
 
     private UndoCounts listConflicts(
-            UndoState state, Map<Key, Conflict> overwritten, Consumer<DocumentResult> results) {
+            UndoState state, Map<Key, Conflict> twins, Consumer<DocumentResult> results) {
         AtomicLongMap<Fate> fates = AtomicLongMap.create();
         UndoList.conflicts(context.control(), state.id()).write(list -> {
-            overwritten.values().forEach(list);
+            twins.values().forEach(list);
             for (Endpoint group : context.groups(state)) {
                 state.fence().visitReceipts(group, receipt -> {
                     receipt.conflicts().forEach(list);
                     for (DocumentResult result : receipt.results()) {
-                        boolean conflicts = result.fate().isUndone() && overwritten.containsKey(result.key());
+                        boolean conflicts = result.fate().isUndone() && twins.containsKey(result.key());
                         fates.incrementAndGet(conflicts ? Fate.PARTLY_KEPT : result.fate());
                         results.accept(result);
                     }

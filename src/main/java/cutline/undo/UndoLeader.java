@@ -16,6 +16,7 @@ import cutline.mongo.Access;
 import cutline.restore.route.MongoTarget;
 import cutline.run.Cursor;
 import cutline.run.Key;
+import cutline.run.KeyRange;
 import cutline.undo.DamageSurvey.Found;
 import cutline.undo.UndoState.Part;
 import cutline.undo.UndoState.Scope;
@@ -23,6 +24,7 @@ import cutline.undo.write.BatchWriter;
 import cutline.undo.write.DamagedDocument;
 import cutline.undo.write.Fate;
 import cutline.undo.write.LiveCollection;
+import cutline.undo.write.RecentWrites;
 import cutline.undo.write.UniqueValues;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -82,7 +84,9 @@ final class UndoLeader {
         return context.until(() -> {
             DamageSurvey survey =
                     new DamageSurvey(request, view, horizon, context.agent().cluster());
-            return new Scope(survey.collection().uuid(), horizon, context.shards(), survey.parts());
+            List<Part> parts =
+                    survey.parts(context.shards(), context.agent().group().shard());
+            return new Scope(survey.collection().uuid(), horizon, context.shards(), parts);
         });
     }
 
@@ -149,18 +153,20 @@ final class UndoLeader {
             return;
         }
         lease.note("putting unique values back");
-        LiveCollection collection = context.collection(scope);
-        BatchWriter writer = context.seal(state, collection, scope.leader());
+        context.seal(state, scope.leader());
         keys.removeAll(context.doneBy(state, scope.leader(), keys.first()));
-        if (!keys.isEmpty()) {
-            try (Cursor<Found> found = context.survey(scope).read(List.copyOf(keys), context)) {
-                while (found.hasNext()) {
-                    UniqueValues.resolve(
-                            collection,
-                            writer,
-                            take(found),
-                            () -> context.state().isWriting());
-                }
+        if (keys.isEmpty()) {
+            return;
+        }
+        LiveCollection collection = context.collection(scope);
+        try (RecentWrites recent = context.recentWrites(new KeyRange(keys.first(), keys.last().next()));
+                Cursor<Found> found = context.survey(recent.horizon()).read(List.copyOf(keys), context)) {
+            BatchWriter writer = context.writer(state, collection, recent, scope.leader());
+            while (found.hasNext()) {
+                List<DamagedDocument> some = take(found);
+                recent.forgetBefore(some.getFirst().key());
+                UniqueValues.resolve(collection, writer, some, () -> context.state().isWriting());
+                lease.advanced();
             }
         }
     }

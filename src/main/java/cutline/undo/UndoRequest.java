@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the operator asked to have taken back: the writes after {@code since}, through {@code until}.
  *
- * @param where chooses the documents that match at either end
+ * @param untilGiven whether the operator named the end, and did not leave it to the newest time. Null if unknown
+ * @param where chooses the documents that match at either end. Both filters are {@link CarriedFilter carried}
  * @param bad chooses, for each document, only the write after which it first matches
  * @param reverses an earlier undo, to choose only its writes
  * @param routers hints for finding a {@code mongos}
@@ -21,6 +22,7 @@ public record UndoRequest(
         String namespace,
         ClusterTime since,
         ClusterTime until,
+        @Nullable Boolean untilGiven,
         @Nullable BsonDocument where,
         @Nullable BsonDocument bad,
         List<String> fields,
@@ -28,6 +30,11 @@ public record UndoRequest(
         @Nullable String reverses,
         Pace pace,
         List<String> routers) {
+
+    public UndoRequest {
+        where = where == null ? null : CarriedFilter.pack(where);
+        bad = bad == null ? null : CarriedFilter.pack(bad);
+    }
 
     public Name name() {
         return Name.parse(namespace);
@@ -38,8 +45,19 @@ public record UndoRequest(
         return bad == null && reverses == null;
     }
 
+    /** The options that choose exactly this span again. */
+    public String spanOptions() {
+        return reverses == null ? "--since " + since + " --until " + until : "--reverse " + reverses;
+    }
+
     FieldSelection selection() {
-        return FieldSelection.of(fields, counters);
+        // A reversal's counters are those of the undo that it takes back. The operator did not name them.
+        return reverses == null ? FieldSelection.of(fields, counters) : FieldSelection.only(fields, counters);
+    }
+
+    UndoRequest endingAt(ClusterTime end) {
+        return new UndoRequest(
+                namespace, since, end, untilGiven, where, bad, fields, counters, reverses, pace, routers);
     }
 
     boolean covers(ClusterTime time) {

@@ -34,7 +34,7 @@ public record UndoState(
     /**
      * What every holder must agree on.
      *
-     * @param horizon the store gives each document's states up to here, which is before the undo's first write
+     * @param horizon before the undo's first write
      * @param shards all that the cluster had, as any may hold receipts
      * @param parts a worker's number is its place here, and the leader's comes after them
      */

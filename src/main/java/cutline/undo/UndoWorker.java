@@ -10,6 +10,7 @@ import cutline.undo.DamageSurvey.Found;
 import cutline.undo.UndoState.Scope;
 import cutline.undo.write.BatchWriter;
 import cutline.undo.write.DamagedDocument;
+import cutline.undo.write.RecentWrites;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -77,7 +78,7 @@ final class UndoWorker {
     }
 
     private void run() {
-        BatchWriter writer = context.seal(state, context.collection(scope), number);
+        context.seal(state, number);
         lease.activate();
         lease.note("undoing");
         KeyRange whole = scope.parts().get(number).range();
@@ -85,21 +86,24 @@ final class UndoWorker {
                 .map(saved -> new KeyRange(saved.next(), whole.to()))
                 .orElse(whole);
         Set<Key> done = context.doneBy(state, number, left.from());
-        DamageSurvey survey = context.survey(scope);
-        long total = survey.bytes(whole);
-        bytesDone = total - survey.bytes(left);
-        lease.report(bytesDone, total);
-        boolean large = survey.hasLargeDocuments();
-        int lanes = large ? 1 : state.request().pace().lanes();
-        LargeDocuments.runInTurnIf(
-                large,
-                lease::progressed,
-                () -> write(survey.read(left, bytes -> report(bytes, total), context), done, writer, lanes));
+        try (RecentWrites recent = context.recentWrites(left)) {
+            DamageSurvey survey = context.survey(recent.horizon());
+            long total = survey.bytes(whole);
+            bytesDone = total - survey.bytes(left);
+            lease.report(bytesDone, total);
+            boolean large = survey.hasLargeDocuments();
+            int lanes = large ? 1 : state.request().pace().lanes();
+            LargeDocuments.runInTurnIf(
+                    large,
+                    lease::progressed,
+                    () -> write(survey.read(left, bytes -> report(bytes, total), context), done, recent, lanes));
+        }
     }
 
-    private void write(Cursor<Found> found, Set<Key> done, BatchWriter writer, int lanes) {
+    private void write(Cursor<Found> found, Set<Key> done, RecentWrites recent, int lanes) {
         try (found;
-                InFlight<Key> inFlight = new InFlight<>(lanes, this::reached)) {
+                InFlight<Key> inFlight = new InFlight<>(lanes, next -> reached(next, recent))) {
+            BatchWriter writer = context.writer(state, context.collection(scope), recent, number);
             Key next = Key.first(scope.collection());
             while (!stopped && found.hasNext()) {
                 DamagedDocument document = found.next().document();
@@ -155,7 +159,8 @@ final class UndoWorker {
         return gathering.values().iterator().next();
     }
 
-    private void reached(Key next) {
+    private void reached(Key next, RecentWrites recent) {
+        recent.forgetBefore(next);
         lease.progressed();
         if (context.clock().since(lastSaved).compareTo(SAVE_EVERY) >= 0) {
             lease.save(new Position(next.floor()));

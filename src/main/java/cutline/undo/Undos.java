@@ -74,6 +74,7 @@ public final class Undos {
                 undo.request().namespace(),
                 undo.scope().horizon(),
                 undo.summary() == null ? newest(archive.view()) : undo.summary().endedAt(),
+                true,
                 null,
                 null,
                 List.of(),
@@ -154,7 +155,10 @@ public final class Undos {
         String reason = stop == null
                 ? null
                 : stop.reason()
-                        + (state.scope() == null ? "" : ". What it has undone stays so; run it again for the rest");
+                        + (state.scope() == null
+                                ? ""
+                                : ". What it has undone stays so; run it again for the rest, with "
+                                        + state.request().spanOptions());
         return control.operations()
                 .finish(new Result(
                         state.id(),

@@ -9,6 +9,7 @@ import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonDouble;
 import org.bson.BsonInt32;
+import org.bson.BsonNull;
 import org.bson.BsonString;
 import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +67,12 @@ record RandomHistory(int id, List<@Nullable BsonDocument> states) {
             case 9 -> inFee(document, fee -> fee.remove(random.nextBoolean() ? "cents" : "unit"));
             case 10 ->
                 inFee(document, fee -> fee.put("tax", new BsonDocument(random.nextBoolean() ? "rate" : "note", small)));
-            case 11 -> document.remove("fee");
+            case 11 -> {
+                document.remove("fee");
+                if (small.getValue() == 0) {
+                    document.put("fee", BsonNull.VALUE);
+                }
+            }
             case 12 -> document.getArray("tags").add(small);
             case 13 ->
                 change(document, "items", items -> new BsonArray(items.asArray().reversed()));
@@ -80,7 +86,9 @@ record RandomHistory(int id, List<@Nullable BsonDocument> states) {
     }
 
     private static void inFee(BsonDocument document, Consumer<BsonDocument> edit) {
-        document.putIfAbsent("fee", new BsonDocument());
+        if (!document.isDocument("fee")) {
+            document.put("fee", new BsonDocument());
+        }
         edit.accept(document.getDocument("fee"));
     }
 }

@@ -108,7 +108,7 @@ final class UndoFaultsIT {
 
     /** A client that changes a shard key, reuses an id on another shard, or deletes one of two, does so after the store was last read. */
     @Test
-    void anIdThatTurnsUpOnAnotherShardIsLeftForASecondRunToJudge() {
+    void documentsThatMoveWhileItRunsAreFollowed() {
         Undoing orders = new Undoing(sandbox, "moving").sharded();
         orders.insert(DOCUMENTS, "{_id: %d, k: 0, n: 0}"::formatted);
         int moved = DOCUMENTS - 1;
@@ -126,9 +126,9 @@ final class UndoFaultsIT {
             orders.delete("{_id: %d, k: 0}".formatted(shared));
         });
 
-        assertThat(first).containsEntry("undone", DOCUMENTS - 3).containsEntry("conflicts", 3);
+        assertThat(first).containsEntry("undone", DOCUMENTS - 2).containsEntry("conflicts", 2);
         assertThat(orders.undo(since, damaged.until(), COUNTER))
-                .containsEntry("undone", 1)
+                .containsEntry("undone", 0)
                 .containsEntry("conflicts", 2);
         assertThat(orders.contents())
                 .hasSize(DOCUMENTS)
@@ -139,7 +139,7 @@ final class UndoFaultsIT {
     }
 
     @Test
-    void whatAClientChangesAndChangesBackWhileItRunsIsListed() {
+    void whatAClientChangesAndChangesBackWhileItRunsIsKeptAndListed() {
         Undoing orders = new Undoing(sandbox, "returning").sharded();
         orders.insert(DOCUMENTS, "{_id: %d, k: 0, n: 0, price: 10}"::formatted);
         int field = DOCUMENTS - 1;
@@ -164,8 +164,12 @@ final class UndoFaultsIT {
                         .succeeded()
                         .out())
                 .contains(
-                        whole + "  overwrote: changed and changed back while the undo ran",
-                        field + "  overwrote price: changed and changed back while the undo ran");
+                        whole + "  kept: deleted since",
+                        field + "  kept price: written since");
+        assertThat(orders.contents())
+                .endsWith(
+                        "{\"_id\": %d, \"k\": 0, \"n\": 0, \"price\": 10}".formatted(harmless),
+                        "{\"_id\": %d, \"k\": 0, \"n\": 0, \"price\": 0}".formatted(field));
     }
 
     @Test

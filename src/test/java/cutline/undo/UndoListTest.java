@@ -59,6 +59,7 @@ class UndoListTest {
                 namespace,
                 ClusterTime.MIN,
                 ClusterTime.MAX,
+                true,
                 null,
                 null,
                 List.of(),

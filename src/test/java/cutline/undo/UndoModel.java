@@ -45,13 +45,23 @@ record UndoModel(boolean bad, List<String> fields, boolean counter) {
                         .findFirst()
                         .orElse(-1);
         BsonDocument live = states.getLast();
-        BsonDocument then = last < 0 ? null : states.get(bad ? last - 1 : 0);
+        BsonDocument then = last < 0 ? null : states.get(bad ? last - 1 : first(states));
         if (last < 0 || (!fields.isEmpty() && (then == null || states.get(last) == null))) {
             return new Expected(live, false, false);
         }
         List<String> kept = new ArrayList<>();
         BsonValue result = merge("", then, new ArrayList<>(states.subList(last, states.size())), kept);
         return new Expected((BsonDocument) result, !same(result, live), !kept.isEmpty());
+    }
+
+    /** Chosen fields of a document that is newer than the span go back to its last insert. */
+    private int first(List<@Nullable BsonDocument> states) {
+        return fields.isEmpty() || states.getFirst() != null
+                ? 0
+                : IntStream.rangeClosed(1, RandomHistory.IN_SPAN)
+                        .filter(step -> states.get(step - 1) == null)
+                        .max()
+                        .orElseThrow();
     }
 
     /** {@code since} runs from the damaged value to the live one. */

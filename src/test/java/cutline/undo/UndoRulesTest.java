@@ -7,20 +7,27 @@ import cutline.archive.Span;
 import cutline.base.ClusterTime;
 import cutline.bson.RawDocument;
 import cutline.diff.Write;
+import cutline.filter.Filter;
 import cutline.run.Key;
 import cutline.undo.write.DocumentPlan;
+import cutline.undo.write.Fate;
 import cutline.undo.write.Pace;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
+import org.bson.BsonString;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -126,6 +133,128 @@ final class UndoRulesTest {
         }
     }
 
+    /** Each job adds to the counter and leaves its own mark. Equal amounts are likely. */
+    @Test
+    void eachOfSeveralJobsComesOffACounterOnceInAnyOrder() {
+        int jobs = 3;
+        for (int seed = 0; seed < HISTORIES; seed++) {
+            Random random = new Random(seed);
+            int right = 5;
+            BsonDocument document = counter(right);
+            Story story = new Story(List.of(document));
+            for (int job = 0; job < jobs; job++) {
+                document.put("count", new BsonInt32(count(story) + 1 + random.nextInt(2)));
+                story.states.add(bytes(document.append("job" + job, BsonBoolean.TRUE)));
+            }
+            List<Integer> runs = new ArrayList<>(List.of(0, 1, 2, 0, 1, 2));
+            Collections.shuffle(runs, random);
+            for (int job : runs) {
+                int increment = random.nextInt(3) - 1;
+                right += increment;
+                story.set("count", count(story) + increment);
+
+                Optional<DocumentPlan> plan = story.undo(ofCounter(0, jobs, "{job%d: true}".formatted(job)));
+
+                assertThat(plan.map(DocumentPlan::conflict)).as("seed %d", seed).isEmpty();
+            }
+            assertThat(json(story.live())).as("seed %d", seed).isEqualTo(json(bytes(counter(right))));
+        }
+    }
+
+    @Test
+    void aCounterIsListedIfAnEarlierUndoTookOnlyPartOfTheSpanAndMore() {
+        Story story = new Story(List.of(counter(0), counter(10), counter(20), counter(30), counter(31)));
+        story.undo(ofCounter(0, 2, null));
+
+        assertThat(story.undo(ofCounter(1, 3, null)).orElseThrow().fate()).isEqualTo(Fate.KEPT);
+        assertThat(count(story)).isEqualTo(11);
+    }
+
+    @Test
+    void damageThatReturnsAfterAnUndoIsListed() {
+        int returned = 0;
+        for (int seed = 0; seed < HISTORIES; seed++) {
+            UndoModel model = UndoModel.KINDS.get(seed % 3);
+            Story story = new Story(RandomHistory.draw(seed).states());
+            byte[] damaged = story.live();
+            if (story.undo(request(model, RandomHistory.IN_SPAN))
+                    .filter(DocumentPlan::needsWrite)
+                    .isPresent()) {
+                story.states.add(damaged);
+
+                Optional<DocumentPlan> second = story.undo(request(model, RandomHistory.IN_SPAN));
+
+                assertThat(second.map(DocumentPlan::conflict))
+                        .as("%s of %d", model, seed)
+                        .isPresent();
+                returned++;
+            }
+        }
+        assertThat(returned).isGreaterThan(HISTORIES / 5);
+    }
+
+    @Test
+    void afterAnUndoOnlyAWriteThatFitsTheDamageIsListed() {
+        UndoRequest request = ofCounter(0, 1, "{price: {$lt: 1}}");
+        Story story = new Story(List.of(counter(5)));
+        story.set("price", 0);
+        story.undo(request);
+
+        story.set("price", 7);
+        assertThat(story.undo(request).orElseThrow().fate()).isEqualTo(Fate.UNCHANGED);
+
+        story.set("price", -1);
+        assertThat(story.undo(request).orElseThrow().fate()).isEqualTo(Fate.KEPT);
+    }
+
+    @Test
+    void aFieldInsideASubdocumentNeverTakesItsSiblingsAlong() {
+        int changed = 0;
+        for (int seed = 0; seed < 5 * HISTORIES; seed++) {
+            Story story = new Story(RandomHistory.draw(seed).states());
+            String others = withoutCents(story.live());
+
+            Optional<DocumentPlan> plan =
+                    story.undo(request(new UndoModel(false, List.of("fee.cents"), false), RandomHistory.IN_SPAN));
+
+            assertThat(withoutCents(story.live())).as("seed %d", seed).isEqualTo(others);
+            changed += plan.filter(DocumentPlan::needsWrite).isPresent() ? 1 : 0;
+        }
+        assertThat(changed).isGreaterThan(HISTORIES / 4);
+    }
+
+    @Test
+    void reversingOneFieldLeavesThatUndosCounter() {
+        Story story = new Story(List.of(counter(5), counter(55).append("price", new BsonInt32(0))));
+        story.undo(ofCounter(0, 1, null));
+
+        story.reverseLastUndo("price");
+
+        assertThat(json(story.live())).isEqualTo("{\"_id\": 1, \"price\": 0, \"count\": 5}");
+    }
+
+    @Test
+    void aChangeThatOnlyAMoveMadeIsListedAndNotWritten() {
+        UndoRequest request = request(UndoModel.KINDS.getFirst(), 1);
+        EarlierUndos none = new EarlierUndos(List.of(), COLLECTION, new Span(request.since(), ClusterTime.MAX));
+        DamageTracker tracker = new DamageTracker(request, request.selection(), none);
+        byte[] stray = bytes(counter(1));
+        Write move = new Write(Key.first(COLLECTION), new ClusterTime(1), "s", null, stray, false, true);
+
+        tracker.add(new JudgedWrite(move, true, true, false, Set.of(), false, null));
+
+        assertThat(tracker.result().orElseThrow().decide(stray).fate()).isEqualTo(Fate.KEPT);
+    }
+
+    @Test
+    void aMergeThatNoServerWouldStoreIsListed() {
+        BsonString large = new BsonString("x".repeat(9 << 20));
+        Story story = new Story(List.of(counter(1).append("scan", large), counter(1), counter(1).append("photo", large)));
+
+        assertThat(story.undo(request(UndoModel.KINDS.getFirst(), 1)).orElseThrow().fate())
+                .isEqualTo(Fate.KEPT);
+    }
+
     @Test
     void aPlainSpanSaysWhenItChangedAFieldTwice() {
         assertThat(changedTwice("{a: 1, b: 1}", "{a: 2, b: 1}", "{a: 2, b: 2}")).isFalse();
@@ -139,6 +268,15 @@ final class UndoRulesTest {
                 .map(state -> BsonDocument.parse(state).append("_id", new BsonInt32(1)))
                 .toList());
         return story.track(request(UndoModel.KINDS.getFirst(), states.length)).changedAFieldTwice();
+    }
+
+    /** A parent that holds nothing else counts as absent. */
+    private static String withoutCents(byte @Nullable [] live) {
+        BsonDocument document =
+                live == null ? new BsonDocument() : RawDocument.of(live).decode();
+        BsonDocument fee = document.remove("fee") instanceof BsonDocument fields ? fields : new BsonDocument();
+        fee.remove("cents");
+        return document.toJson() + fee.toJson();
     }
 
     private static BsonDocument counter(int value) {
@@ -156,12 +294,21 @@ final class UndoRulesTest {
     }
 
     private static UndoRequest request(UndoModel model, int until) {
+        return request(model, 0, until, model.bad() ? "{price: 0}" : null);
+    }
+
+    private static UndoRequest ofCounter(int since, int until, @Nullable String bad) {
+        return request(new UndoModel(bad != null, List.of(), true), since, until, bad);
+    }
+
+    private static UndoRequest request(UndoModel model, int since, int until, @Nullable String bad) {
         return new UndoRequest(
                 "db.c",
-                new ClusterTime(0),
+                new ClusterTime(since),
                 new ClusterTime(until),
+                true,
                 null,
-                model.bad() ? new BsonDocument() : null,
+                bad == null ? null : BsonDocument.parse(bad),
                 model.fields(),
                 model.counters(),
                 null,
@@ -193,7 +340,11 @@ final class UndoRulesTest {
             return plan;
         }
 
-        void reverseLastUndo() {
+        void set(String field, int value) {
+            states.add(bytes(RawDocument.of(Objects.requireNonNull(live())).decode().append(field, new BsonInt32(value))));
+        }
+
+        void reverseLastUndo(String... fields) {
             if (!undos.isEmpty()) {
                 UndoState last = undos.getLast();
                 ClusterTime horizon = Objects.requireNonNull(last.scope()).horizon();
@@ -201,9 +352,10 @@ final class UndoRulesTest {
                         "db.c",
                         horizon,
                         horizon.next(),
+                        true,
                         null,
                         null,
-                        List.of(),
+                        List.of(fields),
                         List.of("count"),
                         last.id(),
                         Pace.GENTLE,
@@ -219,15 +371,25 @@ final class UndoRulesTest {
                 byte[] after = states.get(time);
                 if (!Arrays.equals(before, after)) {
                     Write write = new Write(Key.first(COLLECTION), new ClusterTime(time), "s", before, after, false);
-                    boolean damages = request.bad() != null && isBad(after) && !isBad(before);
-                    tracker.add(new JudgedWrite(write, true, true, damages, authors.get(time)));
+                    Set<String> damageFor = undos.stream()
+                            .filter(undo -> undo.request().covers(write.time()) && damages(write, undo.request()))
+                            .map(UndoState::id)
+                            .collect(Collectors.toSet());
+                    tracker.add(new JudgedWrite(
+                            write, true, true, damages(write, request), damageFor, false, authors.get(time)));
                 }
             }
             return tracker;
         }
 
-        private static boolean isBad(byte @Nullable [] document) {
-            return document != null && UndoModel.isBad(RawDocument.of(document).decode());
+        private static boolean damages(Write write, UndoRequest request) {
+            return matches(write.after(), request.bad()) && !matches(write.before(), request.bad());
+        }
+
+        private static boolean matches(byte @Nullable [] document, @Nullable BsonDocument filter) {
+            return document != null
+                    && filter != null
+                    && Filter.ofAnyServer(filter).matches(RawDocument.of(document));
         }
     }
 }

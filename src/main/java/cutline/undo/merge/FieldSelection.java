@@ -1,6 +1,5 @@
 package cutline.undo.merge;
 
-import com.google.common.collect.Lists;
 import cutline.filter.FieldPath;
 import java.util.List;
 import java.util.stream.Stream;
@@ -20,12 +19,20 @@ public final class FieldSelection {
 
     /** Both are dotted paths. No {@code fields} means whole documents. A counter is always chosen. */
     public static FieldSelection of(List<String> fields, List<String> counters) {
-        return new FieldSelection(
-                fields.isEmpty(),
-                Stream.concat(fields.stream(), counters.stream())
-                        .map(FieldPath::parse)
-                        .toList(),
-                List.copyOf(Lists.transform(counters, FieldPath::parse)));
+        return only(
+                fields.isEmpty()
+                        ? fields
+                        : Stream.concat(fields.stream(), counters.stream()).toList(),
+                counters);
+    }
+
+    /** The same, but {@code counters} say only how to merge what {@code fields} choose. */
+    public static FieldSelection only(List<String> fields, List<String> counters) {
+        return new FieldSelection(fields.isEmpty(), parse(fields), parse(counters));
+    }
+
+    private static List<FieldPath> parse(List<String> dotted) {
+        return dotted.stream().map(FieldPath::parse).toList();
     }
 
     /** Without the fields that are the same in both. No field of an inserted or deleted document counts. */

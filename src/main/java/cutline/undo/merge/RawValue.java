@@ -47,6 +47,10 @@ public record RawValue(BsonType type, byte[] bytes, int from, int to) {
         return type == BsonType.END_OF_DOCUMENT;
     }
 
+    boolean isVacant() {
+        return isMissing() || type == BsonType.NULL;
+    }
+
     /** In order. Null unless this is a document with no name twice, as only such a one can be merged by name. */
     @Nullable
     Map<String, RawValue> fields() {

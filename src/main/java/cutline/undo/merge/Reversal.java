@@ -30,6 +30,18 @@ public final class Reversal {
         this.latest = damaged;
     }
 
+    private Reversal(Reversal other) {
+        this.root = other.root == null ? null : other.root.copy();
+        this.original = other.original;
+        this.damaged = other.damaged;
+        this.latest = other.latest;
+    }
+
+    /** One that can be told of more writes, while this stays as it is. */
+    public Reversal copy() {
+        return new Reversal(this);
+    }
+
     /** Whether the damage left every chosen field as it was. */
     public boolean isEmpty() {
         return root == null;
@@ -48,11 +60,10 @@ public final class Reversal {
         return latest;
     }
 
-    /** @param byEarlierUndo whether an undo of this same damage made it, or the undoing of such an undo */
-    public void noteWrite(byte @Nullable [] after, boolean byEarlierUndo) {
+    public void noteWrite(byte @Nullable [] after, Author author) {
         latest = after;
         if (root != null) {
-            root.noteWrite(RawValue.ofDocument(after), byEarlierUndo);
+            root.noteWrite(RawValue.ofDocument(after), author);
         }
     }
 

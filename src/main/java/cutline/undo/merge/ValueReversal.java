@@ -3,6 +3,7 @@ package cutline.undo.merge;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.math.BigDecimal;
 import java.util.LinkedHashMap;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>A counter has the damage subtracted, once.
- *   <li>A value that is already as it was, or that an earlier undo put back, is left alone.
+ *   <li>A value that is already as it was is left alone. So is one that an earlier undo put back, unless the damage has returned.
  *   <li>One that nothing has written since gets its old bytes back.
  *   <li>One that has been a subdocument throughout goes field by field. An array is one value.
  *   <li>Any other is kept, and listed.
@@ -50,7 +51,7 @@ final class ValueReversal {
         this.selection = selection;
         this.chosen = selection.covers(path);
         this.latest = damaged;
-        this.counter = selection.isCounter(path)
+        this.counter = chosen && selection.isCounter(path)
                 ? CounterDamage.between(original, damaged).orElse(null)
                 : null;
     }
@@ -63,28 +64,44 @@ final class ValueReversal {
                 : null;
     }
 
-    void noteWrite(RawValue after, boolean byEarlierUndo) {
+    ValueReversal copy() {
+        ValueReversal copy = new ValueReversal(path, original, damaged, selection);
+        copy.parts = parts == null ? null : new LinkedHashMap<>(Maps.transformValues(parts, ValueReversal::copy));
+        copy.counter = counter;
+        copy.addedByUndos = addedByUndos;
+        copy.latest = latest;
+        copy.writtenByClient = writtenByClient;
+        copy.undoneEarlier = undoneEarlier;
+        copy.divisible = divisible;
+        return copy;
+    }
+
+    void noteWrite(RawValue after, Author author) {
         if (after.equals(latest)) {
             return;
         }
-        if (byEarlierUndo) {
-            noteUndo(after);
-        } else {
-            writtenByClient = true;
-            counter = CounterDamage.isCountable(after) ? counter : null;
+        switch (author) {
+            case UNDO, OVERLAPPING_UNDO -> noteUndo(after, author == Author.UNDO);
+            case CLIENT, RELAPSE -> noteClient(after, author == Author.RELAPSE);
         }
         latest = after;
         Map<String, ValueReversal> damagedParts = parts();
-        Map<String, RawValue> fields = divisible ? laterFields(after) : null;
+        Map<String, RawValue> fields = laterFields(after);
         if (fields == null) {
             divisible = false;
         } else {
-            damagedParts.forEach(
-                    (name, part) -> part.noteWrite(fields.getOrDefault(name, RawValue.MISSING), byEarlierUndo));
+            damagedParts.forEach((name, part) -> part.noteWrite(fields.getOrDefault(name, RawValue.MISSING), author));
         }
     }
 
-    private void noteUndo(RawValue after) {
+    private void noteClient(RawValue after, boolean relapse) {
+        boolean inDoubt = relapse && undoneEarlier;
+        writtenByClient = true;
+        undoneEarlier &= !inDoubt;
+        counter = CounterDamage.isCountable(after) && !inDoubt ? counter : null;
+    }
+
+    private void noteUndo(RawValue after, boolean ofThisDamage) {
         Optional<CounterDamage> change = counter == null ? Optional.empty() : CounterDamage.between(latest, after);
         if (counter == null || change.isEmpty()) {
             counter = null;
@@ -94,32 +111,42 @@ final class ValueReversal {
         // A double is rounded, so its change need not be exactly the damage.
         boolean subtracted = addedByUndos.signum() == 0 && counter.isSubtractedBy(latest, after);
         addedByUndos = addedByUndos.add(change.get().amount());
-        undoneEarlier = subtracted || addedByUndos.add(counter.amount()).signum() == 0;
+        undoneEarlier = ofThisDamage
+                && (subtracted || addedByUndos.add(counter.amount()).signum() == 0);
     }
 
     RawValue merge(RawValue live, List<String> kept) {
-        // A counter can be at its old value by chance, so a document that holds one is judged by its fields.
-        boolean holdsCounter = selection.hasCounterAtOrInside(path);
-        if (undoneEarlier && !(holdsCounter && divisible)) {
-            return live;
-        }
         boolean untouched = !writtenByClient && latest.equals(damaged) && live.equals(damaged);
         if (untouched && chosen) {
             return original;
         }
-        if (counter != null && addedByUndos.signum() == 0 && CounterDamage.isCountable(live)) {
+        if (counter != null && !undoneEarlier && addedByUndos.signum() == 0 && CounterDamage.isCountable(live)) {
             return counter.subtractFrom(live).orElseGet(() -> keep(live, kept));
         }
+        // A counter can be at its old value by chance, so a document that holds one is judged by its fields.
         boolean asItWas = live.equals(original);
-        if (asItWas && !holdsCounter) {
+        if (asItWas && !selection.hasCounterAtOrInside(path)) {
             return live;
         }
         Map<String, ValueReversal> damagedParts = parts();
-        Map<String, RawValue> fields = divisible ? laterFields(live) : null;
+        Map<String, RawValue> fields = laterFields(live);
         if (fields != null) {
             return mergeFields(damagedParts, live, fields, kept);
         }
-        return untouched || asItWas ? original : keep(live, kept);
+        // It can be at the damaged value by chance too.
+        if (asItWas || (undoneEarlier && (counter != null || !live.equals(damaged)))) {
+            return live;
+        }
+        return untouched && isArray() ? original : keep(live, kept);
+    }
+
+    /** Only an array goes back whole for the sake of a chosen field inside it. */
+    private boolean isArray() {
+        return isArrayOrVacant(original) && isArrayOrVacant(damaged);
+    }
+
+    private static boolean isArrayOrVacant(RawValue value) {
+        return value.type() == BsonType.ARRAY || value.isVacant();
     }
 
     Stream<List<String>> paths() {
@@ -136,8 +163,12 @@ final class ValueReversal {
         Map<String, RawValue> values = new LinkedHashMap<>(fields);
         damagedParts.forEach((name, part) ->
                 values.put(name, part.merge(fields.getOrDefault(name, RawValue.MISSING), kept)));
-        if (values.values().stream().allMatch(RawValue::isMissing) && (original.isMissing() || live.isMissing())) {
-            return RawValue.MISSING;
+        if (values.values().stream().allMatch(RawValue::isMissing)) {
+            if (live.isVacant()) {
+                return live;
+            } else if (original.type() != BsonType.DOCUMENT && !fields.isEmpty()) {
+                return original;
+            }
         }
         return RawValue.ofFields(values.size() == fields.size() ? values : withReturningInPlace(values, fields));
     }
@@ -168,7 +199,8 @@ final class ValueReversal {
             return parts;
         }
         Map<String, ValueReversal> found = new LinkedHashMap<>();
-        Map<String, RawValue> before = fieldsOf(original);
+        // A scalar had none of the chosen fields, and is gone already.
+        Map<String, RawValue> before = chosen || original.type().isContainer() ? original.fields() : Map.of();
         Map<String, RawValue> after = fieldsOf(damaged);
         if (before == null || after == null) {
             divisible = false;
@@ -190,13 +222,14 @@ final class ValueReversal {
         return ImmutableList.<String>builder().addAll(path).add(name).build();
     }
 
-    /** On the way to a chosen field, a missing subdocument is an empty one, so that only that field is taken back. */
+    /** On the way to a chosen field, a missing or null subdocument is an empty one, so that only that field is taken back. */
     private @Nullable Map<String, RawValue> fieldsOf(RawValue value) {
-        return value.isMissing() && !chosen ? Map.of() : value.fields();
+        return value.isVacant() && !chosen ? Map.of() : value.fields();
     }
 
     /** But a client that has removed the subdocument since has written all of it. */
     private @Nullable Map<String, RawValue> laterFields(RawValue value) {
-        return value.type() == BsonType.DOCUMENT || (damaged.isMissing() && !writtenByClient) ? fieldsOf(value) : null;
+        boolean removedByClient = value.isVacant() && (writtenByClient || !value.equals(latest));
+        return divisible && !removedByClient ? fieldsOf(value) : null;
     }
 }

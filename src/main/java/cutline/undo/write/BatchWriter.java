@@ -38,13 +38,15 @@ public final class BatchWriter {
     private static final String DUPLICATE_ID = " index: _id_ ";
 
     private final LiveCollection collection;
+    private final RecentWrites recent;
     private final UndoFence fence;
     private final HeldLease lease;
     private final Clock clock;
     private final Queue<UndoFence.Lane> freeLanes;
 
-    public BatchWriter(LiveCollection collection, UndoFence fence, int worker, HeldLease lease, Clock clock) {
+    public BatchWriter(LiveCollection collection, RecentWrites recent, UndoFence fence, int worker, HeldLease lease, Clock clock) {
         this.collection = collection;
+        this.recent = recent;
         this.fence = fence;
         this.lease = lease;
         this.clock = clock;
@@ -73,7 +75,7 @@ public final class BatchWriter {
             while (true) {
                 Routes routes = collection.routes();
                 try {
-                    UndoTransaction routed = new UndoTransaction(collection, routes, null, fence, lane);
+                    UndoTransaction routed = new UndoTransaction(collection, recent, routes, null, fence, lane);
                     lease.waiting(() -> routed.run(documents, true));
                     return Optional.empty();
                 } catch (DocumentRefused refused) {
@@ -110,12 +112,12 @@ public final class BatchWriter {
         while (true) {
             Routes routes = collection.routes();
             Map<String, List<DamagedDocument>> byShard =
-                    Multimaps.asMap(Multimaps.index(batch, document -> routes.shardOf(document.placedBy())));
+                    Multimaps.asMap(Multimaps.index(batch, document -> routes.shardOf(recent.update(document).placedBy())));
             if (!throughRouter && byShard.size() > 1) {
                 return parts(byShard.values(), false);
             }
             String shard = throughRouter ? null : byShard.keySet().iterator().next();
-            UndoTransaction transaction = new UndoTransaction(collection, routes, shard, fence, lane);
+            UndoTransaction transaction = new UndoTransaction(collection, recent, routes, shard, fence, lane);
             try {
                 List<DamagedDocument> elsewhere = lease.waiting(() -> transaction.run(batch, false));
                 return elsewhere.isEmpty() ? List.of() : List.of(new Part(elsewhere, true));
@@ -139,7 +141,7 @@ public final class BatchWriter {
     private boolean pauseAfter(MongoException error, Routes routes, Duration began) {
         Duration waited = clock.since(began);
         boolean tooLong = waited.compareTo(PATIENCE) > 0;
-        if (error instanceof CommitUnknown || (tooLong && !ABORTED.contains(error.getCode()))) {
+        if (error instanceof CommitUnknown || error instanceof RecentWrites.Lost || (tooLong && !ABORTED.contains(error.getCode()))) {
             throw error;
         }
         if (!ABORTED.contains(error.getCode())) {
@@ -165,7 +167,9 @@ public final class BatchWriter {
         return switch (refused.code()) {
             case ErrorCodes.DUPLICATE_KEY -> Obstacle.POSTPONED;
             case ErrorCodes.DOCUMENT_INVALID -> new Obstacle(Fate.KEPT, "the validator refuses the result");
-            default -> new Obstacle(Fate.KEPT, String.valueOf(refused.getMessage()));
+            case DocumentRefused.NO_CODE -> new Obstacle(Fate.KEPT, String.valueOf(refused.getMessage()));
+            // The server's own words may quote the document.
+            default -> new Obstacle(Fate.KEPT, "the server refuses the result, with error " + refused.code());
         };
     }
 

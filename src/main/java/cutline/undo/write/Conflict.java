@@ -10,6 +10,8 @@ import org.bson.BsonDocument;
  * @param fields the dotted paths that were left; none means the whole document
  */
 public record Conflict(BsonDocument id, List<String> fields, String reason) {
-    /** The one reason for which the fields were not left. */
+    public static final String REINSERTED_BESIDE_TWIN = "a client gave its _id to another shard at the same moment";
+
+    /** Only in the lists of earlier releases, which did not leave these fields. */
     public static final String OVERWRITTEN = "changed and changed back while the undo ran";
 }

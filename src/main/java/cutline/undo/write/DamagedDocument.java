@@ -26,12 +26,16 @@ public record DamagedDocument(
         Reversal reversal,
         @Nullable Obstacle obstacle) {
 
+    private static final int LARGEST_BYTES = 16 << 20;
+
     public record Obstacle(Fate fate, String reason) {
         public static final Obstacle ERASED = new Obstacle(Fate.ERASED, "");
         public static final Obstacle SHARED_ID = new Obstacle(Fate.KEPT, "two shards hold a document with this _id");
+        public static final Obstacle UNEXPLAINED =
+                new Obstacle(Fate.KEPT, "it changed when its range moved, and no client wrote that");
+        static final Obstacle TOO_LARGE = new Obstacle(Fate.KEPT, "the result would be larger than 16 MB");
         static final Obstacle EXPIRED = new Obstacle(Fate.KEPT, "as it was, a TTL index would delete it now");
         static final Obstacle BUSY = new Obstacle(Fate.KEPT, "clients never left it alone; run the undo again");
-        static final Obstacle MOVED = new Obstacle(Fate.KEPT, "its _id now has another shard key; run the undo again");
         static final Obstacle DUPLICATE = new Obstacle(Fate.KEPT, "another document now holds its unique value");
         static final Obstacle ORPHAN = new Obstacle(
                 Fate.KEPT,
@@ -47,6 +51,10 @@ public record DamagedDocument(
         return new DamagedDocument(key, id, writes, reversal, why);
     }
 
+    DamagedDocument with(Reversal later) {
+        return new DamagedDocument(key, id, writes, later, obstacle);
+    }
+
     public DocumentPlan decide(byte @Nullable [] live) {
         if (obstacle != null) {
             Conflict conflict = obstacle.fate().isConflict() ? conflict(List.of(), obstacle.reason()) : null;
@@ -55,6 +63,9 @@ public record DamagedDocument(
         Reversal.Merged merged = reversal.mergeWith(live);
         byte[] wanted = merged.document();
         boolean same = Arrays.equals(wanted, live);
+        if (!same && wanted != null && wanted.length > LARGEST_BYTES && !Arrays.equals(wanted, reversal.original())) {
+            return stoppedBy(Obstacle.TOO_LARGE).decide(live);
+        }
         if (!merged.kept().isEmpty()) {
             List<String> fields =
                     merged.kept().stream().filter(path -> !path.isEmpty()).toList();

@@ -2,6 +2,7 @@ package cutline.undo.write;
 
 import cutline.restore.ttl.DueDocuments;
 import cutline.undo.write.DamagedDocument.Obstacle;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,10 @@ public record DocumentPlan(
 
     private static boolean isDue(byte @Nullable [] document, DueDocuments due) {
         return document != null && due.count(List.of(document)) > 0;
+    }
+
+    boolean hasSameEffect(DocumentPlan other) {
+        return fate == other.fate && Arrays.equals(wanted, other.wanted) && Objects.equals(conflict, other.conflict);
     }
 
     public boolean needsWrite() {

@@ -22,17 +22,18 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.bson.BsonDocument;
+import org.bson.BsonMaximumSizeExceededException;
 import org.bson.RawBsonDocument;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One try at one batch: read the live documents, merge, write, pass the fence, commit. A client that writes one of them
- * after the read makes it fail, so no write is lost.
+ * One try at one batch: read the live documents, merge, write, pass the fence, check the oplog, commit. A client that writes
+ * one of them after the read makes it fail, as does an earlier write that the merge should have known. So none is lost.
  *
  * @param shard where it goes straight to, or null for the router
  */
 record UndoTransaction(
-        LiveCollection collection, Routes routes, @Nullable String shard, UndoFence fence, UndoFence.Lane lane) {
+        LiveCollection collection, RecentWrites recent, Routes routes, @Nullable String shard, UndoFence fence, UndoFence.Lane lane) {
     /** An update carries the id twice, which the largest documents leave no room for. */
     private static final int LARGEST_UPDATE_BYTES = 1 << 20;
 
@@ -41,6 +42,9 @@ record UndoTransaction(
 
     /** The server would not store one of the documents, or not all at once. Nothing was written. */
     static final class DocumentRefused extends RuntimeException {
+        /** The message is then Cutline's own, and holds no values. */
+        static final int NO_CODE = -1;
+
         private final int code;
 
         DocumentRefused(String message, int code) {
@@ -50,6 +54,13 @@ record UndoTransaction(
 
         int code() {
             return code;
+        }
+    }
+
+    /** As good as a write conflict: a client wrote, and the next try will know. */
+    private static final class Outdated extends MongoException {
+        Outdated() {
+            super(112, "a client wrote one of the documents meanwhile");
         }
     }
 
@@ -67,17 +78,22 @@ record UndoTransaction(
      */
     List<DamagedDocument> run(List<DamagedDocument> batch, boolean removeFirst) {
         Optional<DueDocuments> ttl = collection.ttl();
-        Set<Key> reappeared = reappeared(batch);
+        recent.freshen(routes, shard);
+        List<DamagedDocument> known = batch.stream().map(recent::update).toList();
+        Set<Key> reappeared = reappeared(known);
         return endpoint().server().inSession(session -> {
             Endpoint.startTransaction(session);
             ListMultimap<Key, byte[]> live = read(session, batch);
             List<DocumentPlan> plans = new ArrayList<>();
+            List<DamagedDocument> here = new ArrayList<>();
             List<DamagedDocument> forRouter = new ArrayList<>();
-            for (DamagedDocument document : batch) {
+            for (int i = 0; i < batch.size(); i++) {
+                DamagedDocument document = known.get(i);
                 DocumentPlan plan = decide(document, live.get(document.key()));
                 if (reappeared.contains(document.key()) || needsRouter(plan)) {
-                    forRouter.add(document);
+                    forRouter.add(batch.get(i));
                 } else {
+                    here.add(batch.get(i));
                     plans.add(plan);
                 }
             }
@@ -86,10 +102,29 @@ record UndoTransaction(
                         ttl.map(due -> DocumentPlan.withoutExpired(plans, due)).orElse(plans);
                 write(session, lasting, removeFirst);
                 fence.pass(endpoint(), session, lane, lasting);
+                requireStillRight(here, plans, live);
                 commit(session);
             }
             return forRouter;
         });
+    }
+
+    /** By now the documents are locked, so the oplog has every write that comes before the undo's. */
+    private void requireStillRight(
+            List<DamagedDocument> stored, List<DocumentPlan> plans, ListMultimap<Key, byte[]> live) {
+        if (!recent.catchUp(routes, shard, stored)) {
+            throw new Outdated();
+        }
+        for (int i = 0; i < stored.size(); i++) {
+            DamagedDocument document = recent.update(stored.get(i));
+            DocumentPlan plan = plans.get(i);
+            if (!document.equals(plan.document())) {
+                DocumentPlan again = decide(document, live.get(document.key()));
+                if (!again.hasSameEffect(plan) || needsRouter(again)) {
+                    throw new Outdated();
+                }
+            }
+        }
     }
 
     /** The server keeps an {@code _id} unique only within a shard, and a client may have used it on another since. */
@@ -116,7 +151,7 @@ record UndoTransaction(
                     command("find", "filter", Fields.of("_id", Ids.among(some)), "batchSize", Integer.MAX_VALUE);
             RawDocument cursor = send(session, find).require("cursor").document();
             if (cursor.require("id").longValue() != 0) {
-                throw new DocumentRefused("it is too large to read in one reply", 0);
+                throw new DocumentRefused("it is too large to read in one reply", DocumentRefused.NO_CODE);
             }
             for (Field document : cursor.require("firstBatch").document()) {
                 found.add(document.document().copy());
@@ -144,9 +179,11 @@ record UndoTransaction(
         }
         // Only the log can tell a document whose shard key has changed from another with the same id.
         byte[] latest = document.reversal().latest();
-        return latest == null || routes.haveSameShardKey(latest, live.getFirst())
-                ? document.decide(live.getFirst())
-                : document.stoppedBy(Obstacle.MOVED).decide(null);
+        if (latest != null && !routes.haveSameShardKey(latest, live.getFirst())) {
+            recent.catchUp(routes, null, List.of());
+            throw new Outdated();
+        }
+        return document.decide(live.getFirst());
     }
 
     /** A shard does not check that a document which it is given belongs there. */
@@ -212,8 +249,10 @@ record UndoTransaction(
         }
         try {
             if (endpoint().writeIn(session, collection.name().db(), command) != expected) {
-                throw new DocumentRefused("the server would not " + verb + " exactly this document", 0);
+                throw new DocumentRefused("the server would not " + verb + " exactly this document", DocumentRefused.NO_CODE);
             }
+        } catch (BsonMaximumSizeExceededException tooLarge) {
+            throw new DocumentRefused("it is too large to send", DocumentRefused.NO_CODE);
         } catch (Rejected rejected) {
             throw ABOUT_NO_DOCUMENT.contains(rejected.code())
                     ? rejected

@@ -43,6 +43,13 @@ final class ReversalTest {
             and removes a parent made for it | f.a | | {z: 1}; {z: 1, f: {a: 0}} | {z: 1} |
             and makes only what it needs | f.a | | {f: {a: 1, b: 1}}; {} | {f: {a: 1}} |
             but not what a client has removed | f.a | | {f: {a: 1, b: 1}}; {f: {b: 1}}; {} | {} | f
+            a null parent keeps what it has gained | f.a | | {f: null}; {f: {a: 0, b: 1}} | {f: {b: 1}} |
+            as does one that was a scalar | f.a | | {f: 'none'}; {f: {a: 0, b: 1}} | {f: {b: 1}} |
+            and is null again if that was nothing | f.a | | {f: null}; {f: {a: 0}} | {f: null} |
+            a nulled parent gets only that field | f.a | | {f: {a: 1, b: 1}}; {f: null} | {f: {a: 1}} |
+            but no other value makes way | f.a | | {f: {a: 1, b: 1}}; {f: 'none'} | {f: 'none'} | f
+            nor does a document for an array | f.a | | {f: [{a: 1}]}; {f: {a: 0, b: 1}} | {f: {a: 0, b: 1}} | f
+            --field lists a repeated name | a | | {a: 1, b: 1, b: 2}; {a: 0, b: 1, b: 3} | {a: 0, b: 1, b: 3} | (all)
             --field inside an array takes all of it | i.q | | {i: [{q: 1, n: 1}]}; {i: [{q: 0, n: 2}]} | {i: [{q: 1, n: 1}]} |
             if that field changed | i.q | | {i: [{q: 1, n: 1}]}; {i: [{q: 1, n: 2}]} | {i: [{q: 1, n: 2}]} |
             a counter is never guessed | | | {n: 5}; {n: 55}; {n: 56} | {n: 56} | n
@@ -70,7 +77,7 @@ final class ReversalTest {
         // The last state may be in the store, or have been written since.
         for (int stored : List.of(states.size() - 1, states.size())) {
             Reversal reversal = new Reversal(bytes(states.get(0)), bytes(states.get(1)), fields);
-            states.stream().limit(stored).skip(2).forEach(state -> reversal.noteWrite(bytes(state), false));
+            states.stream().limit(stored).skip(2).forEach(state -> reversal.noteWrite(bytes(state), Author.CLIENT));
             Reversal.Merged merged = reversal.mergeWith(bytes(states.getLast()));
             assertThat(show(merged.document())).isEqualTo(show(bytes(expected)));
             assertThat(merged.kept()).isEqualTo(kept == null ? List.of() : List.of(kept.replace("(all)", "")));

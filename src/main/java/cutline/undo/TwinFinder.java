@@ -24,21 +24,20 @@ import cutline.run.KeyRange;
 import cutline.run.RunReader;
 import cutline.run.Sorter;
 import cutline.run.Version;
-import cutline.undo.merge.Reversal;
 import cutline.undo.write.Conflict;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.bson.BsonDocument;
 
 /**
- * Finds what an undo overwrote that a client had changed, and changed back, after the horizon. The live document cannot
- * show that, but the log does afterwards. Only documents that were written twice before the undo's write are looked up.
+ * Finds the documents that an undo reinserted just after a client had given their id to another shard. No transaction
+ * can lock an id on all shards, so that shows only afterwards, in the log.
  */
-final class OverwriteFinder {
+final class TwinFinder {
     private static final long SORT_BYTES = Budget.shareOfProcess(32);
     private static final int GROUPS_AT_ONCE = 4;
     private static final int KEYS_AT_ONCE = 10_000;
@@ -54,7 +53,7 @@ final class OverwriteFinder {
     /** For the documents to look up next, when the undo wrote them. */
     private final SetMultimap<Key, ClusterTime> suspects = TreeMultimap.create();
 
-    private OverwriteFinder(UndoState undo, ArchiveView view, Span span) {
+    private TwinFinder(UndoState undo, ArchiveView view, Span span) {
         Name name = undo.request().name();
         this.undo = undo;
         this.reader = new RunReader(view.store());
@@ -67,10 +66,13 @@ final class OverwriteFinder {
     /** {@code view} must reach {@code endedAt}, which is after the undo's last write. */
     static SortedMap<Key, Conflict> find(UndoState undo, ArchiveView view, ClusterTime endedAt) {
         Span span = new Span(Objects.requireNonNull(undo.scope()).horizon(), endedAt);
-        return new OverwriteFinder(undo, view.about(List.of(undo.request().namespace())), span).find();
+        return new TwinFinder(undo, view.about(List.of(undo.request().namespace())), span).find();
     }
 
     private SortedMap<Key, Conflict> find() {
+        if (writes.shards().size() < 2) {
+            return found;
+        }
         EarlierUndos itself =
                 new EarlierUndos(List.of(undo), writes.collection().uuid(), log.span());
         try (Cursor<Version> logged = loggedTimes();
@@ -120,9 +122,9 @@ final class OverwriteFinder {
                 }
             }
             for (long earlier = 0; logged.hasNext() && logged.peek().key().equals(key); earlier++) {
-                ClusterTime time = logged.next().time();
-                if (earlier >= 2 && ownTimes.contains(time)) {
-                    suspects.put(key, time);
+                Version version = logged.next();
+                if (earlier > 0 && version.kind() == Version.Kind.INSERT && ownTimes.contains(version.time())) {
+                    suspects.put(key, version.time());
                 }
             }
             if (suspects.size() >= KEYS_AT_ONCE) {
@@ -135,34 +137,17 @@ final class OverwriteFinder {
         if (suspects.isEmpty()) {
             return;
         }
-        List<Key> keys = List.copyOf(suspects.keySet());
-        // The undo's write says which fields matter, and comes last. Reading twice saves holding a busy document's
-        // states.
-        try (Cursor<Write> first = writes.read(keys);
-                Cursor<Write> second = writes.read(keys)) {
-            PeekingIterator<Write> all = Iterators.peekingIterator(second);
-            first.filter(write -> suspects.containsEntry(write.key(), write.time()))
-                    .forEachRemaining(write -> check(write, all));
+        try (Cursor<Write> all = writes.read(List.copyOf(suspects.keySet()))) {
+            all.filter(write -> write.twin() && suspects.containsEntry(write.key(), write.time()))
+                    .forEachRemaining(this::note);
         }
         suspects.clear();
     }
 
-    /** Asks what the undo would have kept, had it known of the writes before {@code own}. */
-    private void check(Write own, PeekingIterator<Write> all) {
-        Reversal reversal =
-                new Reversal(own.after(), own.before(), undo.request().selection());
-        while (!all.peek().key().equals(own.key()) || all.peek().time().isBefore(own.time())) {
-            Write write = all.next();
-            if (write.key().equals(own.key())) {
-                reversal.noteWrite(write.after(), false);
-            }
-        }
-        List<String> paths = new ArrayList<>(reversal.mergeWith(own.before()).kept());
-        paths.removeAll(undo.request().counters());
-        if (!paths.isEmpty()) {
-            paths.remove("");
-            byte[] state = own.before() != null ? own.before() : Objects.requireNonNull(own.after());
-            found.put(own.key(), new Conflict(RawDocument.of(Ids.only(state)).decode(), paths, Conflict.OVERWRITTEN));
+    private void note(Write own) {
+        if (own.before() == null && own.after() != null) {
+            BsonDocument id = RawDocument.of(Ids.only(own.after())).decode();
+            found.put(own.key(), new Conflict(id, List.of(), Conflict.REINSERTED_BESIDE_TWIN));
         }
     }
 }

@@ -1,0 +1,67 @@
+package cutline.undo;
+
+import cutline.archive.Span;
+import cutline.base.ClusterTime;
+import cutline.undo.merge.Author;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Is given one document's writes, oldest first, and tells which of them each earlier undo took back. */
+final class Authorship {
+    private final UndoRequest request;
+    private final EarlierUndos earlier;
+
+    /** By undo, the first write that fits its {@code --bad}. */
+    private final Map<String, ClusterTime> firstMatches = new HashMap<>();
+
+    /** By undo, its own write. */
+    private final Map<String, ClusterTime> undoWrites = new HashMap<>();
+
+    Authorship(UndoRequest request, EarlierUndos earlier) {
+        this.request = request;
+        this.earlier = earlier;
+    }
+
+    void add(JudgedWrite judged) {
+        ClusterTime time = judged.write().time();
+        judged.damageFor().forEach(undo -> firstMatches.putIfAbsent(undo, time));
+        if (judged.author() != null) {
+            undoWrites.putIfAbsent(judged.author().id(), time);
+        }
+    }
+
+    /** What a write that came after the writes of {@code damage} is to them. */
+    Author of(JudgedWrite later, Span damage) {
+        Author author = later.author() == null ? Author.CLIENT : of(later.author(), damage);
+        return author == Author.CLIENT && (later.damages() || later.duringRestore()) ? Author.RELAPSE : author;
+    }
+
+    private Author of(UndoState undo, Span damage) {
+        UndoRequest other = undo.request();
+        if (other.reverses() != null) {
+            return isAmong(undoWrites.get(other.reverses()), damage)
+                    ? Author.UNDO
+                    : earlier.reversedBy(undo)
+                            .map(reversed -> of(reversed, damage))
+                            .orElse(Author.CLIENT);
+        }
+        if (other.bad() != null) {
+            if (!isAmong(firstMatches.get(undo.id()), damage)) {
+                return Author.CLIENT;
+            }
+            return earlier.seesSpanOf(undo) ? Author.UNDO : Author.OVERLAPPING_UNDO;
+        }
+        if (!other.overlaps(damage)) {
+            return Author.CLIENT;
+        }
+        boolean tookAll = other.covers(damage.from()) && other.covers(damage.to());
+        boolean tookNothingElse =
+                request.takesWholeSpan() && !other.since().isBefore(request.since()) && request.covers(other.until());
+        return tookAll || tookNothingElse ? Author.UNDO : Author.OVERLAPPING_UNDO;
+    }
+
+    private static boolean isAmong(@Nullable ClusterTime write, Span damage) {
+        return write != null && damage.contains(write);
+    }
+}

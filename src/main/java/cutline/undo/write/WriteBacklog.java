@@ -1,0 +1,134 @@
+package cutline.undo.write;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multimaps;
+import cutline.base.ClusterTime;
+import cutline.fold.PostImage;
+import cutline.run.Key;
+import cutline.run.KeyRange;
+import cutline.run.Version;
+import cutline.run.Version.Kind;
+import cutline.undo.merge.Author;
+import cutline.undo.merge.Reversal;
+import cutline.undo.write.DamagedDocument.Obstacle;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * The writes since the horizon to the documents that an undo has yet to reach. It goes by key, so when memory runs out
+ * the highest keys are given up. Thread-safe.
+ */
+final class WriteBacklog {
+    private static final int OVERHEAD_BYTES = 250;
+
+    private final long mostBytes;
+    private final NavigableMap<Key, List<Logged>> writes = new TreeMap<>();
+    private KeyRange kept;
+    private long bytes;
+
+    private record Logged(String shard, Version version) {
+        long bytes() {
+            return OVERHEAD_BYTES + version.key().bytes().length + version.body().length;
+        }
+    }
+
+    WriteBacklog(KeyRange range, long mostBytes) {
+        this.kept = range;
+        this.mostBytes = mostBytes;
+    }
+
+    /** Each shard's writes must come in order. */
+    synchronized void add(String shard, Version version) {
+        if (!kept.contains(version.key())) {
+            return;
+        }
+        Logged logged = new Logged(shard, version);
+        writes.computeIfAbsent(version.key(), _ -> new ArrayList<>(1)).add(logged);
+        bytes += logged.bytes();
+        while (bytes > mostBytes) {
+            kept = new KeyRange(kept.from(), writes.lastKey());
+            remove(writes.tailMap(writes.lastKey()));
+        }
+    }
+
+    synchronized void forgetBefore(Key next) {
+        kept = new KeyRange(Comparators.max(kept.from(), next), kept.to());
+        remove(writes.headMap(next));
+    }
+
+    /** The last time at which a shard gained or lost the document, if one did. */
+    Optional<ClusterTime> lastInsertOrDelete(Key key) {
+        return of(key).stream()
+                .map(Logged::version)
+                .filter(version -> version.kind() == Kind.INSERT || version.kind() == Kind.DELETE)
+                .map(Version::time)
+                .reduce(ClusterTime::max);
+    }
+
+    /** The same document after the writes so far, or {@code stored} itself if there are none. */
+    DamagedDocument update(DamagedDocument stored) {
+        List<Logged> later = stored.obstacle() == null ? of(stored.key()) : List.of();
+        if (later.isEmpty()) {
+            return stored;
+        }
+        Reversal reversal = stored.reversal().copy();
+        for (Collection<Logged> together : Multimaps.index(later, each -> each.version().time()).asMap().values()) {
+            if (!note(together, reversal)) {
+                return stored.stoppedBy(Obstacle.SHARED_ID);
+            }
+        }
+        return stored.with(reversal);
+    }
+
+    /**
+     * Writes of one time are one transaction, which may take the document to another shard. False if they cannot all be to
+     * the one document.
+     */
+    private static boolean note(Collection<Logged> together, Reversal reversal) {
+        byte[] before = reversal.latest();
+        List<byte[]> copies = new ArrayList<>();
+        int holders = 0;
+        for (Collection<Logged> ofShard : Multimaps.index(together, Logged::shard).asMap().values()) {
+            boolean held = ofShard.iterator().next().version().kind() != Kind.INSERT;
+            holders += held ? 1 : 0;
+            byte[] copy = held ? before : null;
+            try {
+                for (Logged each : ofShard) {
+                    if (copy == null && each.version().kind() != Kind.INSERT) {
+                        return false;
+                    }
+                    copy = PostImage.of(copy, each.version());
+                }
+            } catch (IllegalArgumentException | IndexOutOfBoundsException diffOfAnotherDocument) {
+                return false;
+            }
+            if (copy != null) {
+                copies.add(copy);
+            }
+        }
+        reversal.noteWrite(Iterables.getFirst(copies, null), Author.CLIENT);
+        return copies.size() <= 1 && holders == (before == null ? 0 : 1);
+    }
+
+    /** Oldest first. */
+    private synchronized List<Logged> of(Key key) {
+        if (!kept.contains(key)) {
+            throw new RecentWrites.Lost("clients have written more since the store was read than fits in memory");
+        }
+        return writes.getOrDefault(key, List.of()).stream()
+                .sorted(Comparator.comparing(each -> each.version().time()))
+                .toList();
+    }
+
+    private void remove(Map<Key, List<Logged>> some) {
+        bytes -= some.values().stream().flatMap(List::stream).mapToLong(Logged::bytes).sum();
+        some.clear();
+    }
+}

@@ -1,0 +1,88 @@
+package cutline.undo;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import cutline.base.ClusterTime;
+import cutline.base.Refused;
+import cutline.bson.RawDocument;
+import cutline.undo.write.Pace;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import org.bson.BsonDocument;
+import org.bson.RawBsonDocument;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** What the agents are asked to do, given what was typed. */
+final class UndoRequestTest {
+    @Test
+    void aFilterThatNamesAFieldTwiceReachesTheAgentsWhole() {
+        BsonDocument typed = RawBsonDocument.parse("{price: {$gt: 1}, price: {$lt: 5}}");
+
+        UndoRequest received = Undos.operation(request(0, 10, true, typed), "test", Instant.EPOCH)
+                .requestAs(UndoRequest.class);
+
+        assertThat(RawDocument.of(CarriedFilter.unpack(Objects.requireNonNull(received.bad())))
+                        .copy())
+                .isEqualTo(RawDocument.of(typed).copy());
+    }
+
+    @Test
+    void anyOtherFilterIsStoredAsItIs() {
+        BsonDocument typed = RawBsonDocument.parse("{price: {$gt: 1, $lt: 5}}");
+
+        assertThat(request(0, 10, true, typed).bad()).isEqualTo(typed);
+    }
+
+    @Test
+    void theSameOpenEndedLineEndsWhereItDidTheFirstTime() {
+        List<UndoState> earlier = List.of(ended(request(0, 10, false, null)));
+
+        assertThat(SecondRun.limit(earlier, request(0, 50, false, null))).isEqualTo(request(0, 10, false, null));
+        assertThat(SecondRun.limit(earlier, request(3, 50, false, null))).isEqualTo(request(3, 10, false, null));
+    }
+
+    @Test
+    void otherLinesAreLeftAsTheyAre() {
+        List<UndoState> earlier = List.of(ended(request(0, 10, false, null)));
+        UndoRequest filtered = request(0, 50, false, BsonDocument.parse("{price: 0}"));
+
+        for (UndoRequest other : List.of(request(0, 50, true, null), request(30, 50, false, null), filtered)) {
+            assertThat(SecondRun.limit(earlier, other)).isEqualTo(other);
+        }
+        UndoRequest wider = request(0, 50, false, null);
+        assertThat(SecondRun.limit(List.of(ended(request(0, 10, true, null))), wider))
+                .isEqualTo(wider);
+    }
+
+    @Test
+    void aStartThatHasMovedOnMustNotTakeBackTheFirstRun() {
+        List<UndoState> earlier = List.of(ended(request(0, 10, false, null)));
+
+        assertThatThrownBy(() -> SecondRun.limit(earlier, request(15, 50, false, null)))
+                .isInstanceOf(Refused.class)
+                .hasMessageContaining("--since 0,0 --until 0,10");
+    }
+
+    private static UndoState ended(UndoRequest request) {
+        return UndoState.begin("first", request)
+                .with(new UndoState.Summary(UndoCounts.NONE, 0, true, new ClusterTime(20)));
+    }
+
+    private static UndoRequest request(int since, int until, boolean untilGiven, @Nullable BsonDocument bad) {
+        return new UndoRequest(
+                "db.c",
+                new ClusterTime(since),
+                new ClusterTime(until),
+                untilGiven,
+                null,
+                bad,
+                List.of(),
+                List.of(),
+                null,
+                Pace.GENTLE,
+                List.of());
+    }
+}
