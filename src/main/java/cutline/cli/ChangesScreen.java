@@ -173,14 +173,24 @@ final class ChangesScreen {
             return;
         }
         Columns table = new Columns().row("TIME", "LAST GOOD TIME", "");
-        changes.forEach(change ->
-                table.row(change.time().instant(), change.lastGoodTime(), change.namespace() + " " + change.what()));
+        changes.forEach(change -> table.row(
+                change.time().instant(),
+                change.lastGoodTime() == null ? "none" : change.lastGoodTime(),
+                change.namespace() + " " + change.what() + (isJustBefore(change) ? "" : " (*)")));
         line("");
         table.lines().forEach(this::line);
+        if (!changes.stream().allMatch(ChangesScreen::isJustBefore)) {
+            line("(*) The moment before it cannot be restored, so its last good time may lack some writes.");
+        }
         changes.reversed().stream()
                 .filter(change -> change.kind() == SchemaChanges.Kind.DROPPED)
                 .findFirst()
+                .filter(drop -> drop.lastGoodTime() != null)
                 .ifPresent(drop -> line("To bring the last one dropped back: " + restoreOf(drop)));
+    }
+
+    private static boolean isJustBefore(Change change) {
+        return change.time().previous().equals(change.lastGoodTime());
     }
 
     /** A plain restore would replace a collection that has taken the name since. */

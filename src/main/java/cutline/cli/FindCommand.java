@@ -105,10 +105,16 @@ final class FindCommand implements Runnable {
             throw new WrongUsage("--since is after " + at.describe());
         }
         requireShards(view, at);
+        if (since != null) {
+            view.groupsAt(since);
+        }
         try (ProgressLine progress = output.progress();
                 DocumentSearch search = new DocumentSearch(view, name, where, new Scans(progress::update))) {
-            boolean existed = since != null && search.searchBefore(new Span(since, at));
-            existed |= search.searchAt(at, shard -> shards.isEmpty() || shards.contains(shard), limit);
+            boolean existed = search.searchAt(at, shard -> shards.isEmpty() || shards.contains(shard), limit);
+            // An old version may be shown only once the search has seen that the document does not match now.
+            if (since != null && search.found() < limit) {
+                existed |= search.searchBefore(new Span(since, at));
+            }
             progress.close();
             if (!existed) {
                 throw CollectionOption.absent(ClusterAt.of(view, at), name, "at " + at.describe());

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import cutline.archive.ArchiveView;
+import cutline.archive.DirtySpan;
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
@@ -14,11 +15,13 @@ import cutline.run.RunReader;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Every group's log from just after a span's start through its end, with no gap. Threads may share it. */
 public final class ClusterLog {
     static final int GROUPS_AT_ONCE = 64;
 
+    private final ArchiveView offered;
     private final ArchiveView view;
     private final RunReader reader;
     private final Span span;
@@ -30,7 +33,8 @@ public final class ClusterLog {
 
     private final Map<String, GroupLog> groups = new LinkedHashMap<>();
 
-    private ClusterLog(ArchiveView view, RunReader reader, Span span) {
+    private ClusterLog(ArchiveView offered, ArchiveView view, RunReader reader, Span span) {
+        this.offered = offered;
         this.view = view;
         this.reader = reader;
         this.span = span;
@@ -56,7 +60,7 @@ public final class ClusterLog {
                             missing.getFirst().from().describe(),
                             missing.getFirst().to().describe()));
         }
-        return new ClusterLog(logged, reader, span);
+        return new ClusterLog(view, logged, reader, span);
     }
 
     /** The parts of {@code wanted} that {@link #of} accepts, oldest first. */
@@ -68,7 +72,7 @@ public final class ClusterLog {
 
     /** {@code part} lies within the span. */
     public ClusterLog limitedTo(Span part) {
-        return part.equals(span) ? this : new ClusterLog(view, reader, part);
+        return part.equals(span) ? this : new ClusterLog(offered, view, reader, part);
     }
 
     public Span span() {
@@ -89,6 +93,22 @@ public final class ClusterLog {
     /** The time in the span after which every group's log has its {@link cutline.oplog.LogNotes}. */
     ClusterTime notedAfter() {
         return groups.values().stream().map(GroupLog::notedAfter).reduce(span.from(), ClusterTime::max);
+    }
+
+    /** The last time up to {@code time} to which {@code namespace} can be restored. The log also has times that cannot. */
+    Optional<ClusterTime> lastRestorable(String namespace, ClusterTime time) {
+        return offered.about(List.of(namespace)).window().spans().stream()
+                .filter(stretch -> !stretch.from().isAfter(time))
+                .map(stretch -> stretch.to().min(time))
+                .reduce(ClusterTime::max);
+    }
+
+    /** If a restore was changing the cluster at {@code time}, when that ended. */
+    Optional<ClusterTime> endOfRestoreAt(ClusterTime time) {
+        return offered.ledger().dirty().stream()
+                .filter(restore -> restore.contains(time))
+                .map(DirtySpan::until)
+                .reduce(ClusterTime::max);
     }
 
     GroupLog group(String shard) {

@@ -141,15 +141,35 @@ public final class CollectionHistory {
         if (generation.uuid() == null) {
             return Optional.empty();
         }
-        ClusterAt start = log.at(generation.span().from());
+        Span span = new Span(firstReadable(generation), generation.span().to());
+        ClusterAt start = log.at(span.from());
         CollectionAt collection = start.collection(db, name).orElseThrow();
         SortedMap<ClusterTime, CollectionAt> layouts = new TreeMap<>(Map.of(start.time(), collection));
-        generation
-                .layoutChanges()
+        generation.layoutChanges().stream()
+                .filter(span.from()::isBefore)
                 .forEach(time ->
                         layouts.put(time, log.at(time).collection(db, name).orElseThrow()));
         Owners owners = new Owners(layouts, generation.span().to(), log.groups().getFirst());
-        return Optional.of(new DocumentWrites(log, generation.span(), start, collection, owners));
+        return Optional.of(new DocumentWrites(log, span, start, collection, owners));
+    }
+
+    /**
+     * A restore by files renames its collections into place during its switch. This store has their documents only from the
+     * end of that, and no client writes before.
+     */
+    private ClusterTime firstReadable(Generation generation) {
+        ClusterTime from = generation.span().from();
+        return log.endOfRestoreAt(from)
+                .filter(generation.span()::contains)
+                .filter(_ -> isFilled(log.at(from)))
+                .orElse(from);
+    }
+
+    private boolean isFilled(ClusterAt cluster) {
+        CollectionAt collection = cluster.collection(db, name).orElseThrow();
+        return collection.parts().stream()
+                .flatMap(part -> cluster.group(part.shard()).fills().stream())
+                .anyMatch(logged -> logged.fill().collection().equals(collection.uuid()));
     }
 
     /** Refuses unless the name stood for the same collection throughout. */
@@ -178,7 +198,8 @@ public final class CollectionHistory {
                             first.span().to().next().describe(),
                             db,
                             name,
-                            first.span().to()));
+                            log.lastRestorable(db + "." + name, first.span().to())
+                                    .orElse(first.span().to())));
         }
         return writes(first).orElseThrow();
     }

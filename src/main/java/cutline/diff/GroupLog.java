@@ -19,6 +19,7 @@ import cutline.run.RunReader;
 import cutline.run.RunRef;
 import cutline.run.Version;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -99,6 +100,21 @@ public final class GroupLog {
         return Optional.ofNullable(names.get().get(collection))
                 .map(own -> requireNonNullElse(own.floorEntry(time), own.firstEntry())
                         .getValue());
+    }
+
+    /** {@code times} cut wherever the collection may have got another name. */
+    List<Span> cutAtRenames(UUID collection, Span times) {
+        List<Span> pieces = new ArrayList<>();
+        ClusterTime from = times.from();
+        for (ClusterTime change : names.get()
+                .getOrDefault(collection, Collections.emptyNavigableMap())
+                .subMap(from, false, times.to(), true)
+                .keySet()) {
+            pieces.add(new Span(from, change.previous()));
+            from = change;
+        }
+        pieces.add(new Span(from, times.to()));
+        return pieces;
     }
 
     private Map<UUID, NavigableMap<ClusterTime, String>> readNames() {

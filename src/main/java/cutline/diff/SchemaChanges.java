@@ -28,6 +28,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The creations, drops, renames and changes of indexes and options in a span. Each is given once, however many shards took
@@ -62,13 +63,17 @@ public final class SchemaChanges {
         OPTIONS
     }
 
-    /** {@code what} completes a sentence about the collection. */
-    public record Change(ClusterTime time, String namespace, UUID collection, Kind kind, String what) {
-        /** The last time at which a restore gives the collection as it was before. */
-        public ClusterTime lastGoodTime() {
-            return time.previous();
-        }
-    }
+    /**
+     * @param what completes a sentence about the collection
+     * @param lastGoodTime the last time before it to which the collection can be restored, if there is one
+     */
+    public record Change(
+            ClusterTime time,
+            String namespace,
+            UUID collection,
+            Kind kind,
+            String what,
+            @Nullable ClusterTime lastGoodTime) {}
 
     private SchemaChanges(ClusterLog log, Predicate<String> wanted) {
         this.log = log;
@@ -159,12 +164,12 @@ public final class SchemaChanges {
                         .filter(other -> !other.equals(namespace) && isCalled(lost, other, time))
                         .findFirst();
                 if (heir.isPresent()) {
-                    losses.add(new Change(time, namespace, lost, Kind.RENAMED, "was renamed to " + heir.get()));
+                    losses.add(change(time, namespace, lost, Kind.RENAMED, "was renamed to " + heir.get()));
                 } else if (generations.get(i).uuid() == null) {
-                    losses.add(new Change(time, namespace, lost, Kind.DROPPED, "was dropped"));
+                    losses.add(change(time, namespace, lost, Kind.DROPPED, "was dropped"));
                 } else {
                     replacements.add(generations.get(i).uuid());
-                    losses.add(new Change(
+                    losses.add(change(
                             time,
                             namespace,
                             lost,
@@ -186,8 +191,18 @@ public final class SchemaChanges {
 
     private void add(ClusterTime time, CatalogEntry entry, Kind kind, String what) {
         if (isWanted(entry)) {
-            found.add(new Change(time, visible(entry), entry.uuid(), kind, what));
+            found.add(change(time, visible(entry), entry.uuid(), kind, what));
         }
+    }
+
+    private Change change(ClusterTime time, String namespace, UUID collection, Kind kind, String what) {
+        return new Change(
+                time,
+                namespace,
+                collection,
+                kind,
+                what,
+                log.lastRestorable(namespace, time.previous()).orElse(null));
     }
 
     private boolean isWanted(CatalogEntry entry) {

@@ -1,5 +1,6 @@
 package cutline.diff;
 
+import com.google.common.collect.Iterators;
 import cutline.archive.RunSet;
 import cutline.archive.Span;
 import cutline.base.Budget;
@@ -7,13 +8,13 @@ import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.oplog.WriteSummary;
-import cutline.oplog.WriteSummary.Tally;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
 import cutline.run.Version;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -54,33 +55,38 @@ public final class Summaries {
         RunSet runs = group.runsAfter(ClusterTime.of(span.from().seconds(), 0).previous());
         KeyRange range =
                 WriteSummary.range(span.from().next().seconds(), span.to().seconds());
-        return log.reader()
-                .scan(runs.in(range), range)
-                .map(totals -> group.nameOf(WriteSummary.collectionOf(totals), totals.time())
-                        .filter(wanted)
-                        .flatMap(name -> inSpan(totals, runs).map(summary -> new Named(name, summary))))
-                .filter(Optional::isPresent)
-                .map(Optional::orElseThrow);
+        Cursor<Version> all = log.reader().scan(runs.in(range), range);
+        Iterator<Named> named = Iterators.concat(
+                Iterators.transform(all, totals -> byName(group, totals, runs, wanted).iterator()));
+        return Cursor.until(() -> Iterators.getNext(named, null), all::close);
     }
 
-    private Optional<WriteSummary> inSpan(Version totals, RunSet runs) {
+    /** A summary is of a UUID, which may have had several names in its second. */
+    private List<Named> byName(GroupLog group, Version totals, RunSet runs, Predicate<String> wanted) {
         WriteSummary summary = WriteSummary.of(totals);
-        Tally total = summary.total();
-        if (!total.last().isAfter(span.from()) || total.first().isAfter(span.to())) {
-            return Optional.empty();
+        Span whole = new Span(summary.total().first(), summary.total().last());
+        Span asked = new Span(whole.from().max(span.from().next()), whole.to().min(span.to()));
+        if (asked.from().isAfter(asked.to())) {
+            return List.of();
         }
-        if (isInSpan(total.first()) && isInSpan(total.last())) {
-            return Optional.of(summary);
+        List<Named> named = new ArrayList<>();
+        for (Span piece : group.cutAtRenames(summary.collection(), asked)) {
+            group.nameOf(summary.collection(), piece.from()).filter(wanted).ifPresent(name -> {
+                WriteSummary part =
+                        piece.equals(whole) ? summary : summary.limitedTo(piece::contains, detailsOf(totals, runs));
+                if (part.total().count() > 0) {
+                    named.add(new Named(name, part));
+                }
+            });
         }
+        return named;
+    }
+
+    private Version detailsOf(Version totals, RunSet runs) {
         List<Key> key = List.of(WriteSummary.keyOfDetails(totals));
-        Version details = log.reader().lookup(runs.around(key), key).toList().stream()
+        return log.reader().lookup(runs.around(key), key).toList().stream()
                 .filter(each -> each.time().equals(totals.time()) && each.ordinal() == totals.ordinal())
                 .findAny()
                 .orElseThrow(() -> new Failure("the log has a summary without its details; run 'cutline verify'"));
-        return Optional.of(summary.limitedTo(this::isInSpan, details));
-    }
-
-    private boolean isInSpan(ClusterTime time) {
-        return time.isAfter(span.from()) && !time.isAfter(span.to());
     }
 }

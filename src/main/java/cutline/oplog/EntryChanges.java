@@ -1,6 +1,7 @@
 package cutline.oplog;
 
 import com.google.common.base.Preconditions;
+import com.google.common.primitives.Longs;
 import cutline.base.ClusterTime;
 import cutline.bson.Field;
 import cutline.bson.RawDocument;
@@ -45,6 +46,7 @@ final class EntryChanges {
     private final ExcludedNames excluded;
     private List<Version> versions = new ArrayList<>();
     private List<Version> clientWrites = new ArrayList<>();
+    private List<Key> excludedWrites = new ArrayList<>();
     private @Nullable String undo;
     private long ordinal;
 
@@ -56,9 +58,10 @@ final class EntryChanges {
 
     EntryEffects decode(Entry entry) {
         add(entry, false);
-        EntryEffects effects = new EntryEffects(versions, clientWrites, undo);
+        EntryEffects effects = new EntryEffects(versions, clientWrites, excludedWrites, undo);
         versions = new ArrayList<>();
         clientWrites = new ArrayList<>();
+        excludedWrites = new ArrayList<>();
         undo = null;
         return effects;
     }
@@ -70,6 +73,9 @@ final class EntryChanges {
             case "c" -> addCommand(entry, migrating);
             case "i", "u", "d" -> {
                 if (Namespaces.isBackedUp(entry.namespace()) && excluded.contains(entry.namespace())) {
+                    if (!migrating) {
+                        excludedWrites.add(Key.of(entry.collection(), Longs.toByteArray(ordinal)));
+                    }
                     addExclusion(entry);
                 } else if (Namespaces.isBackedUp(entry.namespace())) {
                     addWrite(entry);

@@ -1,5 +1,6 @@
 package cutline.oplog;
 
+import cutline.run.Key;
 import cutline.run.Version;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -8,9 +9,11 @@ import org.jspecify.annotations.Nullable;
  * What one oplog entry does.
  *
  * @param clientWrites those of {@code versions} that write to a user's collection, and are no part of a migration
+ * @param excludedWrites a key for each write to an excluded collection, with a serial number in place of its id
  * @param undo the id of the undo whose transaction this is part of
  */
 record EntryEffects(
         List<Version> versions,
         List<Version> clientWrites,
+        List<Key> excludedWrites,
         @Nullable String undo) {}

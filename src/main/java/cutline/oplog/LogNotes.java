@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Keeps what the oplog says and versions do not: which writes share a transaction, and which are a client's. It writes that
@@ -46,8 +47,11 @@ public final class LogNotes {
     }
 
     void noteTransaction(String name, ClusterTime time, int entry, EntryEffects effects, boolean whole) {
-        if (effects.undo() != null || effects.clientWrites().size() > (whole ? 1 : 0)) {
-            List<Key> keys = effects.clientWrites().stream().map(Version::key).toList();
+        List<Key> keys = Stream.concat(
+                        effects.clientWrites().stream().map(Version::key), effects.excludedWrites().stream())
+                .toList();
+        boolean canBeSplit = whole ? keys.size() > 1 && !effects.clientWrites().isEmpty() : !keys.isEmpty();
+        if (effects.undo() != null || canBeSplit) {
             LoggedTransaction.named(name, time, effects.undo(), keys)
                     .versions(entry)
                     .forEach(out);

@@ -83,6 +83,11 @@ public final class DocumentSearch implements AutoCloseable {
         return history.generations().stream().anyMatch(generation -> generation.uuid() != null);
     }
 
+    /** How many versions have matched so far. One time has one of each document. */
+    public long found() {
+        return found.get();
+    }
+
     /** How many matches {@code cutline forget} has recorded as erased. They are left out. */
     public long erased() {
         return erased.stream().map(key -> ByteBuffer.wrap(key.id())).distinct().count();
@@ -169,7 +174,7 @@ public final class DocumentSearch implements AutoCloseable {
         if (gone.contains(key)) {
             erased.add(key);
         } else {
-            found.set(results.add(key, time, document));
+            found.accumulateAndGet(results.add(key, time, document), Math::max);
         }
     }
 }

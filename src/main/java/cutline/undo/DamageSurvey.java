@@ -33,6 +33,7 @@ import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 
 /**
@@ -193,7 +194,7 @@ public final class DamageSurvey {
     }
 
     SplitFinder splitFinder() {
-        Map<UUID, String> names = writes.start().collections().stream()
+        Map<UUID, String> names = Stream.concat(writes.start().collections().stream(), writes.start().excluded().stream())
                 .collect(Collectors.toMap(CollectionAt::uuid, CollectionAt::namespace, (one, _) -> one));
         return new SplitFinder(
                 transactions(span()), collection().uuid(), uuid -> names.getOrDefault(uuid, "a newer collection"));

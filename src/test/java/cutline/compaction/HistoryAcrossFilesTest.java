@@ -17,11 +17,15 @@ import cutline.base.Failure;
 import cutline.base.Refused;
 import cutline.compaction.ModelGroup.Snapshot;
 import cutline.control.ManualClock;
+import cutline.diff.ClusterLog;
+import cutline.diff.CollectionHistory;
+import cutline.diff.DocumentWrites;
 import cutline.fold.Folded;
 import cutline.inspect.ObjectCheck;
 import cutline.past.GroupAt;
 import cutline.retention.Retention;
 import cutline.run.KeyRange;
+import cutline.run.RunReader;
 import cutline.run.Runs;
 import cutline.selfcheck.FillSourceCheck;
 import cutline.store.MemoryStore;
@@ -186,6 +190,26 @@ class HistoryAcrossFilesTest {
         model.done("late");
         compactor.settle();
         assertThat(archive.ledger().read().dirty()).isEmpty();
+    }
+
+    /** A real switch goes on for a moment after its renames. */
+    @Test
+    void theWritesAcrossARestoreFromAnotherStoreAreReadWithoutThatStore() {
+        ClusterTime before = model.now();
+        ClusterTime renamed = restoreFromOther(true);
+        archive.ledger()
+                .update(ledger -> ledger.withDirty(ledger.dirty().stream()
+                        .map(span -> span.operation().equals("one")
+                                ? new DirtySpan("one", span.after(), renamed.next())
+                                : span)
+                        .toList()));
+        compactor.settle();
+
+        CollectionHistory history = new CollectionHistory(
+                ClusterLog.of(archive.view(), new RunReader(store), new Span(before, model.now())), "db", "c");
+        DocumentWrites writes = history.writes(history.generations().getLast()).orElseThrow();
+
+        assertThat(writes.read(writes.range()).toList()).isNotEmpty();
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoClients;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Updates;
@@ -14,6 +15,7 @@ import cutline.bson.SortKey;
 import cutline.diff.RandomHistory.Seen;
 import cutline.kit.Lab;
 import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.ReplicaSet;
 import cutline.lab.sandbox.Sandbox;
 import cutline.run.Key;
 import cutline.run.RunReader;
@@ -23,11 +25,13 @@ import cutline.store.Stores;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.bson.BsonInt32;
+import org.bson.BsonTimestamp;
 import org.bson.Document;
 import org.bson.RawBsonDocument;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +53,7 @@ class DocumentWritesIT {
     @BeforeAll
     static void makeHistory() {
         sandbox = LAB.sandbox(
-                ClusterSpec.sharded(2).members(1).mongodArguments("--setParameter=orphanCleanupDelaySecs=0"));
+                ClusterSpec.sharded(3).members(1).testCommands().mongodArguments("--setParameter=orphanCleanupDelaySecs=0"));
         client = sandbox.cluster().client();
         history = new RandomHistory(client, "a", "parcels", 120, Long.getLong("seed", 1));
         sandbox.init();
@@ -96,6 +100,41 @@ class DocumentWritesIT {
                     .isEqualTo(describe(all.stream()
                             .filter(write -> write.key().compareTo(middle) > 0)
                             .toList()));
+        }
+    }
+
+    /** Only the third shard's log of the span names the document, and only the first owned it at the start. */
+    @Test
+    void aRangeThatMovesOnFromTheMiddleOfAMigrationIsNoWrite() {
+        List<ReplicaSet> shards = sandbox.cluster().shards();
+        String move = "{moveChunk: 'far.crates', find: {_id: 1}, to: '%s'}";
+        String suspend = "{configureFailPoint: 'suspendRangeDeletion', mode: '%s'}";
+        sandbox.cluster().admin(new Document("enableSharding", "far").append("primaryShard", shards.get(0).name()));
+        sandbox.cluster().admin(Document.parse("{shardCollection: 'far.crates', key: {_id: 1}}"));
+        client.getDatabase("far").getCollection("crates").insertOne(new Document("_id", 1));
+        ClusterTime moved;
+        shards.forEach(shard -> shard.primary().admin(Document.parse(suspend.formatted("alwaysOn"))));
+        try {
+            sandbox.cluster().admin(Document.parse(move.formatted(shards.get(1).name())));
+            sandbox.cluster().admin(Document.parse(move.formatted(shards.get(2).name())));
+            moved = history.now();
+        } finally {
+            shards.forEach(shard -> shard.primary().admin(Document.parse(suspend.formatted("off"))));
+        }
+        sandbox.awaitRestorable(moved);
+
+        try (MongoClient second = MongoClients.create(shards.get(1).uri());
+                ObjectStore store = openStore()) {
+            Document copied = Objects.requireNonNull(second.getDatabase("local")
+                    .getCollection("oplog.rs")
+                    .find(Document.parse("{$or: [{ns: 'far.crates', op: 'i'}, {'o.applyOps.ns': 'far.crates'}]}"))
+                    .first());
+            Span span = new Span(ClusterTime.of(copied.get("ts", BsonTimestamp.class)), moved);
+            DocumentWrites writes = CollectionHistory.read(
+                            new Archive(store).view(), new RunReader(store), "far", "crates", span)
+                    .requireOneCollection();
+
+            assertThat(describe(writes.read(writes.range()).toList())).isEmpty();
         }
     }
 

@@ -25,7 +25,7 @@ class LogNotesTest {
 
     private final List<Version> noted = new ArrayList<>();
     private final LogNotes notes = new LogNotes(noted::add);
-    private final OplogDecoder decoder =
+    private OplogDecoder decoder =
             new OplogDecoder(at(0), List.of(), DiffListener.NONE, notes, ExcludedNames.NONE);
 
     @Test
@@ -49,6 +49,21 @@ class LogNotesTest {
         accept(2, batch(SESSION + ", multiOpType: 1", insert(3) + ", " + insert(4), "x: 1"));
         accept(3, batch(SESSION, insert(5), "x: 1"));
         assertThat(transactionsIn(at(0), at(9))).isEmpty();
+    }
+
+    @Test
+    void aWriteToAnExcludedCollectionCountsWithoutItsId() {
+        UUID outbox = new UUID(7, 7);
+        String excluded = "{op: 'i', ns: 'a.outbox', ui: UUID('" + outbox + "'), o: {_id: 2}}";
+        decoder = new OplogDecoder(at(0), List.of(), DiffListener.NONE, notes, new ExcludedNames(1, List.of("a.outbox")));
+
+        accept(1, batch(SESSION, insert(1) + ", " + excluded, "x: 1"));
+
+        assertThat(transactionsIn(at(0), at(1))).isNotEmpty();
+        assertThat(LoggedTransaction.of(transactionsIn(at(0), at(1))).keys())
+                .doesNotContain(Key.of(outbox, key(2).id()))
+                .map(Key::collection)
+                .containsExactly(COLLECTION, outbox);
     }
 
     @Test

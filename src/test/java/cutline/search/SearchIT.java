@@ -12,6 +12,7 @@ import com.mongodb.client.MongoClient;
 import cutline.archive.Archive;
 import cutline.archive.Group;
 import cutline.archive.LogState;
+import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
 import cutline.bson.Fields;
 import cutline.chain.ChainWriter;
@@ -29,6 +30,7 @@ import cutline.store.Stores;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -308,7 +310,7 @@ class SearchIT {
     }
 
     @Test
-    @Order(2)
+    @Order(5)
     void aLogThatAnOlderReleaseHasHeldIsScanned() {
         try (ObjectStore store = Stores.open(
                 StoreAddress.parse(sandbox.store().url(), sandbox.store().endpoint()))) {
@@ -341,6 +343,84 @@ class SearchIT {
         assertEnds(report, older);
         assertThat(count(changes(history.seen(), "--field", "price"), "updates"))
                 .isEqualTo(history.seen().stream().filter(changed("price")).count());
+    }
+
+    /** A slice may end between any two writes, so several collections are tried. */
+    @Test
+    @Order(3)
+    void writesCountUnderTheNameThatTheCollectionHadThen() {
+        List<String> numbers = List.of("1", "2", "3", "4", "5", "6");
+        numbers.forEach(n -> run("a {create: 'next%s'}".formatted(n)));
+        ClusterTime since = history.now();
+        numbers.forEach(n -> run("""
+            a {insert: 'next#', documents: [{_id: 1, price: 10}]}
+            admin {renameCollection: 'a.next#', to: 'a.prices#'}
+            a {update: 'prices#', updates: [{q: {}, u: {$set: {price: 0}}}]}
+            """.replace("#", n)));
+        sandbox.awaitRestorable(history.now());
+
+        for (String[] more : new String[][] {{}, {"--bad", "{price: 0}"}}) {
+            String[] changes = {"changes", "a", "--since", since.toString()};
+            assertThat(json(ObjectArrays.concat(changes, more, String.class)).getArray("collections"))
+                    .map(BsonValue::asDocument)
+                    .filteredOn(collection -> count(collection, "updates") > 0)
+                    .map(collection -> Fields.text(collection, "name"))
+                    .containsExactlyInAnyOrderElementsOf(
+                            numbers.stream().map("a.prices"::concat).toList());
+        }
+    }
+
+    @Test
+    @Order(3)
+    void aLimitCountsDocumentsAndShowsTheirLastMatch() {
+        run("a {insert: 'holds', documents: [{_id: 1, held: 1}, {_id: 2, held: 1}, {_id: 3, held: 1}]}");
+        ClusterTime since = history.now();
+        for (int held : new int[] {0, 2, 0, 3, 0, 4}) {
+            run("a {update: 'holds', updates: [{q: {_id: 3}, u: {$set: {held: %d}}}]}".formatted(held));
+        }
+        sandbox.awaitRestorable(history.now());
+
+        assertThat(documents(json(
+                        "find", "a.holds", "--where", "{held: {$gt: 0}}", "--since", since.toString(), "--limit", "3")))
+                .map(document -> count(document, "held"))
+                .containsExactly(1L, 1L, 4L);
+    }
+
+    @Test
+    @Order(4)
+    void aSpanEndsAtTheNewestTimeOfWhatItNames() {
+        run("a {insert: 'late', documents: [{_id: 1}]}");
+        ClusterTime since = history.now();
+        run("a {insert: 'late', documents: [{_id: 2}]}");
+        sandbox.awaitRestorable(history.now());
+        try (ObjectStore store = Stores.open(
+                StoreAddress.parse(sandbox.store().url(), sandbox.store().endpoint()))) {
+            new Archive(store).withdrawals().withdraw(new Withdrawal(since, ClusterTime.MAX, "b.notes", "by a test", Instant.now(), null));
+        }
+
+        assertThat(count(json("diff", "a.late", "--since", since.toString()), "inserted"))
+                .isOne();
+        assertThat(count(json("changes", "a.late", "--since", since.toString(), "--until", "latest"), "inserts"))
+                .isOne();
+    }
+
+    @Test
+    @Order(3)
+    void theLastGoodTimeOfWhatARestoreReplacedCanBeRestored() {
+        run("a {insert: 'carts', documents: [{_id: 1}]}");
+        ClusterTime early = history.now();
+        run("a {insert: 'carts', documents: [{_id: 2}]}");
+        sandbox.awaitRestorable(history.now());
+        json("restore", "--only", "a.carts", "--time", early.toString(), "--method", "load", "--yes");
+        sandbox.awaitRestorable(history.now());
+
+        BsonDocument replaced = json("changes", "a.carts", "--since", early.toString())
+                .getArray("events")
+                .getFirst()
+                .asDocument();
+
+        assertThat(ids(json("find", "a.carts", "--where", "{}", "--time", Fields.text(replaced, "lastGoodTime"))))
+                .containsExactly(1, 2);
     }
 
     private static BsonDocument changes(List<Seen> span, String... options) {

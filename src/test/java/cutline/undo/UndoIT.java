@@ -4,18 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.common.collect.ObjectArrays;
+import com.mongodb.ConnectionString;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.model.BulkWriteOptions;
 import com.mongodb.client.model.DeleteOneModel;
 import com.mongodb.client.model.InsertOneModel;
 import com.mongodb.client.model.ReplaceOneModel;
 import com.mongodb.client.model.WriteModel;
+import cutline.archive.Archive;
 import cutline.base.ClusterTime;
 import cutline.kit.Lab;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.Sandbox;
+import cutline.mongo.Cluster;
+import cutline.store.ObjectStore;
+import cutline.store.StoreAddress;
+import cutline.store.Stores;
+import cutline.undo.write.Pace;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -154,6 +161,55 @@ final class UndoIT {
                         tuple(6, "another document now holds its unique value"),
                         tuple(7, "the validator refuses the result"),
                         tuple(8, "as it was, a TTL index would delete it now"));
+    }
+
+    @Test
+    void aRefusalIsListedWithoutTheDocument() {
+        Undoing depots = new Undoing(sandbox, "depots");
+        depots.insert("{_id: 1, place: 'nowhere', door: 'the code'}");
+        ClusterTime since = depots.now();
+        depots.update("{}", "{$set: {place: [1, 2]}}");
+        depots.run("{createIndexes: '%s', indexes: [{key: {place: '2dsphere'}, name: 'place'}]}");
+
+        assertThat(depots.listed(depots.undo(since, depots.now()), "conflicts"))
+                .map(conflict -> conflict.getString("reason"))
+                .containsExactly("the server refuses the result, with error 16755");
+    }
+
+    @Test
+    void theSameLineAgainLeavesLaterWrites() {
+        Undoing orders = new Undoing(sandbox, "again");
+        orders.insert("{_id: 1}");
+        String[] line = {"undo", orders.namespace(), "--since", orders.now().toString(), "--yes"};
+        orders.delete("{}");
+        sandbox.awaitRestorable(orders.now());
+        sandbox.cli().json(line);
+        orders.insert("{_id: 2}");
+        sandbox.awaitRestorable(orders.now());
+
+        assertThat(sandbox.cli().run(line).succeeded().err()).contains("has been run before");
+        orders.assertHolds("{_id: 1}", "{_id: 2}");
+    }
+
+    @Test
+    void onlyShardsThatStillExistGetWork() {
+        Undoing orders = new Undoing(sandbox, "drained").sharded();
+        orders.insert("{_id: 1, k: 1}");
+        ClusterTime since = orders.now();
+        orders.delete("{}");
+        ClusterTime until = orders.now();
+        sandbox.awaitRestorable(until);
+        UndoRequest request = new UndoRequest(
+                orders.namespace(), since, until, true, null, null, List.of(), List.of(), null, Pace.GENTLE, List.of());
+        String first = sandbox.cluster().shard(0).name();
+
+        try (Cluster cluster = Cluster.connect(new ConnectionString(sandbox.cluster().uri()));
+                ObjectStore store = Stores.open(StoreAddress.parse(sandbox.store().url(), sandbox.store().endpoint()))) {
+            DamageSurvey survey = new DamageSurvey(request, new Archive(store).view(), until, cluster);
+
+            assertThat(survey.parts(List.of(first), "config")).map(UndoState.Part::shard).containsExactly(first);
+            assertThat(survey.parts(List.of("new"), "config")).map(UndoState.Part::shard).containsExactly("config");
+        }
     }
 
     @Test

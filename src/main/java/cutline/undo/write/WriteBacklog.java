@@ -26,7 +26,7 @@ import java.util.TreeMap;
  * the highest keys are given up. Thread-safe.
  */
 final class WriteBacklog {
-    private static final int OVERHEAD_BYTES = 250;
+    private static final long OVERHEAD_BYTES = 250;
 
     private final long mostBytes;
     private final NavigableMap<Key, List<Logged>> writes = new TreeMap<>();
