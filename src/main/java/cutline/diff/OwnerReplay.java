@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -166,13 +167,16 @@ final class OwnerReplay extends AbstractIterator<Write> implements Cursor<Write>
         List<Copy> left = without(owned, now);
         List<Copy> came = without(now, owned);
         boolean twin = owned.size() > 1 || now.size() > 1;
-        for (int i = 0; i < Math.max(left.size(), came.size()); i++) {
+        for (Succession<Copy> each : Succession.of(left, came, Copy::shard)) {
+            Copy before = each.before();
+            Copy after = each.after();
             ready.add(new Write(
                     document,
                     time,
-                    shards.get((i < came.size() ? came : left).get(i).shard()),
-                    i < left.size() ? left.get(i).bytes() : null,
-                    i < came.size() ? came.get(i).bytes() : null,
+                    shards.get(Objects.requireNonNull(after != null ? after : before)
+                            .shard()),
+                    before == null ? null : before.bytes(),
+                    after == null ? null : after.bytes(),
                     twin,
                     byMove));
         }

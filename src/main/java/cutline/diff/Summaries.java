@@ -56,8 +56,8 @@ public final class Summaries {
         KeyRange range =
                 WriteSummary.range(span.from().next().seconds(), span.to().seconds());
         Cursor<Version> all = log.reader().scan(runs.in(range), range);
-        Iterator<Named> named = Iterators.concat(
-                Iterators.transform(all, totals -> byName(group, totals, runs, wanted).iterator()));
+        Iterator<Named> named = Iterators.concat(Iterators.transform(
+                all, totals -> byName(group, totals, runs, wanted).iterator()));
         return Cursor.until(() -> Iterators.getNext(named, null), all::close);
     }
 

@@ -15,8 +15,15 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Write(
-        Key key, ClusterTime time, String shard, byte @Nullable [] before, byte @Nullable [] after, boolean twin, boolean byMove) {
-    public Write(Key key, ClusterTime time, String shard, byte @Nullable [] before, byte @Nullable [] after, boolean twin) {
+        Key key,
+        ClusterTime time,
+        String shard,
+        byte @Nullable [] before,
+        byte @Nullable [] after,
+        boolean twin,
+        boolean byMove) {
+    public Write(
+            Key key, ClusterTime time, String shard, byte @Nullable [] before, byte @Nullable [] after, boolean twin) {
         this(key, time, shard, before, after, twin, false);
     }
 }

@@ -11,13 +11,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.bson.BsonType;
 import org.jspecify.annotations.Nullable;
 
-/** A dotted path, as {@code --field} names it. As in a filter, it leads into each document of an array, and to a position. */
+/** A dotted path, as {@code --field} names it. As in a filter, it leads into each document of an array, and digits also to a position. */
 public record FieldPath(List<String> steps) {
     /** Throws {@link IllegalArgumentException} with a message for the person. */
     public static FieldPath parse(String dotted) {
@@ -35,24 +35,26 @@ public record FieldPath(List<String> steps) {
                 .filter(fields -> !fields.isEmpty());
     }
 
-    /** Whether it leads to other bytes in the one document than in the other. */
+    /** Whether it leads to other bytes, or to other elements of an array, in the one document than in the other. */
     public boolean differs(byte[] one, byte[] other) {
         return !valuesIn(one).equals(valuesIn(other));
     }
 
     /** Whether {@code changed}, a path that gives each position in an array, leads to this, into it, or to what holds it. */
     public boolean overlaps(String changed) {
-        int matched = 0;
-        for (String step : Splitter.on('.').split(changed)) {
-            if (matched == steps.size()) {
-                return true;
-            } else if (step.equals(steps.get(matched))) {
-                matched++;
-            } else if (matched == 0 || !isPosition(step) || isPosition(steps.get(matched))) {
-                return false;
-            }
+        return overlaps(Splitter.on('.').splitToList(changed), 0, 0);
+    }
+
+    private boolean overlaps(List<String> changed, int from, int step) {
+        if (from == changed.size() || step == steps.size()) {
+            return true;
         }
-        return true;
+        // An element that changed as a whole is not the position that was asked for.
+        boolean entersElement = step > 0
+                && isPosition(changed.get(from))
+                && (from + 1 < changed.size() || !isPosition(steps.get(step)));
+        return (changed.get(from).equals(steps.get(step)) && overlaps(changed, from + 1, step + 1))
+                || (entersElement && overlaps(changed, from + 1, step));
     }
 
     /** The paths of the fields that hold it, outermost first. */
@@ -70,25 +72,36 @@ public record FieldPath(List<String> steps) {
     /** What it leads to. */
     public List<Field> fieldsIn(byte[] document) {
         List<Field> found = new ArrayList<>();
-        collect(RawDocument.of(document).find(steps.getFirst()), 1, found);
+        collect(RawDocument.of(document).find(steps.getFirst()), 1, "", (_, value) -> found.add(value));
         return found;
     }
 
     private List<Object> valuesIn(byte[] document) {
-        return fieldsIn(document).stream()
-                .flatMap(value -> Stream.<Object>of(
-                        value.type(),
-                        ByteBuffer.wrap(value.bytes(), value.valueStart(), value.end() - value.valueStart())))
-                .toList();
+        List<Object> values = new ArrayList<>();
+        collect(RawDocument.of(document).find(steps.getFirst()), 1, "", (place, value) -> {
+            values.add(place);
+            values.add(value.type());
+            values.add(ByteBuffer.wrap(value.bytes(), value.valueStart(), value.end() - value.valueStart()));
+        });
+        return values;
     }
 
-    private void collect(@Nullable Field value, int step, List<Field> found) {
+    /** {@code place} has the positions of the elements that were entered on the way. */
+    private void collect(@Nullable Field value, int step, String place, BiConsumer<String, Field> found) {
         if (value != null && step == steps.size()) {
-            found.add(value);
-        } else if (value != null && value.type() == BsonType.ARRAY && !isPosition(steps.get(step))) {
-            value.document().forEach(element -> collect(element, step, found));
+            found.accept(place, value);
         } else if (value != null && value.type().isContainer()) {
-            collect(value.document().find(steps.get(step)), step + 1, found);
+            boolean digits = isPosition(steps.get(step));
+            if (value.type() == BsonType.DOCUMENT || digits) {
+                collect(value.document().find(steps.get(step)), step + 1, place, found);
+            }
+            if (value.type() == BsonType.ARRAY) {
+                for (Field element : value.document()) {
+                    if (element.type() == BsonType.DOCUMENT || !digits) {
+                        collect(element, step, place + "." + element.name(), found);
+                    }
+                }
+            }
         }
     }
 

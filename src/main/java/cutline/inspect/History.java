@@ -1,6 +1,5 @@
 package cutline.inspect;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
@@ -12,6 +11,7 @@ import cutline.diff.ClusterLog;
 import cutline.diff.CollectionHistory;
 import cutline.diff.CollectionHistory.Generation;
 import cutline.diff.DocumentWrites;
+import cutline.diff.Succession;
 import cutline.diff.Write;
 import cutline.fold.Folded;
 import cutline.past.ClusterAt;
@@ -116,7 +116,7 @@ public final class History {
             List<byte[]> documents = backup.collection(db, name)
                     .map(collection -> documentsIn(backup, collection))
                     .orElse(List.of());
-            jumpTo(documents, backup.time(), false, out);
+            jumpTo(documents, backup.collection(db, name).orElse(null), backup.time(), false, out);
         }
     }
 
@@ -127,6 +127,7 @@ public final class History {
             jumpTo(
                     writes.map(each -> documentsIn(each.start(), each.collection()))
                             .orElse(List.of()),
+                    writes.map(DocumentWrites::collection).orElse(null),
                     start,
                     start.isAfter(span.from()),
                     out);
@@ -142,12 +143,14 @@ public final class History {
     }
 
     /** Reports how {@code now} differs from what was last seen, where no write leads from the one to the other. */
-    private void jumpTo(List<byte[]> now, ClusterTime time, boolean exact, Consumer<Revision> out) {
-        List<byte[]> left = without(seen, now);
-        List<byte[]> came = without(now, seen);
-        for (int i = 0; i < Math.max(left.size(), came.size()); i++) {
-            out.accept(revision(time, exact, Iterables.get(left, i, null), Iterables.get(came, i, null)));
-        }
+    private void jumpTo(
+            List<byte[]> now,
+            @Nullable CollectionAt collection,
+            ClusterTime time,
+            boolean exact,
+            Consumer<Revision> out) {
+        Succession.byShardKey(without(seen, now), without(now, seen), collection)
+                .forEach(each -> out.accept(revision(time, exact, each.before(), each.after())));
         seen = new ArrayList<>(now);
     }
 

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.ConcurrentHashMultiset;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.PeekingIterator;
@@ -17,6 +16,7 @@ import cutline.base.Parallel;
 import cutline.diff.ClusterLog;
 import cutline.diff.CollectionHistory;
 import cutline.diff.DocumentWrites;
+import cutline.diff.Succession;
 import cutline.diff.Write;
 import cutline.filter.FieldPath;
 import cutline.fold.Folded;
@@ -38,7 +38,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -140,7 +139,11 @@ public final class DocumentDiff implements AutoCloseable {
     private void compareByLog(DocumentWrites writes) {
         FilterJudge judge = where.judgeFor(writes.collection());
         ErasedDocuments gone = erasedIn(writes.collection(), writes.span());
-        scans.writes(writes, where, FieldPath.topLevel(fields), piece -> compare(piece, judge, gone::contains));
+        scans.writes(
+                writes,
+                where,
+                FieldPath.topLevel(fields),
+                piece -> compare(piece, writes.collection(), judge, gone::contains));
     }
 
     /** Each document of the first time is taken as deleted, and each of the second as inserted. */
@@ -171,7 +174,11 @@ public final class DocumentDiff implements AutoCloseable {
                     });
                 }
                 try (Cursor<Write> writes = both.sorted().map(held -> asWrite(held, span))) {
-                    compare(writes, judge, key -> gone.stream().anyMatch(each -> each.contains(key)));
+                    compare(
+                            writes,
+                            first.collection(),
+                            judge,
+                            key -> gone.stream().anyMatch(each -> each.contains(key)));
                 }
             }
         });
@@ -219,7 +226,7 @@ public final class DocumentDiff implements AutoCloseable {
         return Key.of(end.collection().uuid(), key.id());
     }
 
-    private void compare(Cursor<Write> sorted, FilterJudge judge, Predicate<Key> isErased) {
+    private void compare(Cursor<Write> sorted, CollectionAt collection, FilterJudge judge, Predicate<Key> isErased) {
         JudgedBatch<Difference> batch = new JudgedBatch<>(judge, (difference, matched, matches) -> {
             if ((matched || matches) && isErased.test(difference.key())) {
                 erased.increment();
@@ -230,7 +237,7 @@ public final class DocumentDiff implements AutoCloseable {
         });
         PeekingIterator<Write> writes = Iterators.peekingIterator(sorted);
         while (writes.hasNext()) {
-            for (Difference difference : netEffect(writes)) {
+            for (Difference difference : netEffect(writes, collection)) {
                 if (isInFields(difference)) {
                     batch.add(difference, difference.before(), difference.after());
                 }
@@ -240,7 +247,7 @@ public final class DocumentDiff implements AutoCloseable {
     }
 
     /** Takes the next id's writes. They come to more than one difference only if shards each had a document with it. */
-    private static List<Difference> netEffect(PeekingIterator<Write> writes) {
+    private static List<Difference> netEffect(PeekingIterator<Write> writes, CollectionAt collection) {
         Key key = writes.peek().key();
         List<byte[]> left = new ArrayList<>(1);
         List<byte[]> came = new ArrayList<>(1);
@@ -249,8 +256,8 @@ public final class DocumentDiff implements AutoCloseable {
             cancelOrAdd(write.before(), came, left);
             cancelOrAdd(write.after(), left, came);
         }
-        return IntStream.range(0, Math.max(left.size(), came.size()))
-                .mapToObj(i -> new Difference(key, Iterables.get(left, i, null), Iterables.get(came, i, null)))
+        return Succession.byShardKey(left, came, collection).stream()
+                .map(each -> new Difference(key, each.before(), each.after()))
                 .toList();
     }
 

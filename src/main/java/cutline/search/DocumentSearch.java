@@ -12,6 +12,7 @@ import cutline.diff.ClusterLog;
 import cutline.diff.CollectionHistory;
 import cutline.diff.CollectionHistory.Generation;
 import cutline.diff.DocumentWrites;
+import cutline.diff.Succession;
 import cutline.diff.Write;
 import cutline.fold.Folded;
 import cutline.mongo.FilterJudge;
@@ -27,9 +28,13 @@ import cutline.run.Version;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
@@ -45,6 +50,9 @@ public final class DocumentSearch implements AutoCloseable {
     private final Results results = new Results();
     private final Set<Key> erased = ConcurrentHashMap.newKeySet();
     private final AtomicLong found = new AtomicLong();
+
+    /** Each collection that had the name, at the last time at which it did. */
+    private final NavigableMap<ClusterTime, CollectionAt> collections = new TreeMap<>();
 
     /** A document as it was at {@code time}, the last at which it matched. */
     @SuppressWarnings("ArrayRecordComponent")
@@ -114,21 +122,26 @@ public final class DocumentSearch implements AutoCloseable {
         results.close();
     }
 
-    /** There are several if shards each had a document with the id. */
-    private static void takeLatest(PeekingIterator<Version> versions, Deque<Version> latest) {
-        latest.add(versions.next());
-        while (versions.hasNext()
-                && versions.peek().key().equals(latest.getLast().key())) {
-            if (versions.peek().time().isAfter(latest.getLast().time())) {
-                latest.clear();
+    /** Of the last collection in which the next id matched, the last match under each shard key. */
+    private void takeLatest(PeekingIterator<Version> versions, Deque<Version> latest) {
+        Key key = versions.peek().key();
+        Map<ByteBuffer, Version> byShardKey = new LinkedHashMap<>();
+        ClusterTime end = ClusterTime.MIN;
+        while (versions.hasNext() && versions.peek().key().equals(key)) {
+            Version version = versions.next();
+            if (version.time().isAfter(end)) {
+                byShardKey.clear();
+                end = requireNonNull(collections.ceilingKey(version.time()));
             }
-            latest.add(versions.next());
+            byShardKey.put(Succession.shardKeyOf(version.body(), collections.get(end)), version);
         }
+        latest.addAll(byShardKey.values());
     }
 
     private boolean search(ClusterAt cluster, Predicate<String> shards, long limit) {
         Optional<CollectionAt> existing = cluster.collection(name.db(), name.collection());
         existing.ifPresent(collection -> {
+            collections.put(cluster.time(), collection);
             FilterJudge judge = where.judgeFor(collection);
             ErasedDocuments gone = ErasedDocuments.of(view.store(), collection, cluster.time(), cluster.time());
             List<Part> parts = where.parts(collection).stream()
@@ -160,13 +173,12 @@ public final class DocumentSearch implements AutoCloseable {
                 writes.span().from(),
                 writes.span().to());
         scans.writes(writes, where, Optional.empty(), piece -> {
-            JudgedBatch<Write> batch = new JudgedBatch<>(judge, (write, matched, matches) -> {
-                if (matched && !matches) {
-                    add(write.key(), write.time().previous(), requireNonNull(write.before()), gone);
-                }
-            });
+            LastMatches last = new LastMatches(
+                    write -> add(write.key(), write.time().previous(), requireNonNull(write.before()), gone));
+            JudgedBatch<Write> batch = new JudgedBatch<>(judge, last);
             piece.forEachRemaining(write -> batch.add(write, write.before(), write.after()));
             batch.flush();
+            last.flush();
         });
     }
 

@@ -19,7 +19,9 @@ final class CarriedFilter {
     static BsonDocument pack(BsonDocument filter) {
         byte[] typed = RawDocument.of(filter).copy();
         BsonDocument asMap = new RawBsonDocument(typed).decode(new BsonDocumentCodec());
-        return Arrays.equals(typed, RawDocument.of(asMap).copy()) ? filter : new BsonDocument(BYTES, new BsonBinary(typed));
+        return Arrays.equals(typed, RawDocument.of(asMap).copy())
+                ? filter
+                : new BsonDocument(BYTES, new BsonBinary(typed));
     }
 
     static BsonDocument unpack(BsonDocument carried) {

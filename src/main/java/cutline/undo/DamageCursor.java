@@ -95,7 +95,8 @@ final class DamageCursor extends AbstractIterator<Found> implements Cursor<Found
         BitSet chosenAfter = matching(rules.where(), batch, request::covers, Write::after);
         BitSet damages = startMatching(rules.bad(), batch, request.since()::isBefore);
         Map<String, BitSet> earlier = new HashMap<>();
-        rules.earlierBad().forEach((undo, bad) -> earlier.put(undo.id(), startMatching(bad, batch, undo.request()::covers)));
+        rules.earlierBad()
+                .forEach((undo, bad) -> earlier.put(undo.id(), startMatching(bad, batch, undo.request()::covers)));
         boolean all = rules.where() == null;
         for (int i = 0; i < batch.size(); i++) {
             int place = i;
@@ -105,7 +106,10 @@ final class DamageCursor extends AbstractIterator<Found> implements Cursor<Found
                     all || chosenBefore.get(i),
                     all || chosenAfter.get(i),
                     damages.get(i),
-                    earlier.isEmpty() ? Set.of() : Maps.filterValues(earlier, found -> found.get(place)).keySet(),
+                    earlier.isEmpty()
+                            ? Set.of()
+                            : Maps.filterValues(earlier, found -> found.get(place))
+                                    .keySet(),
                     Iterables.any(rules.restores(), restore -> restore.contains(write.time())),
                     authorOf(write)));
         }

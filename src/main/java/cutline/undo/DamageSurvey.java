@@ -194,7 +194,8 @@ public final class DamageSurvey {
     }
 
     SplitFinder splitFinder() {
-        Map<UUID, String> names = Stream.concat(writes.start().collections().stream(), writes.start().excluded().stream())
+        Map<UUID, String> names = Stream.concat(
+                        writes.start().collections().stream(), writes.start().excluded().stream())
                 .collect(Collectors.toMap(CollectionAt::uuid, CollectionAt::namespace, (one, _) -> one));
         return new SplitFinder(
                 transactions(span()), collection().uuid(), uuid -> names.getOrDefault(uuid, "a newer collection"));

@@ -35,7 +35,8 @@ public final class SecondRun {
         }
         // A start such as '5 minutes ago' has moved on, past all that the first run took back.
         for (UndoState undo : alike) {
-            if (undo.summary() != null && request.since().isBefore(undo.summary().endedAt())) {
+            if (undo.summary() != null
+                    && request.since().isBefore(undo.summary().endedAt())) {
                 throw new Refused("this span holds the writes of undo " + undo.id() + ", and none that it took back."
                         + " To run that again give " + undo.request().spanOptions()
                         + "; for another span, name its end with --until");

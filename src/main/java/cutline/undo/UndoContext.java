@@ -23,8 +23,8 @@ import cutline.run.KeyRange;
 import cutline.undo.UndoState.Scope;
 import cutline.undo.write.BatchWriter;
 import cutline.undo.write.LiveCollection;
+import cutline.undo.write.LiveHistory;
 import cutline.undo.write.Receipt;
-import cutline.undo.write.RecentWrites;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -82,16 +82,15 @@ record UndoContext(AgentContext agent, Operation operation, UndoRequest request,
     }
 
     /** Seal first. Each holder takes a horizon of its own, so that it has little of the oplog to read. */
-    RecentWrites recentWrites(KeyRange range) {
-        RecentWrites recent = new RecentWrites(hosts, range, new MongoTarget(hosts)::now, clock());
+    LiveHistory liveHistory(KeyRange range) {
+        LiveHistory recent = new LiveHistory(hosts, range, new MongoTarget(hosts)::now, clock());
         awaitLogged(recent.horizon());
         return recent;
     }
 
     DamageSurvey survey(ClusterTime horizon) {
         // The times were checked at the start. Refusing them now would leave the work half done.
-        return until(() ->
-                new DamageSurvey(request, archive().view().ignoringWithdrawals(), horizon, agent.cluster()));
+        return until(() -> new DamageSurvey(request, archive().view().ignoringWithdrawals(), horizon, agent.cluster()));
     }
 
     LiveCollection collection(Scope scope) {
@@ -103,7 +102,7 @@ record UndoContext(AgentContext agent, Operation operation, UndoRequest request,
         inEveryGroup(state, group -> state.fence().seal(group, worker, lease.token()));
     }
 
-    BatchWriter writer(UndoState state, LiveCollection collection, RecentWrites recent, int worker) {
+    BatchWriter writer(UndoState state, LiveCollection collection, LiveHistory recent, int worker) {
         return new BatchWriter(collection, recent, state.fence(), worker, lease, clock());
     }
 

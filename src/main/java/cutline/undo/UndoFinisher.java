@@ -60,8 +60,7 @@ record UndoFinisher(UndoContext context) {
         }
     }
 
-    private UndoCounts listConflicts(
-            UndoState state, Map<Key, Conflict> twins, Consumer<DocumentResult> results) {
+    private UndoCounts listConflicts(UndoState state, Map<Key, Conflict> twins, Consumer<DocumentResult> results) {
         AtomicLongMap<Fate> fates = AtomicLongMap.create();
         UndoList.conflicts(context.control(), state.id()).write(list -> {
             twins.values().forEach(list);

@@ -24,7 +24,7 @@ import cutline.undo.write.BatchWriter;
 import cutline.undo.write.DamagedDocument;
 import cutline.undo.write.Fate;
 import cutline.undo.write.LiveCollection;
-import cutline.undo.write.RecentWrites;
+import cutline.undo.write.LiveHistory;
 import cutline.undo.write.UniqueValues;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -159,13 +159,16 @@ final class UndoLeader {
             return;
         }
         LiveCollection collection = context.collection(scope);
-        try (RecentWrites recent = context.recentWrites(new KeyRange(keys.first(), keys.last().next()));
+        try (LiveHistory recent = context.liveHistory(
+                        new KeyRange(keys.first(), keys.last().next()));
                 Cursor<Found> found = context.survey(recent.horizon()).read(List.copyOf(keys), context)) {
             BatchWriter writer = context.writer(state, collection, recent, scope.leader());
+            OrphanWait orphans = new OrphanWait(context);
             while (found.hasNext()) {
                 List<DamagedDocument> some = take(found);
                 recent.forgetBefore(some.getFirst().key());
-                UniqueValues.resolve(collection, writer, some, () -> context.state().isWriting());
+                UniqueValues.resolve(
+                        collection, writer, some, () -> context.state().isWriting(), orphans::pause);
                 lease.advanced();
             }
         }

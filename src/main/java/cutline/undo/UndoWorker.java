@@ -10,7 +10,7 @@ import cutline.undo.DamageSurvey.Found;
 import cutline.undo.UndoState.Scope;
 import cutline.undo.write.BatchWriter;
 import cutline.undo.write.DamagedDocument;
-import cutline.undo.write.RecentWrites;
+import cutline.undo.write.LiveHistory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -86,7 +86,7 @@ final class UndoWorker {
                 .map(saved -> new KeyRange(saved.next(), whole.to()))
                 .orElse(whole);
         Set<Key> done = context.doneBy(state, number, left.from());
-        try (RecentWrites recent = context.recentWrites(left)) {
+        try (LiveHistory recent = context.liveHistory(left)) {
             DamageSurvey survey = context.survey(recent.horizon());
             long total = survey.bytes(whole);
             bytesDone = total - survey.bytes(left);
@@ -100,7 +100,7 @@ final class UndoWorker {
         }
     }
 
-    private void write(Cursor<Found> found, Set<Key> done, RecentWrites recent, int lanes) {
+    private void write(Cursor<Found> found, Set<Key> done, LiveHistory recent, int lanes) {
         try (found;
                 InFlight<Key> inFlight = new InFlight<>(lanes, next -> reached(next, recent))) {
             BatchWriter writer = context.writer(state, context.collection(scope), recent, number);
@@ -159,7 +159,7 @@ final class UndoWorker {
         return gathering.values().iterator().next();
     }
 
-    private void reached(Key next, RecentWrites recent) {
+    private void reached(Key next, LiveHistory recent) {
         recent.forgetBefore(next);
         lease.progressed();
         if (context.clock().since(lastSaved).compareTo(SAVE_EVERY) >= 0) {

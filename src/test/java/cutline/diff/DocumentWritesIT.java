@@ -52,8 +52,10 @@ class DocumentWritesIT {
 
     @BeforeAll
     static void makeHistory() {
-        sandbox = LAB.sandbox(
-                ClusterSpec.sharded(3).members(1).testCommands().mongodArguments("--setParameter=orphanCleanupDelaySecs=0"));
+        sandbox = LAB.sandbox(ClusterSpec.sharded(3)
+                .members(1)
+                .testCommands()
+                .mongodArguments("--setParameter=orphanCleanupDelaySecs=0"));
         client = sandbox.cluster().client();
         history = new RandomHistory(client, "a", "parcels", 120, Long.getLong("seed", 1));
         sandbox.init();
@@ -109,7 +111,9 @@ class DocumentWritesIT {
         List<ReplicaSet> shards = sandbox.cluster().shards();
         String move = "{moveChunk: 'far.crates', find: {_id: 1}, to: '%s'}";
         String suspend = "{configureFailPoint: 'suspendRangeDeletion', mode: '%s'}";
-        sandbox.cluster().admin(new Document("enableSharding", "far").append("primaryShard", shards.get(0).name()));
+        sandbox.cluster()
+                .admin(new Document("enableSharding", "far")
+                        .append("primaryShard", shards.get(0).name()));
         sandbox.cluster().admin(Document.parse("{shardCollection: 'far.crates', key: {_id: 1}}"));
         client.getDatabase("far").getCollection("crates").insertOne(new Document("_id", 1));
         ClusterTime moved;

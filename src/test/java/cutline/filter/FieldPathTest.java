@@ -17,6 +17,8 @@ class FieldPathTest {
             a.b       | {a: {b: 1}}                    | {a: 5}                         | true
             items.n   | {items: [{n: 1}, {n: 2, m: 1}]} | {items: [{n: 1}, {n: 2}]}     | false
             items.n   | {items: [{n: 1}, {n: 2}]}      | {items: [{n: 1}, {n: 0}]}      | true
+            items.n   | {items: [{n: 1}, {m: 1}]}      | {items: [{}, {m: 1, n: 1}]}    | true
+            sums.2026 | {sums: [{'2026': 100}]}        | {sums: [{'2026': 0}]}          | true
             items.0.n | {items: [{n: 1}, {n: 2}]}      | {items: [{n: 1}, {n: 0}]}      | false
             """)
     void comparesTheBytesThatItLeadsTo(String path, String one, String other, boolean differs) {
@@ -30,6 +32,8 @@ class FieldPathTest {
         "fee.cents, fee.tax, false",
         "items.n, items.3.n, true",
         "items.0.n, items.3.n, false",
+        "items.0, items.3, false",
+        "sums.2026, sums.0.2026, true",
         "price, prices, false"
     })
     void overlapsWhatHoldsItAndWhatItHolds(String path, String changed, boolean overlaps) {

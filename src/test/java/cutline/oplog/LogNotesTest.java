@@ -25,8 +25,7 @@ class LogNotesTest {
 
     private final List<Version> noted = new ArrayList<>();
     private final LogNotes notes = new LogNotes(noted::add);
-    private OplogDecoder decoder =
-            new OplogDecoder(at(0), List.of(), DiffListener.NONE, notes, ExcludedNames.NONE);
+    private OplogDecoder decoder = new OplogDecoder(at(0), List.of(), DiffListener.NONE, notes, ExcludedNames.NONE);
 
     @Test
     void aTransactionListsItsKeysAtItsCommitTime() {
@@ -55,7 +54,8 @@ class LogNotesTest {
     void aWriteToAnExcludedCollectionCountsWithoutItsId() {
         UUID outbox = new UUID(7, 7);
         String excluded = "{op: 'i', ns: 'a.outbox', ui: UUID('" + outbox + "'), o: {_id: 2}}";
-        decoder = new OplogDecoder(at(0), List.of(), DiffListener.NONE, notes, new ExcludedNames(1, List.of("a.outbox")));
+        decoder =
+                new OplogDecoder(at(0), List.of(), DiffListener.NONE, notes, new ExcludedNames(1, List.of("a.outbox")));
 
         accept(1, batch(SESSION, insert(1) + ", " + excluded, "x: 1"));
 

@@ -387,6 +387,30 @@ class SearchIT {
     }
 
     @Test
+    @Order(3)
+    void documentsThatShareAnIdAreToldApartByTheirShardKeys() {
+        run("""
+            admin {shardCollection: 'a.rents', key: {k: 1}}
+            admin {moveRange: 'a.rents', min: {k: 2}, max: {k: 3}, toShard: 'shard1'}
+            a {insert: 'rents', documents: [{_id: 1, k: 1, n: 0}, {_id: 1, k: 2, n: 0}]}
+            """);
+        String since = history.now().toString();
+        Stream.of(1, 2, 1)
+                .forEach(k ->
+                        run("a {update: 'rents', updates: [{q: {_id: 1, k: %d}, u: {$inc: {n: 1}}}]}".formatted(k)));
+        String updated = history.now().toString();
+        run("a {delete: 'rents', deletes: [{q: {_id: 1, k: 1}, limit: 1}]}");
+        sandbox.awaitRestorable(history.now());
+
+        assertThat(documents(json("diff", "a.rents", "--since", since, "--until", updated)))
+                .hasSize(2)
+                .allMatch(each -> count(each.getDocument("before"), "k") == count(each.getDocument("after"), "k"));
+        assertThat(documents(json("find", "a.rents", "--where", "{}", "--since", since)))
+                .map(document -> count(document, "k"))
+                .containsExactlyInAnyOrder(1L, 2L);
+    }
+
+    @Test
     @Order(4)
     void aSpanEndsAtTheNewestTimeOfWhatItNames() {
         run("a {insert: 'late', documents: [{_id: 1}]}");
@@ -395,7 +419,9 @@ class SearchIT {
         sandbox.awaitRestorable(history.now());
         try (ObjectStore store = Stores.open(
                 StoreAddress.parse(sandbox.store().url(), sandbox.store().endpoint()))) {
-            new Archive(store).withdrawals().withdraw(new Withdrawal(since, ClusterTime.MAX, "b.notes", "by a test", Instant.now(), null));
+            new Archive(store)
+                    .withdrawals()
+                    .withdraw(new Withdrawal(since, ClusterTime.MAX, "b.notes", "by a test", Instant.now(), null));
         }
 
         assertThat(count(json("diff", "a.late", "--since", since.toString()), "inserted"))

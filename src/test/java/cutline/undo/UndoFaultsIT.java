@@ -163,9 +163,7 @@ final class UndoFaultsIT {
                         .run("conflicts", result.getString("id"))
                         .succeeded()
                         .out())
-                .contains(
-                        whole + "  kept: deleted since",
-                        field + "  kept price: written since");
+                .contains(whole + "  kept: deleted since", field + "  kept price: written since");
         assertThat(orders.contents())
                 .endsWith(
                         "{\"_id\": %d, \"k\": 0, \"n\": 0, \"price\": 10}".formatted(harmless),

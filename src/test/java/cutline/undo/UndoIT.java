@@ -13,6 +13,7 @@ import com.mongodb.client.model.ReplaceOneModel;
 import com.mongodb.client.model.WriteModel;
 import cutline.archive.Archive;
 import cutline.base.ClusterTime;
+import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
@@ -203,12 +204,18 @@ final class UndoIT {
                 orders.namespace(), since, until, true, null, null, List.of(), List.of(), null, Pace.GENTLE, List.of());
         String first = sandbox.cluster().shard(0).name();
 
-        try (Cluster cluster = Cluster.connect(new ConnectionString(sandbox.cluster().uri()));
-                ObjectStore store = Stores.open(StoreAddress.parse(sandbox.store().url(), sandbox.store().endpoint()))) {
+        try (Cluster cluster =
+                        Cluster.connect(new ConnectionString(sandbox.cluster().uri()));
+                ObjectStore store = Stores.open(StoreAddress.parse(
+                        sandbox.store().url(), sandbox.store().endpoint()))) {
             DamageSurvey survey = new DamageSurvey(request, new Archive(store).view(), until, cluster);
 
-            assertThat(survey.parts(List.of(first), "config")).map(UndoState.Part::shard).containsExactly(first);
-            assertThat(survey.parts(List.of("new"), "config")).map(UndoState.Part::shard).containsExactly("config");
+            assertThat(survey.parts(List.of(first), "config"))
+                    .map(UndoState.Part::shard)
+                    .containsExactly(first);
+            assertThat(survey.parts(List.of("new"), "config"))
+                    .map(UndoState.Part::shard)
+                    .containsExactly("config");
         }
     }
 
@@ -308,6 +315,33 @@ final class UndoIT {
 
         assertThat(orders.undo(since, until)).containsEntry("undone", 1).containsEntry("conflicts", 0);
         orders.assertHolds("{_id: 1, k: 0}");
+    }
+
+    @Test
+    void anOrphanThatGoesSoonIsWaitedFor() {
+        assertThat(undoPastAnOrphan("soon", 20)).containsEntry("undone", 1);
+    }
+
+    @Test
+    @ExpectedFailure("a document that must return to a shard which keeps its orphan for 15 minutes is only listed")
+    void anOrphanThatStaysDoesNotStopTheUndo() {
+        assertThat(undoPastAnOrphan("late", 900)).containsEntry("undone", 1);
+    }
+
+    private static Document undoPastAnOrphan(String name, int staysSeconds) {
+        Undoing orders = new Undoing(sandbox, name).sharded();
+        orders.insert("{_id: 1, k: 0}");
+        ClusterTime since = orders.now();
+        orders.collection().updateOne(Document.parse("{_id: 1, k: 0}"), Document.parse("{$set: {k: 5}}"));
+        ClusterTime until = orders.now();
+        Node donor = sandbox.cluster().shard(0).primary();
+        donor.admin(new Document("setParameter", 1).append("orphanCleanupDelaySecs", staysSeconds));
+        try {
+            orders.move(5, 1);
+            return orders.undo(since, until);
+        } finally {
+            donor.admin(new Document("setParameter", 1).append("orphanCleanupDelaySecs", 0));
+        }
     }
 
     @Test

@@ -249,9 +249,12 @@ final class UndoRulesTest {
     @Test
     void aMergeThatNoServerWouldStoreIsListed() {
         BsonString large = new BsonString("x".repeat(9 << 20));
-        Story story = new Story(List.of(counter(1).append("scan", large), counter(1), counter(1).append("photo", large)));
+        Story story = new Story(
+                List.of(counter(1).append("scan", large), counter(1), counter(1).append("photo", large)));
 
-        assertThat(story.undo(request(UndoModel.KINDS.getFirst(), 1)).orElseThrow().fate())
+        assertThat(story.undo(request(UndoModel.KINDS.getFirst(), 1))
+                        .orElseThrow()
+                        .fate())
                 .isEqualTo(Fate.KEPT);
     }
 
@@ -341,7 +344,8 @@ final class UndoRulesTest {
         }
 
         void set(String field, int value) {
-            states.add(bytes(RawDocument.of(Objects.requireNonNull(live())).decode().append(field, new BsonInt32(value))));
+            states.add(bytes(
+                    RawDocument.of(Objects.requireNonNull(live())).decode().append(field, new BsonInt32(value))));
         }
 
         void reverseLastUndo(String... fields) {

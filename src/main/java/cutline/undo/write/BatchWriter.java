@@ -38,13 +38,14 @@ public final class BatchWriter {
     private static final String DUPLICATE_ID = " index: _id_ ";
 
     private final LiveCollection collection;
-    private final RecentWrites recent;
+    private final LiveHistory recent;
     private final UndoFence fence;
     private final HeldLease lease;
     private final Clock clock;
     private final Queue<UndoFence.Lane> freeLanes;
 
-    public BatchWriter(LiveCollection collection, RecentWrites recent, UndoFence fence, int worker, HeldLease lease, Clock clock) {
+    public BatchWriter(
+            LiveCollection collection, LiveHistory recent, UndoFence fence, int worker, HeldLease lease, Clock clock) {
         this.collection = collection;
         this.recent = recent;
         this.fence = fence;
@@ -111,8 +112,8 @@ public final class BatchWriter {
         Duration began = clock.uptime();
         while (true) {
             Routes routes = collection.routes();
-            Map<String, List<DamagedDocument>> byShard =
-                    Multimaps.asMap(Multimaps.index(batch, document -> routes.shardOf(recent.update(document).placedBy())));
+            Map<String, List<DamagedDocument>> byShard = Multimaps.asMap(Multimaps.index(
+                    batch, document -> routes.shardOf(recent.update(document).placedBy())));
             if (!throughRouter && byShard.size() > 1) {
                 return parts(byShard.values(), false);
             }
@@ -141,7 +142,9 @@ public final class BatchWriter {
     private boolean pauseAfter(MongoException error, Routes routes, Duration began) {
         Duration waited = clock.since(began);
         boolean tooLong = waited.compareTo(PATIENCE) > 0;
-        if (error instanceof CommitUnknown || error instanceof RecentWrites.Lost || (tooLong && !ABORTED.contains(error.getCode()))) {
+        if (error instanceof CommitUnknown
+                || error instanceof LiveHistory.Lost
+                || (tooLong && !ABORTED.contains(error.getCode()))) {
             throw error;
         }
         if (!ABORTED.contains(error.getCode())) {

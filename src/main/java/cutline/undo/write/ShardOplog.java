@@ -124,7 +124,7 @@ final class ShardOplog implements AutoCloseable {
         term = itsTerm;
     }
 
-    private static RecentWrites.Lost lost() {
-        return new RecentWrites.Lost("a shard has rolled back or dropped the last oplog entry that was read");
+    private static LiveHistory.Lost lost() {
+        return new LiveHistory.Lost("a shard has rolled back or dropped the last oplog entry that was read");
     }
 }

@@ -33,7 +33,12 @@ import org.jspecify.annotations.Nullable;
  * @param shard where it goes straight to, or null for the router
  */
 record UndoTransaction(
-        LiveCollection collection, RecentWrites recent, Routes routes, @Nullable String shard, UndoFence fence, UndoFence.Lane lane) {
+        LiveCollection collection,
+        LiveHistory recent,
+        Routes routes,
+        @Nullable String shard,
+        UndoFence fence,
+        UndoFence.Lane lane) {
     /** An update carries the id twice, which the largest documents leave no room for. */
     private static final int LARGEST_UPDATE_BYTES = 1 << 20;
 
@@ -249,7 +254,8 @@ record UndoTransaction(
         }
         try {
             if (endpoint().writeIn(session, collection.name().db(), command) != expected) {
-                throw new DocumentRefused("the server would not " + verb + " exactly this document", DocumentRefused.NO_CODE);
+                throw new DocumentRefused(
+                        "the server would not " + verb + " exactly this document", DocumentRefused.NO_CODE);
             }
         } catch (BsonMaximumSizeExceededException tooLarge) {
             throw new DocumentRefused("it is too large to send", DocumentRefused.NO_CODE);

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.BsonNull;
@@ -45,15 +46,43 @@ public final class UniqueValues {
         this.writer = writer;
     }
 
-    /** When it returns, each document is written or is a conflict, unless {@code goOn} has said to stop. */
+    /**
+     * When it returns, each document is written or is a conflict, unless {@code goOn} has said to stop.
+     *
+     * @param awaitOrphans pauses, and says whether those that an orphan has stopped should be tried again
+     */
     public static void resolve(
-            LiveCollection collection, BatchWriter writer, List<DamagedDocument> postponed, BooleanSupplier goOn) {
+            LiveCollection collection,
+            BatchWriter writer,
+            List<DamagedDocument> postponed,
+            BooleanSupplier goOn,
+            BooleanSupplier awaitOrphans) {
         UniqueValues values = new UniqueValues(collection, writer);
-        postponed.forEach(document -> values.pending.put(document.key(), document));
-        while (!values.pending.isEmpty() && goOn.getAsBoolean()) {
-            values.step();
-        }
+        do {
+            Set<Key> again = values.takeStoppedByOrphans();
+            postponed.stream()
+                    .filter(document -> again.isEmpty() || again.contains(document.key()))
+                    .forEach(document -> values.pending.put(document.key(), document));
+            while (!values.pending.isEmpty() && goOn.getAsBoolean()) {
+                values.step();
+            }
+        } while (values.stopped.stream().anyMatch(UniqueValues::meetsOrphan)
+                && goOn.getAsBoolean()
+                && awaitOrphans.getAsBoolean());
         Lists.partition(values.stopped, Pace.GENTLE.documents()).forEach(writer::write);
+    }
+
+    private Set<Key> takeStoppedByOrphans() {
+        Set<Key> keys = stopped.stream()
+                .filter(UniqueValues::meetsOrphan)
+                .map(DamagedDocument::key)
+                .collect(Collectors.toSet());
+        stopped.removeIf(UniqueValues::meetsOrphan);
+        return keys;
+    }
+
+    private static boolean meetsOrphan(DamagedDocument document) {
+        return Obstacle.ORPHAN.equals(document.obstacle());
     }
 
     private void step() {

@@ -79,7 +79,8 @@ final class WriteBacklog {
             return stored;
         }
         Reversal reversal = stored.reversal().copy();
-        for (Collection<Logged> together : Multimaps.index(later, each -> each.version().time()).asMap().values()) {
+        for (Collection<Logged> together :
+                Multimaps.index(later, each -> each.version().time()).asMap().values()) {
             if (!note(together, reversal)) {
                 return stored.stoppedBy(Obstacle.SHARED_ID);
             }
@@ -95,7 +96,8 @@ final class WriteBacklog {
         byte[] before = reversal.latest();
         List<byte[]> copies = new ArrayList<>();
         int holders = 0;
-        for (Collection<Logged> ofShard : Multimaps.index(together, Logged::shard).asMap().values()) {
+        for (Collection<Logged> ofShard :
+                Multimaps.index(together, Logged::shard).asMap().values()) {
             boolean held = ofShard.iterator().next().version().kind() != Kind.INSERT;
             holders += held ? 1 : 0;
             byte[] copy = held ? before : null;
@@ -120,7 +122,7 @@ final class WriteBacklog {
     /** Oldest first. */
     private synchronized List<Logged> of(Key key) {
         if (!kept.contains(key)) {
-            throw new RecentWrites.Lost("clients have written more since the store was read than fits in memory");
+            throw new LiveHistory.Lost("clients have written more since the store was read than fits in memory");
         }
         return writes.getOrDefault(key, List.of()).stream()
                 .sorted(Comparator.comparing(each -> each.version().time()))
@@ -128,7 +130,10 @@ final class WriteBacklog {
     }
 
     private void remove(Map<Key, List<Logged>> some) {
-        bytes -= some.values().stream().flatMap(List::stream).mapToLong(Logged::bytes).sum();
+        bytes -= some.values().stream()
+                .flatMap(List::stream)
+                .mapToLong(Logged::bytes)
+                .sum();
         some.clear();
     }
 }

@@ -69,7 +69,7 @@ final class WriteBacklogTest {
         }
 
         assertThat(backlog.update(document(1, DAMAGED)).reversal().latest()).isNull();
-        assertThatThrownBy(() -> backlog.update(document(20, DAMAGED))).isInstanceOf(RecentWrites.Lost.class);
+        assertThatThrownBy(() -> backlog.update(document(20, DAMAGED))).isInstanceOf(LiveHistory.Lost.class);
     }
 
     private void add(String shard, int id, int time, Kind kind, String body) {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Carries documents' histories from the horizon, where the store's end, up to the present. A live document cannot show
  * that a value was changed and changed back, or that it is the same document under another shard key. Threads may share it.
  */
-public final class RecentWrites implements AutoCloseable {
+public final class LiveHistory implements AutoCloseable {
     private static final long BACKLOG_BYTES = Budget.shareOfProcess(8);
 
     /** A longer stretch of oplog is read before a transaction begins, so that no client waits for that. */
@@ -45,7 +45,7 @@ public final class RecentWrites implements AutoCloseable {
     }
 
     /** @param now gives a time after every write so far, in every group */
-    public RecentWrites(Hosts hosts, KeyRange range, Supplier<ClusterTime> now, Clock clock) {
+    public LiveHistory(Hosts hosts, KeyRange range, Supplier<ClusterTime> now, Clock clock) {
         List<String> shards = hosts.isSharded() ? Lists.transform(hosts.shards(), Shard::name) : List.of("");
         List<ClusterTime> starts =
                 Parallel.map(Hosts.SIDE_BY_SIDE, shards, shard -> ShardOplog.start(hosts.shard(shard)));
@@ -98,7 +98,8 @@ public final class RecentWrites implements AutoCloseable {
             }
         }
         readAll(routes);
-        ClusterTime settled = oplogs.values().stream().map(ShardOplog::settled).reduce(ClusterTime.MAX, ClusterTime::min);
+        ClusterTime settled =
+                oplogs.values().stream().map(ShardOplog::settled).reduce(ClusterTime.MAX, ClusterTime::min);
         return routes.placesById()
                 || stored.stream()
                         .filter(document -> document.obstacle() == null)

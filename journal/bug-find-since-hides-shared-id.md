@@ -1,0 +1,13 @@
+# `find --since` hid a deleted document behind its twin
+
+A model that wrote none of the code found this.
+
+**How it showed.** Another shard's document with the same `_id` still matched, and only that was printed.
+
+**Cause.** One match was kept for each id.
+
+**Fix.** One is kept for each id and shard key. `LastMatches` follows a document through a change of key, so that it is not printed twice.
+
+**Test.** `SearchIT.documentsThatShareAnIdAreToldApartByTheirShardKeys`.
+
+Across a reshard or a restore, only the last collection in which an id matched is shown.
