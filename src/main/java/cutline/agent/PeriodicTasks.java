@@ -1,11 +1,13 @@
 package cutline.agent;
 
 import com.google.common.collect.Comparators;
+import cutline.archive.Archive;
 import cutline.backup.AbandonedBackups;
 import cutline.backup.LeaderWatch;
 import cutline.backup.Reimage;
 import cutline.backup.Ticks;
 import cutline.base.Units;
+import cutline.control.ClusterErasures;
 import cutline.control.ControlSnapshot;
 import cutline.control.Lease;
 import cutline.control.Row;
@@ -14,6 +16,7 @@ import cutline.control.Settings;
 import cutline.control.StoreApproval;
 import cutline.job.AgentContext;
 import cutline.log.Rejoining;
+import cutline.owner.StoreRecords;
 import cutline.restore.Restores;
 import cutline.store.StoreAddress;
 import cutline.undo.FrozenHolderWatch;
@@ -23,6 +26,7 @@ import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The periodic work that needs no lease, because any number of agents may do it at once. */
@@ -79,6 +83,16 @@ final class PeriodicTasks implements AutoCloseable {
             every(SOMETIMES, "record which store is approved", () -> approval.beginWith(this::savedStore));
             every(SOMETIMES, "void old requests for the lock", context.control().operations()::voidOldRequests);
             every(SOMETIMES, "shorten the retention", this::shortenRetentionIfDue);
+            ClusterErasures erasures = context.cluster().erasures();
+            every(OFTEN.multipliedBy(2), "copy erasures to the cluster", () -> asLogHolder(erasures::answerRequests));
+            every(
+                    SOMETIMES.multipliedBy(4),
+                    "compare the store's records with the cluster's",
+                    () -> asLogHolder(archive -> {
+                        new StoreRecords(context.control(), archive).reconcile();
+                        erasures.copyTo(archive);
+                        erasures.expireWith(archive);
+                    }));
             every(SOMETIMES, "tidy up after a restore", restores::repair);
             every(SOMETIMES.multipliedBy(4), "forget pauses of TTL expiry", restores::tidyExpiryPauses);
             every(RARELY, "free what restores kept", restores::unpinEnded);
@@ -159,6 +173,12 @@ final class PeriodicTasks implements AutoCloseable {
         ControlSnapshot controlSnapshot = context.controlSnapshot().get();
         if (controlSnapshot.operation() == null && jobScheduler.holds(Lease.LOG)) {
             controlSnapshot.store().map(context::archive).ifPresent(reimage::startIfNeeded);
+        }
+    }
+
+    private void asLogHolder(Consumer<Archive> task) {
+        if (jobScheduler.holds(Lease.LOG)) {
+            context.controlSnapshot().get().store().map(context::archive).ifPresent(task);
         }
     }
 

@@ -9,6 +9,7 @@ import cutline.backup.MongoSource;
 import cutline.base.NewerRelease;
 import cutline.compaction.CompactionJob;
 import cutline.control.BackupRules;
+import cutline.control.ClusterErasures;
 import cutline.control.ControlSnapshot;
 import cutline.control.Lease;
 import cutline.control.LiveAgents;
@@ -37,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 public record RequiredJobs(AgentContext context, BooleanSupplier inCluster) {
     /** What the heartbeat advertises. A command checks it before it starts an operation. */
     static final List<String> SUPPORTED = Stream.concat(
-                    Stream.of("backup", BackupRules.FEATURE, Undos.FEATURE, Erasures.FEATURE),
+                    Stream.of("backup", BackupRules.FEATURE, Undos.FEATURE, Erasures.FEATURE, ClusterErasures.FEATURE),
                     Arrays.stream(Request.Method.values()).map(RequiredJobs::feature))
             .toList();
 

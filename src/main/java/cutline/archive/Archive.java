@@ -15,7 +15,9 @@ public record Archive(ObjectStore store) {
     public static final String LEDGER = "ledger";
     public static final String OUTCOMES = "outcomes/";
 
-    static final String WITHDRAWALS = "withdrawn";
+    public static final String WITHDRAWALS = "withdrawn";
+    public static final String KEPT = "kept";
+    public static final String EXCLUSIONS = "excluded";
 
     private static final StoredForm<Outcome> OUTCOME = StoredForm.of(Outcome.class);
 
@@ -32,11 +34,11 @@ public record Archive(ObjectStore store) {
     }
 
     public KeptBackups keptBackups() {
-        return new KeptBackups(store, "kept");
+        return new KeptBackups(store, KEPT);
     }
 
     public Exclusions exclusions() {
-        return new Exclusions(store, "excluded");
+        return new Exclusions(store, EXCLUSIONS);
     }
 
     public WrongTimes wrongTimes() {
@@ -58,6 +60,13 @@ public record Archive(ObjectStore store) {
 
     public Chain<Layers, RunRef> layers(String group) {
         return new Chain<>(store, groupFolder(group) + "/layers", Layers.EMPTY, RunRef.class);
+    }
+
+    /** A log, or any chain of layers, by its {@link Chain#folder}. */
+    public Chain<?, RunRef> chainIn(String folder) {
+        return folder.endsWith("/log")
+                ? new Chain<>(store, folder, LogState.EMPTY, RunRef.class)
+                : new Chain<>(store, folder, Layers.EMPTY, RunRef.class);
     }
 
     /** The folder of the chain on which a group copies its image for a backup. */

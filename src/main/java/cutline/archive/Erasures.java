@@ -7,6 +7,7 @@ import cutline.chain.StoredForm;
 import cutline.store.ObjectStore;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 
 /**
  * A store's list of {@link Erasure}s. Each is an object of its own, named for its last time and its content. So adding one twice
@@ -28,10 +29,20 @@ public final class Erasures {
     }
 
     public void add(Erasure erasure) {
-        byte[] bytes = FORM.encode(erasure);
-        String name = HexFormat.of().toHexDigits(erasure.through().value()) + "-"
-                + Hashing.sha256().hashBytes(bytes).toString().substring(0, TIME_DIGITS);
-        records.putIfAbsent(FOLDER + name, erasure);
+        records.putIfAbsent(FOLDER + nameOf(erasure), erasure);
+    }
+
+    /** Writes only those that are not there. */
+    public void addAll(List<Erasure> erasures) {
+        Set<String> held = Set.copyOf(records.keys());
+        erasures.stream()
+                .filter(erasure -> !held.contains(FOLDER + nameOf(erasure)))
+                .forEach(this::add);
+    }
+
+    public static String nameOf(Erasure erasure) {
+        return HexFormat.of().toHexDigits(erasure.through().value()) + "-"
+                + Hashing.sha256().hashBytes(FORM.encode(erasure)).toString().substring(0, TIME_DIGITS);
     }
 
     /** Those that cover {@code time} or a later one. If one and its spare are damaged this fails, since its documents would come back. */
@@ -49,10 +60,15 @@ public final class Erasures {
 
     /** Deletes those whose times can no longer be restored, since an id may itself name a person. */
     public void expire(ClusterTime floor, KeptList kept) {
-        ClusterTime earliest = kept.backups().stream().map(KeptBackup::time).reduce(floor, ClusterTime::min);
+        ClusterTime earliest = earliestTime(floor, kept);
         records.keys().stream()
                 .filter(key -> lastTimeOf(key).isBefore(earliest))
                 .forEach(records::delete);
+    }
+
+    /** An erasure that ends before this is of no more use. */
+    public static ClusterTime earliestTime(ClusterTime floor, KeptList kept) {
+        return kept.backups().stream().map(KeptBackup::time).reduce(floor, ClusterTime::min);
     }
 
     private static ClusterTime lastTimeOf(String key) {

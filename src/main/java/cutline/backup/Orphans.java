@@ -1,17 +1,21 @@
 package cutline.backup;
 
 import cutline.archive.Archive;
+import cutline.archive.ArchiveView;
 import cutline.archive.DirtySpan;
 import cutline.archive.LedgerState;
 import cutline.archive.LogState;
 import cutline.archive.Outcome;
 import cutline.archive.Pin;
 import cutline.base.ClusterTime;
+import cutline.control.Result;
 import cutline.control.Rows;
 import cutline.job.HeldLease;
+import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
  * Ends what the ledger still has of operations that the control tables have lost, as they do when disks are put back. The
@@ -21,7 +25,7 @@ record Orphans(BackupJob job, HeldLease heldLease) {
     /** A pin under any other name does not go by the lock. */
     private static final Pattern OPERATION_ID = Pattern.compile("\\d{8}-\\d{6}-\\w+");
 
-    /** Fails the other undecided backups, and frees the pins of restores. */
+    /** Ends the other undecided backups, and frees the pins of restores. */
     void endOperations() {
         Archive archive = job.archive();
         LedgerState seen = archive.ledger().read();
@@ -35,13 +39,49 @@ record Orphans(BackupJob job, HeldLease heldLease) {
         if ((backups.isEmpty() && restores.isEmpty()) || !stillHasLock()) {
             return;
         }
-        Stream.concat(backups.stream(), restores.stream())
-                .forEach(id ->
-                        heldLease.post("the store still names " + id + ", which is not running; it counts as ended"));
-        restores.forEach(archive.ledger()::unpin);
-        backups.forEach(id -> new BackupFinisher(job.control(), archive)
-                .end(Outcome.failed(
-                        id, "the control tables lost it", job.clock().now())));
+        for (String id : restores) {
+            postEnded(id);
+            archive.ledger().unpin(id);
+        }
+        for (String id : backups) {
+            outcomeOf(id, seen).ifPresent(outcome -> {
+                postEnded(id);
+                new BackupFinisher(job.control(), archive).end(outcome);
+            });
+        }
+    }
+
+    private void postEnded(String id) {
+        heldLease.post("the store still names " + id + ", which is not running; it counts as ended");
+    }
+
+    /** A copy, or a bucket that was put back, lacks the outcome of a backup that has a result. Empty until the log has its time. */
+    private Optional<Outcome> outcomeOf(String id, LedgerState ledger) {
+        Instant now = job.clock().now();
+        Result result = job.control().operations().result(id).orElse(null);
+        if (result == null || !result.done() || result.time() == null) {
+            String reason = result == null ? null : result.reason();
+            return Optional.of(
+                    Outcome.failed(id, Objects.requireNonNullElse(reason, "the control tables lost it"), now));
+        }
+        ClusterTime time = result.time();
+        ArchiveView view = job.archive().view().ignoringWithdrawals();
+        if (view.window().contains(time) || time.isBefore(ledger.floor())) {
+            long logBytes = ledger.lastDone().map(Outcome::logBytes).orElse(0L);
+            return Optional.of(new Outcome(
+                    id,
+                    time,
+                    result.reason(),
+                    time.instant(),
+                    false,
+                    result.bytesRead(),
+                    result.bytesStored(),
+                    logBytes,
+                    List.of()));
+        }
+        return view.groups().stream().anyMatch(group -> group.log().isBehind(time))
+                ? Optional.empty()
+                : Optional.of(Outcome.failed(id, "it was done, but this store lacks the images that it copied", now));
     }
 
     /**

@@ -169,6 +169,25 @@ public final class Chain<S extends Record, E extends Record> {
         plug(seal(CLOSED, "", 0).reserved());
     }
 
+    /** Keeps every later holder off the slots before {@code slot}, which someone else may fill. No holder may be at work. */
+    public void skipSlotsBefore(long slot) {
+        for (Link<S, E> tail = tail(); tail.nextSlot() < slot; tail = tail()) {
+            long index = tail.index() + 1;
+            links.create(
+                    index,
+                    new Link<>(
+                            index,
+                            tail.token(),
+                            "",
+                            true,
+                            tail.appends(),
+                            slot,
+                            tail.reserved(),
+                            tail.state(),
+                            List.of()));
+        }
+    }
+
     /** The one field that can be read from a link of any chain. */
     public record LinkKind(boolean seal) {}
 
@@ -204,6 +223,10 @@ public final class Chain<S extends Record, E extends Record> {
 
     public String slotKey(long slot) {
         return slotPrefix + Sequence.padded(slot);
+    }
+
+    public long slotOf(String slotKey) {
+        return Long.parseLong(slotKey.substring(slotPrefix.length()));
     }
 
     /** A bucket that was put back has lost the link before, and its writer must start again from what is there. */

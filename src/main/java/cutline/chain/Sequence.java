@@ -15,7 +15,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Records numbered 0, 1, 2… in one folder, each created once. Their keys count down, so one listing finds the last. Only the
- * last one counts, so it has a spare copy, except in a chain, where the next link is never long in coming.
+ * last one counts, so it has a spare copy, except in a chain, where the next link is never long in coming. A second
+ * store has none coming, so {@code copy} gives its chains spares too.
  */
 public final class Sequence<T> {
     public static final String SPARES = "spares/";
@@ -101,7 +102,7 @@ public final class Sequence<T> {
         try {
             return form.get(store, key(index));
         } catch (Damaged | Refused unreadable) {
-            Optional<T> spare = keepsSpares ? form.get(store, SPARES + key(index)) : Optional.empty();
+            Optional<T> spare = form.get(store, SPARES + key(index));
             if (spare.isPresent()) {
                 LOG.warn("{}; its spare copy is used", unreadable.getMessage());
                 return spare;

@@ -4,9 +4,9 @@ import com.mongodb.MongoNamespace;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.Erasure;
-import cutline.archive.Erasures;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
+import cutline.base.Failure;
 import cutline.base.Refused;
 import cutline.base.SystemClock;
 import cutline.base.Units;
@@ -15,6 +15,7 @@ import cutline.cli.input.WrongUsage;
 import cutline.cli.output.Json;
 import cutline.cli.output.Output;
 import cutline.compaction.ErasureDeadline;
+import cutline.control.ClusterErasures;
 import cutline.control.Control;
 import cutline.control.LiveAgents;
 import cutline.control.Operation;
@@ -32,6 +33,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.bson.BsonValue;
 import picocli.CommandLine.Command;
@@ -87,7 +89,7 @@ final class ForgetCommand implements Runnable {
         }
         try (Cluster cluster = store.cluster().connect();
                 ObjectStore opened = store.openToChange()) {
-            LiveAgents.of(cluster.control()).requireSupport(Erasures.FEATURE);
+            LiveAgents.of(cluster.control()).requireSupport(ClusterErasures.FEATURE);
             requireNoRestoreOrUndo(cluster.control());
             forget(cluster, new Archive(opened), documents);
         }
@@ -125,8 +127,10 @@ final class ForgetCommand implements Runnable {
                 through,
                 Instant.now());
         archive.erasures().add(erasure);
+        BooleanSupplier isInCluster = cluster.erasures().request(erasure);
         store.post("forget", "Recorded " + what + " as erased");
         UndoList.erase(cluster.control(), erasure);
+        awaitCopy(isInCluster);
         requireStillAbsent(cluster, archive, chosen);
         output.result(
                 Json.object(
@@ -135,6 +139,19 @@ final class ForgetCommand implements Runnable {
                         "through", through,
                         "goneBy", gone.map(Instant::toString).orElse(null)),
                 "Recorded " + what + " as erased. " + when);
+    }
+
+    private static void awaitCopy(BooleanSupplier isInCluster) {
+        Clock clock = new SystemClock();
+        Duration start = clock.uptime();
+        while (!isInCluster.getAsBoolean()) {
+            if (clock.since(start).compareTo(LOG_PATIENCE) > 0) {
+                throw new Failure(
+                        "the store has the record, but the agents have not copied it to the cluster, so a move to"
+                                + " a copy could lose it. See 'cutline events'; if they lack a privilege, run 'cutline roles' again");
+            }
+            clock.sleep(POLL);
+        }
     }
 
     /** A restore or an undo reads the records after it takes the lock. One that took it earlier may bring them back. */

@@ -24,7 +24,9 @@ import cutline.mongo.Cluster;
 import cutline.mongo.Release;
 import cutline.monitor.Topology;
 import cutline.oplog.ExcludedNames;
+import cutline.owner.CopyFence;
 import cutline.owner.StoreOwnership;
+import cutline.owner.StoreRecords;
 import cutline.restore.fence.Hosts;
 import cutline.store.KeyFile;
 import cutline.store.ObjectStore;
@@ -156,9 +158,14 @@ final class InitCommand implements Runnable {
             Optional<Row<Settings>> current = control.settings().get(Rows.ONLY);
             Optional<Settings> old = current.map(Row::value);
             StoreAddress store = store(old.map(Settings::store));
-            old.ifPresent(settings -> checkMove(control, settings.store(), store));
-            if (!old.map(Settings::store).equals(Optional.of(store))) {
+            boolean moved = !old.map(Settings::store).equals(Optional.of(store));
+            old.filter(saved -> !isSameFolder(saved.store(), store)).ifPresent(_ -> requireIdleToMove(control));
+            if (moved) {
                 requireRightToChooseStore(connected);
+            }
+            boolean approves = url != null || (endpoint != null && !endpoint.isBlank());
+            if (approves && url == null) {
+                connected.storeApproval().requireFolderOf(store);
             }
             BackupRules oldRules = control.rules();
             KeptList oldKept;
@@ -167,17 +174,28 @@ final class InitCommand implements Runnable {
             try (ObjectStore opened = Stores.open(store)) {
                 StoreCheck.requireConditionalWrites(opened);
                 Archive archive = new Archive(opened);
+                CopyFence fence = new CopyFence(opened);
+                if (moved && old.isPresent() && isAnotherStore(control, store, archive)) {
+                    requireIdleToMove(control);
+                }
+                fence.finishLastRun();
                 archive.ledger().register(Topology.leadingGroup(connected));
                 Instant now = current.map(Row::readAt).orElseGet(Instant::now).truncatedTo(ChronoUnit.SECONDS);
                 ArchiveView history = archive.view();
                 oldKept = history.kept();
                 isEmpty = history.ledger().backups().isEmpty()
                         && history.ledger().undecided().isEmpty();
-                // A store that has no policy of its own goes on with the last one's.
-                KeepPolicy policy =
-                        keep.applyTo(oldKept.equals(KeptList.EMPTY) ? oldRules.keep() : oldKept.agreedPolicy());
-                BackupRules rules =
-                        copies.applyTo(oldRules, now).storing(policy, excluded(connected, archive, oldRules));
+                StoreRecords records = new StoreRecords(control, archive);
+                // In a copy, or a bucket that was put back, the cluster's word is the later one.
+                boolean isBehind = old.isPresent() && (moved || records.isStoreBehind());
+                KeepPolicy policy = keep.applyTo(
+                        isBehind || oldKept.equals(KeptList.EMPTY)
+                                ? oldKept.agreedPolicy().max(oldRules.keep())
+                                : oldKept.agreedPolicy());
+                ExcludedNames stored = archive.exclusions().read();
+                List<String> excluded =
+                        excluded(connected, isBehind || stored.version() == 0 ? oldRules.excluded() : stored.names());
+                BackupRules rules = copies.applyTo(oldRules, now).storing(policy, excluded);
                 if (!rules.equals(oldRules) && !rules.equals(BackupRules.NONE)) {
                     LiveAgents.of(control).requireSupport(BackupRules.FEATURE);
                 }
@@ -187,13 +205,18 @@ final class InitCommand implements Runnable {
                 KeepChange keeping = new KeepChange(oldKept, !isEmpty, policy, now);
                 confirm(retention, keeping);
                 claim(new StoreOwnership(connected, store, archive));
+                fence.takeOver();
                 archive.exclusions().set(rules.excluded());
                 wanted = new SavedSettings(
                         retention.applyTo(settings),
                         rules,
                         archive.keptBackups().update(keeping::applyTo));
+                records.adoptSettings();
+                if (moved) {
+                    connected.erasures().copyTo(archive);
+                }
             }
-            if (url != null) {
+            if (approves) {
                 connected.storeApproval().approve(store);
             }
             if (!wanted.rules().equals(oldRules)) {
@@ -203,7 +226,6 @@ final class InitCommand implements Runnable {
                     .writeOver(current, Rows.ONLY, wanted.settings())
                     .isPresent()) {
                 announce(connected, old.map(settings -> new SavedSettings(settings, oldRules, oldKept)), wanted);
-                boolean moved = !old.map(Settings::store).equals(Optional.of(store));
                 return new Saved(
                         wanted,
                         isEmpty
@@ -214,10 +236,7 @@ final class InitCommand implements Runnable {
         }
     }
 
-    /** A store that has no list of its own goes on with the last one's. */
-    private List<String> excluded(Cluster connected, Archive archive, BackupRules saved) {
-        ExcludedNames stored = archive.exclusions().read();
-        List<String> before = stored.version() == 0 ? saved.excluded() : stored.names();
+    private List<String> excluded(Cluster connected, List<String> before) {
         Supplier<Set<String>> live = Suppliers.memoize(() ->
                 TypedName.namesIn(new Hosts(connected, connected.connector().hosts(), () -> {})));
         List<String> wanted = exclusions.applyTo(before, live);
@@ -286,10 +305,14 @@ final class InitCommand implements Runnable {
         return one.bucket().equals(other.bucket()) && one.prefix().equals(other.prefix());
     }
 
-    private static void checkMove(Control control, StoreAddress from, StoreAddress to) {
-        if (isSameFolder(from, to)) {
-            return;
-        }
+    /** Even under the same bucket and prefix, a copy or an empty store lacks what a running operation has written. */
+    private static boolean isAnotherStore(Control control, StoreAddress address, Archive archive) {
+        return new CopyFence(archive.store()).isCopy()
+                || control.copies().get(address.describe()).isPresent()
+                || archive.ledger().read().groups().isEmpty();
+    }
+
+    private static void requireIdleToMove(Control control) {
         control.operations().running().ifPresent(operation -> {
             throw new Refused("the store cannot change while " + operation.describe() + " is running");
         });

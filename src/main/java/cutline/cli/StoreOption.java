@@ -8,6 +8,7 @@ import cutline.cli.input.WrongUsage;
 import cutline.cli.output.Columns;
 import cutline.mongo.Cluster;
 import cutline.owner.StoreOwnership;
+import cutline.owner.StoreRecords;
 import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
 import cutline.store.Stores;
@@ -152,6 +153,15 @@ public final class StoreOption {
         }
         try (Cluster connected = cluster.connect()) {
             return User.on(connected);
+        }
+    }
+
+    /** Lets the cluster see a change to its store's records at once, as that store may be lost a moment later. */
+    void tellCluster(ObjectStore changed) {
+        if (from().isEmpty()) {
+            try (Cluster connected = cluster.connect()) {
+                new StoreRecords(connected.control(), new Archive(changed)).reconcile();
+            }
         }
     }
 

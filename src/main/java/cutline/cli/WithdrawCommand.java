@@ -98,6 +98,7 @@ final class WithdrawCommand implements Runnable {
     }
 
     private void report(ArchiveView view, String done) {
+        store.tellCluster(view.store());
         store.post("withdraw", done);
         List<Span> spans = view.restorable();
         output.result(

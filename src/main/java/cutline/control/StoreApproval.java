@@ -1,5 +1,6 @@
 package cutline.control;
 
+import cutline.base.Refused;
 import cutline.store.StoreAddress;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -34,6 +35,18 @@ public final class StoreApproval {
             rows.insert(Rows.ONLY, new Approved(current.get().orElse(null)));
         }
         begun = true;
+    }
+
+    /** For approving a new endpoint alone, which must not approve a bucket that an operator has put into the settings. */
+    public void requireFolderOf(StoreAddress store) {
+        rows.value(Rows.ONLY).ifPresent(row -> {
+            StoreAddress approved = row.store();
+            if (approved == null
+                    || !approved.bucket().equals(store.bucket())
+                    || !approved.prefix().equals(store.prefix())) {
+                throw new Refused("the settings name " + store + ", which has not been approved; give --store too");
+            }
+        });
     }
 
     public boolean allows(StoreAddress store) {

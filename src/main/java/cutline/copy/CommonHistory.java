@@ -5,6 +5,7 @@ import cutline.archive.GroupView;
 import cutline.chain.Chain;
 import cutline.chain.Link;
 import cutline.copy.Documents.Document;
+import cutline.owner.CopyFence;
 import cutline.store.ObjectStore;
 import java.util.Arrays;
 import java.util.Optional;
@@ -19,7 +20,7 @@ final class CommonHistory {
             // Keys count down.
             String newest = now.records().newest().get(folder);
             if (newest == null || newest.compareTo(key) > 0 || differs(source.store(), copy.store(), key)) {
-                throw Documents.diverged(key);
+                throw CopyFence.diverged(key);
             }
         });
         // No version of the ledger is ever deleted.
@@ -27,14 +28,11 @@ final class CommonHistory {
                 .ledger()
                 .filter(key -> source.store().list(key, 1).isEmpty())
                 .ifPresent(key -> {
-                    throw Documents.diverged(key);
+                    throw CopyFence.diverged(key);
                 });
         source.store().each(now.view().groups(), group -> {
             String id = group.group().id();
-            // A run that was cut short may have left layers of a group that the copy's ledger lacks.
-            GroupView held = copied.view()
-                    .group(id)
-                    .orElseGet(() -> copy.group(group.group(), copied.view().ledger()));
+            GroupView held = copied.groupIn(copy, group.group());
             requireOn(source.log(id), group.logTail(), copy.store(), held.logTail());
             requireOn(source.layers(id), group.layersTail(), copy.store(), held.layersTail());
             return id;
@@ -48,7 +46,7 @@ final class CommonHistory {
                 || (copiedTail.index() >= 0
                         && differs(chain.store(), copy, key)
                         && !Chain.isSeal(chain.store(), key))) {
-            throw Documents.diverged(key);
+            throw CopyFence.diverged(key);
         }
     }
 

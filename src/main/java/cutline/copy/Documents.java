@@ -1,7 +1,6 @@
 package cutline.copy;
 
 import cutline.base.Damaged;
-import cutline.base.Refused;
 import cutline.chain.StoredForm;
 import cutline.store.MissingObject;
 import cutline.store.ObjectStore;
@@ -15,13 +14,7 @@ final class Documents {
     /** Decoding it checks the frame, whatever is inside. */
     public record Any(@Nullable Boolean none) {}
 
-    record Document(String key, byte[] bytes) {
-        void writeTo(ObjectStore copy) {
-            if (!copy.create(key, bytes)) {
-                throw diverged(key);
-            }
-        }
-    }
+    record Document(String key, byte[] bytes) {}
 
     private Documents() {}
 
@@ -39,11 +32,5 @@ final class Documents {
         } catch (Damaged | MissingObject unreadable) {
             return Optional.empty();
         }
-    }
-
-    static Refused diverged(String key) {
-        return new Refused(
-                "the copy's " + key + " is not from this store's history. The copy is another store's, or has"
-                        + " been written to, or this store has been wiped or put back. Copy to a new prefix");
     }
 }

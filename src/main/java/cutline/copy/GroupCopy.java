@@ -7,18 +7,22 @@ import cutline.archive.LogState;
 import cutline.archive.Manifest;
 import cutline.base.Damaged;
 import cutline.chain.Chain;
+import cutline.chain.Link;
 import cutline.copy.Documents.Document;
 import cutline.run.RunRef;
 import cutline.store.MissingObject;
 import cutline.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * One group's part of one pass. {@link #copyData} writes only slots, which count for nothing until a link or the ledger
@@ -32,7 +36,7 @@ final class GroupCopy {
     private final GroupView group;
     private final Chain<LogState, RunRef> log;
     private final Transfers transfers;
-    private final long copiedLogLink;
+    private final GroupView copied;
     private final Set<String> unreadable = ConcurrentHashMap.newKeySet();
     private final NavigableSet<Long> logLinks = new ConcurrentSkipListSet<>();
     private List<Document> layersTail = List.of();
@@ -40,13 +44,13 @@ final class GroupCopy {
 
     private record Fetched(String key, byte[] bytes, List<Transfers.Run> lacking) {}
 
-    /** @param copiedLogLink the newest link of the copy's log, or -1 */
-    GroupCopy(Archive source, ObjectStore copy, GroupView group, long copiedLogLink, Transfers transfers) {
+    /** @param copied what the copy has of that group */
+    GroupCopy(Archive source, ObjectStore copy, GroupView group, GroupView copied, Transfers transfers) {
         this.source = source;
         this.copy = copy;
         this.group = group.requireSound();
         this.log = source.log(group.group().id());
-        this.copiedLogLink = copiedLogLink;
+        this.copied = copied;
         this.transfers = transfers;
     }
 
@@ -81,13 +85,30 @@ final class GroupCopy {
         readLinks();
     }
 
-    void publishLayers() {
-        layersTail.forEach(link -> link.writeTo(copy));
+    void addLayers(Stages stages) {
+        stages.extend(layersTail, keyOf(source.layers(group.group().id()), copied.layersTail()));
     }
 
     /** One by one, oldest first: each is the end of the log as soon as it is there. */
-    void publishLog() {
-        logDocuments.forEach(link -> link.writeTo(copy));
+    void addLog(Stages stages) {
+        Map<Boolean, List<Document>> isNew = logDocuments.stream()
+                .collect(Collectors.partitioningBy(
+                        link -> log.indexOf(link.key()) > copied.logTail().index()));
+        stages.sideBySide(isNew.getOrDefault(false, List.of()));
+        stages.extend(isNew.getOrDefault(true, List.of()), keyOf(log, copied.logTail()));
+    }
+
+    /** Whether it could not read the newest link of a chain, without which nothing of the group can be published. */
+    boolean lacksATail() {
+        return Stream.of(
+                        keyOf(log, group.logTail()),
+                        keyOf(source.layers(group.group().id()), group.layersTail()))
+                .flatMap(Optional::stream)
+                .anyMatch(unreadable::contains);
+    }
+
+    private static Optional<String> keyOf(Chain<?, ?> chain, Link<?, ?> tail) {
+        return tail.index() < 0 ? Optional.empty() : Optional.of(chain.linkKey(tail.index()));
     }
 
     private Optional<Fetched> fetch(String key, HeldSlots held) {
@@ -129,7 +150,8 @@ final class GroupCopy {
     private void readLinks() {
         long last = group.logTail().index();
         long first = Math.min(group.layers().nextLogLink(), last);
-        LongStream.rangeClosed(Math.max(first, copiedLogLink + 1), last).forEach(logLinks::add);
+        LongStream.rangeClosed(Math.max(first, copied.logTail().index() + 1), last)
+                .forEach(logLinks::add);
         List<Long> indexes = List.copyOf(logLinks.headSet(last, true));
         List<Optional<Document>> links =
                 store().each(indexes, index -> Documents.readIfSound(store(), log.linkKey(index)));
@@ -139,7 +161,7 @@ final class GroupCopy {
             }
         }
         logDocuments = links.stream().flatMap(Optional::stream).toList();
-        if (group.layersTail().index() >= 0) {
+        if (group.layersTail().index() > copied.layersTail().index()) {
             String key =
                     source.layers(group.group().id()).linkKey(group.layersTail().index());
             layersTail = Documents.readIfSound(store(), key).stream().toList();

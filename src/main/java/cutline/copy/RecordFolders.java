@@ -51,11 +51,9 @@ record RecordFolders(SortedMap<String, String> newest) {
         return store.each(keys, key -> read(store, key));
     }
 
-    /** Writes the next version to the store that these are of. Its spare takes the place of the one before. */
-    void advance(ObjectStore copy, Document version) {
-        version.writeTo(copy);
-        new Document(Sequence.SPARES + version.key(), version.bytes()).writeTo(copy);
-        Optional.ofNullable(newest.get(folderOf(version.key()))).ifPresent(key -> copy.delete(Sequence.SPARES + key));
+    /** The newest version in the same folder as {@code version}. */
+    Optional<String> before(Document version) {
+        return Optional.ofNullable(newest.get(folderOf(version.key())));
     }
 
     private static String folderOf(String key) {

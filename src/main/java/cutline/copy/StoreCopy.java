@@ -11,23 +11,27 @@ import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.control.TtlPauseCopies;
 import cutline.copy.Documents.Document;
+import cutline.owner.CopyFence;
+import cutline.owner.Publication;
 import cutline.retention.DeletePace;
 import cutline.retention.Garbage;
 import cutline.store.MissingObject;
-import cutline.store.ObjectStore;
 import cutline.store.StoreUnavailable;
+import cutline.store.Stores;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Brings a copy up to date with its source, which it only reads. It keeps no state and takes no lock.
+ * Brings a copy up to date with its source, which it only reads. It takes no lock, and the {@link CopyFence}
+ * decides between it, other runs, and a cluster that moves to the copy.
  *
  * <p>A pass takes one {@link StoreState} of the source and copies the slots that it names. If compaction has removed some
  * meanwhile, a new pass follows, with less to do. Only a whole pass is published, and in an order that leaves the copy
- * restorable after each write: see {@link #publish}.
+ * restorable after each write: see {@link #publication}.
  */
 public final class StoreCopy {
     private static final int GROUPS_AT_ONCE = 8;
@@ -35,6 +39,7 @@ public final class StoreCopy {
 
     private final Archive source;
     private final Archive copy;
+    private final CopyFence fence;
     private final Watcher watcher;
 
     /** Whoever runs the copy. */
@@ -53,6 +58,7 @@ public final class StoreCopy {
     public StoreCopy(Archive source, Archive copy, Watcher watcher) {
         this.source = source;
         this.copy = copy;
+        this.fence = new CopyFence(copy.store());
         this.watcher = watcher;
     }
 
@@ -60,10 +66,12 @@ public final class StoreCopy {
         try (Transfers transfers = new Transfers(source.store(), copy.store(), watcher::progress)) {
             Set<String> unreadableBefore = Set.of();
             for (int pass = 0; pass < MOST_PASSES; pass++) {
+                CopyFence.State began = fence.begin();
                 StoreState copied = StoreState.of(copy);
                 List<String> ended = NewOutcomes.ended(source);
                 StoreState now = StoreState.of(source);
                 check(now, copied);
+                claimSlots(now, copied);
                 source.erasures().copyTo(copy.erasures());
                 new TtlPauseCopies(source.store()).copyTo(new TtlPauseCopies(copy.store()));
                 List<GroupCopy> groups = Parallel.map(
@@ -73,12 +81,9 @@ public final class StoreCopy {
                         .collect(Collectors.toSet());
                 if (unreadableBefore.containsAll(unreadable)) {
                     groups.forEach(group -> acceptDamage(group, now));
-                    List<Garbage> garbage = isLookedOver(now, copied) ? garbage(copied) : List.of();
-                    publish(groups, NewOutcomes.of(source, ended, now.view().ledger(), copy), now, copied);
-                    delete(garbage);
-                    copy.erasures()
-                            .expire(now.view().ledger().floor(), now.view().kept());
-                    return new Copied(transfers.objects(), transfers.bytes());
+                    if (publish(began, groups, ended, now, copied)) {
+                        return new Copied(transfers.objects(), transfers.bytes());
+                    }
                 }
                 unreadableBefore = unreadable;
             }
@@ -96,6 +101,13 @@ public final class StoreCopy {
         copied.newestTime().filter(end -> end.isBefore(floor)).ifPresent(end -> watcher.beforeReplacing(end, floor));
     }
 
+    private void claimSlots(StoreState now, StoreState copied) {
+        Map<String, Long> slots = now.nextKeptSlots(source);
+        slots.keySet().removeAll(copied.nextKeptSlots(copy).keySet());
+        slots.putAll(now.nextSlots(source));
+        fence.claim(slots);
+    }
+
     /**
      * The records change a few times an hour. Only then is all of the copy looked over, for objects that it has lost and
      * for garbage, so that a frequent run costs no more than what is new.
@@ -110,8 +122,8 @@ public final class StoreCopy {
         if (!isLookedOver(now, copied)) {
             before.ifPresent(own -> manifests.removeAll(Sets.newHashSet(copied.manifests(own))));
         }
-        long copiedLogLink = before.map(own -> own.logTail().index()).orElse(-1L);
-        GroupCopy part = new GroupCopy(source, copy.store(), group, copiedLogLink, transfers);
+
+        GroupCopy part = new GroupCopy(source, copy.store(), group, copied.groupIn(copy, group.group()), transfers);
         part.copyData(manifests);
         return part;
     }
@@ -122,11 +134,26 @@ public final class StoreCopy {
             return;
         }
         String damage = "the store has lost or damaged " + Units.some(group.unreadable());
-        if (!now.admitsDamageIn(group.group())) {
+        if (group.lacksATail() || new OfferedTimes(now, group.group()).needAnyOf(group.unreadable())) {
             throw new Failure(
                     damage + ", so the copy stays as it was. 'cutline verify' withdraws the times that are affected");
         }
         watcher.warn(damage + "; the copy withdraws the same times as the store");
+    }
+
+    /** False if another run has published meanwhile. Nothing is deleted before that is decided. */
+    private boolean publish(
+            CopyFence.State began, List<GroupCopy> groups, List<String> ended, StoreState now, StoreState copied) {
+        List<Garbage> garbage = isLookedOver(now, copied) ? garbage(copied) : List.of();
+        Publication publication =
+                publication(groups, NewOutcomes.of(source, ended, now.view().ledger(), copy), now, copied);
+        if (!publication.writes().isEmpty()
+                && !fence.publish(began, publication, now.nextKeptSlots(source).keySet())) {
+            return false;
+        }
+        delete(garbage);
+        copy.erasures().expire(now.view().ledger().floor(), now.view().kept());
+        return true;
     }
 
     /**
@@ -134,15 +161,23 @@ public final class StoreCopy {
      * forget what is below its floor. Logs come last, because they alone add times to the window, and the dirty spans and
      * withdrawals of those times must be there by then.
      */
-    private void publish(List<GroupCopy> groups, NewOutcomes outcomes, StoreState now, StoreState copied) {
-        ObjectStore store = copy.store();
-        List<Document> versions = now.records().readNewerThan(copied.records(), source.store());
-
-        outcomes.awaited().forEach(outcome -> outcome.writeTo(store));
-        Parallel.forEach(ObjectStore.SIDE_BY_SIDE_CALLS, groups, GroupCopy::publishLayers);
-        versions.forEach(version -> copied.records().advance(store, version));
-        Parallel.forEach(ObjectStore.SIDE_BY_SIDE_CALLS, outcomes.others(), outcome -> outcome.writeTo(store));
-        Parallel.forEach(ObjectStore.SIDE_BY_SIDE_CALLS, groups, GroupCopy::publishLog);
+    private Publication publication(List<GroupCopy> groups, NewOutcomes outcomes, StoreState now, StoreState copied) {
+        Stages stages = new Stages();
+        stages.sideBySide(outcomes.awaited());
+        stages.next();
+        groups.forEach(group -> group.addLayers(stages));
+        for (Document version : now.records().readNewerThan(copied.records(), source.store())) {
+            stages.next().extend(List.of(version), copied.records().before(version));
+        }
+        stages.next().sideBySide(outcomes.others());
+        if (isLookedOver(now, copied)
+                && copy.store().list(Stores.FIRST_LEDGER, 1).isEmpty()) {
+            stages.sideBySide(Documents.readIfSound(source.store(), Stores.FIRST_LEDGER).stream()
+                    .toList());
+        }
+        stages.next();
+        groups.forEach(group -> group.addLog(stages));
+        return stages.publication();
     }
 
     /** A copy that cannot be tidied is still brought up to date. */

@@ -3,12 +3,17 @@ package cutline.copy;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.Base;
+import cutline.archive.Group;
 import cutline.archive.GroupView;
+import cutline.archive.KeptBackup;
 import cutline.archive.KeptList;
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
+import cutline.chain.Chain;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -47,11 +52,34 @@ record StoreState(ArchiveView view, RecordFolders records, KeptList kept) {
         return view.window().spans().reversed().stream().findFirst().map(Span::to);
     }
 
-    /** Whether times are withdrawn because an object of this group is missing or damaged. */
-    boolean admitsDamageIn(GroupView group) {
-        return view.withdrawnOnRecord().stream()
-                .anyMatch(each -> each.cause() != null
-                        && each.isForDamage()
-                        && each.cause().group().equals(group.group().id()));
+    /** A run that was cut short may have left layers of a group that the ledger lacks. */
+    GroupView groupIn(Archive archive, Group group) {
+        return view.group(group.id()).orElseGet(() -> archive.group(group, view.ledger()));
+    }
+
+    /** For the folder of each log and each chain of layers, a slot after all that it names. */
+    Map<String, Long> nextSlots(Archive archive) {
+        Map<String, Long> slots = new HashMap<>();
+        for (GroupView group : view.groups()) {
+            slots.put(archive.log(group.group().id()).folder(), group.logTail().nextSlot());
+            slots.put(
+                    archive.layers(group.group().id()).folder(),
+                    group.layersTail().nextSlot());
+        }
+        return slots;
+    }
+
+    /** The same for the bases of kept backups. A manifest is written after its runs. */
+    Map<String, Long> nextKeptSlots(Archive archive) {
+        Map<String, Long> slots = new HashMap<>();
+        for (KeptBackup backup : kept.written()) {
+            for (Base base : backup.outcome().bases()) {
+                Chain<?, ?> chain = archive.keptBase(backup.id(), base.group());
+                if (base.manifest().startsWith(chain.slotPrefix())) {
+                    slots.put(chain.folder(), chain.slotOf(base.manifest()) + 1);
+                }
+            }
+        }
+        return slots;
     }
 }

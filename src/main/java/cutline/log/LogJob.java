@@ -20,6 +20,7 @@ import cutline.job.Job;
 import cutline.mongo.Coordinators;
 import cutline.mongo.NoOp;
 import cutline.oplog.NotUnderstood;
+import cutline.owner.StoreRecords;
 import cutline.run.RunRef;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -55,6 +56,12 @@ public final class LogJob implements Job {
     public void run(HeldLease heldLease) {
         archive.ledger()
                 .register(context.group(), () -> context.control().leases().groupsHolding(Lease.LOG));
+        // The store may be a copy, or have been put back. What it lacks must be there before it gets any later time.
+        new StoreRecords(context.control(), archive).reconcile();
+        if (context.group().leads()) {
+            context.cluster().erasures().copyTo(archive);
+        }
+        heldLease.progressed();
         ChainWriter<LogState, RunRef> chain =
                 heldLease.takeOver(archive.log(context.group().id()));
         while (true) {
@@ -110,7 +117,8 @@ public final class LogJob implements Job {
                         resumeAt,
                         shards,
                         new AmbiguousUpdates(tail::source, context.place()::primary),
-                        new ExclusionMarks(archive.exclusions(), context.controlSnapshot()));
+                        new ExclusionMarks(archive.exclusions(), context.controlSnapshot()),
+                        new FillSources(archive, context.group(), context.controlSnapshot()));
                 Coordinators coordinators = new Coordinators(context.cluster(), context.clock())) {
             try {
                 read(tail, slicer, coordinators, new SliceTimer(context, epoch.start()), heldLease);

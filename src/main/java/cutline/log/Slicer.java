@@ -48,6 +48,7 @@ final class Slicer implements AutoCloseable {
     private final ClusterTime storedThrough;
     private final OplogDecoder decoder;
     private final ExclusionMarks marks;
+    private final FillSources fills;
     private final LogNotes notes = new LogNotes(this::add);
     private final Sorter sorter = new Sorter(2 * SLICE_BYTES);
     private final InFlight<Upload> storing = new InFlight<>(SLICES_AT_ONCE, this::append);
@@ -68,8 +69,10 @@ final class Slicer implements AutoCloseable {
             @Nullable LogPosition resumeAt,
             @Nullable ShardHistory shards,
             AmbiguousUpdates ambiguous,
-            ExclusionMarks marks) {
+            ExclusionMarks marks,
+            FillSources fills) {
         this.marks = marks;
+        this.fills = fills;
         this.ambiguous = ambiguous;
         this.chain = chain;
         this.heldLease = heldLease;
@@ -197,6 +200,7 @@ final class Slicer implements AutoCloseable {
         if (!marks.isNeeded(version)) {
             return;
         }
+        fills.accept(version);
         sorter.add(version);
         heldBytes += VERSION_OVERHEAD_BYTES + version.body().length;
         if (shards != null) {

@@ -6,6 +6,7 @@ import com.mongodb.MongoException;
 import com.mongodb.client.model.Filters;
 import cutline.archive.Group;
 import cutline.base.Refused;
+import cutline.control.ClusterErasures;
 import cutline.control.Control;
 import cutline.control.Row;
 import cutline.control.Rows;
@@ -71,6 +72,10 @@ public final class Cluster implements AutoCloseable {
 
     public StoreApproval storeApproval() {
         return new StoreApproval(new MongoTable(config, "cutline.approvals"));
+    }
+
+    public ClusterErasures erasures() {
+        return new ClusterErasures(new MongoTable(config, "cutline.erasures"), control);
     }
 
     public Connector connector() {

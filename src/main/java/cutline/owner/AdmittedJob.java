@@ -44,6 +44,8 @@ public record AdmittedJob(
             admitRestore(operation.id(), group);
         } else {
             requireOwn(check.judge());
+            // The store may have become the cluster's with no init, as when its address was given to a copy.
+            new CopyFence(check.archive.store()).takeOver();
         }
         if (operation != null && !readsOtherStore && !group.leads()) {
             requireLogInThePast(group);

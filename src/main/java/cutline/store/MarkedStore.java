@@ -23,7 +23,6 @@ final class MarkedStore implements ObjectStore {
     static final String MARK = "encryption";
     private static final byte[] MARK_TEXT = "cutline store, format 1\n".getBytes(StandardCharsets.US_ASCII);
 
-    private static final String FIRST_LEDGER = "ledger/999999999999";
     private static final Logger LOG = LoggerFactory.getLogger(MarkedStore.class);
     /** A bucket can be emptied, and begun again under another key, while an agent is writing to it. */
     private static final Duration MARK_TRUSTED_FOR = Duration.ofSeconds(30);
@@ -132,13 +131,13 @@ final class MarkedStore implements ObjectStore {
 
     /** The ledger's first version was written just after the mark, and in the same way. */
     private boolean opensLedger() {
-        Optional<byte[]> first = raw.get(FIRST_LEDGER);
+        Optional<byte[]> first = raw.get(Stores.FIRST_LEDGER);
         if (first.isEmpty() || keys == null) {
             return first.filter(bytes -> new String(bytes, StandardCharsets.US_ASCII).startsWith("CTLD"))
                     .isPresent();
         }
         try {
-            keys.prove(FIRST_LEDGER, first.get());
+            keys.prove(Stores.FIRST_LEDGER, first.get());
             return true;
         } catch (Damaged | Refused otherKey) {
             return false;

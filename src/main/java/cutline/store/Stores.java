@@ -9,6 +9,9 @@ import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
 
 /** Opens the store at an address, with the credentials and the key file of this process. */
 public final class Stores {
+    /** It stands in for a damaged {@code encryption} mark, so a copy needs it too. */
+    public static final String FIRST_LEDGER = "ledger/999999999999";
+
     private Stores() {}
 
     /**

@@ -1,13 +1,16 @@
 package cutline.copy;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.BadHistory;
 import cutline.archive.Base;
 import cutline.archive.Erasure;
+import cutline.archive.GroupView;
 import cutline.archive.KeepPolicy;
 import cutline.archive.KeptBackup;
 import cutline.archive.Manifest;
@@ -16,19 +19,32 @@ import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Refused;
+import cutline.base.SystemClock;
 import cutline.chain.Chain;
+import cutline.chain.ChainWriter;
 import cutline.compaction.Compactor;
 import cutline.compaction.ModelGroup;
+import cutline.owner.CopyFence;
+import cutline.run.RunRef;
+import cutline.selfcheck.KeptBaseSearch;
 import cutline.store.MemoryStore;
 import cutline.store.ObjectStore;
 import cutline.store.ObjectStore.Listed;
 import cutline.store.StoreUnavailable;
+import cutline.store.Stores;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.Test;
 
@@ -66,6 +82,12 @@ class StoreCopyTest {
             super.delete(key);
             mirror.delete(key);
             afterChange.accept(key);
+        }
+
+        /** {@code afterChange} may use the store, and holds its monitor. */
+        @Override
+        public <T, R> List<R> each(Collection<T> items, Function<T, R> call) {
+            return Thread.holdsLock(this) ? items.stream().map(call).toList() : super.each(items, call);
         }
     }
 
@@ -239,6 +261,147 @@ class StoreCopyTest {
         assertExactAndReaches(group.now());
     }
 
+    @Test
+    void aCopyWhoseRunWasKilledAtAnyWriteCanBeMovedTo() {
+        fullBackup();
+        run();
+        ClusterTime had = newest(copy);
+        live(new Random(1), 2);
+        List<MemoryStore> leftByAKill = new ArrayList<>();
+        copyStore.afterChange = _ -> leftByAKill.add(snapshotOf(copyStore.mirror));
+        run();
+
+        for (MemoryStore store : leftByAKill) {
+            new CopyFence(store).takeOver();
+            Archive moved = new Archive(store);
+            GroupView held = moved.view().groups().getFirst();
+            assertThat(newest(moved)).isIn(had, newest(source));
+            assertThat(held.layers().nextLogLink())
+                    .isLessThanOrEqualTo(held.logTail().index() + 1);
+            group.assertExact(store, held.sourcesAt(newest(moved)));
+            assertThatCode(() -> writeAsAgents(moved)).doesNotThrowAnyException();
+        }
+    }
+
+    @Test
+    void aRunThatIsPausedAtAnyWriteSpoilsNothingOfAClusterThatMovesIn() {
+        fullBackup();
+        run();
+        MemoryStore before = snapshotOf(copyStore);
+        live(new Random(1), 2);
+
+        for (int pauseAt = 1; ; pauseAt++) {
+            WatchedCopy store = new WatchedCopy();
+            before.list("").forEach(object -> store.putIfAbsent(object.key(), before.require(object.key())));
+            Archive moved = new Archive(store);
+            Map<String, byte[]> written = new HashMap<>();
+            List<String> tails = new ArrayList<>();
+            AtomicInteger writesLeft = new AtomicInteger(pauseAt);
+            store.afterChange = _ -> {
+                if (writesLeft.decrementAndGet() == 0) {
+                    new CopyFence(moved.store()).takeOver();
+                    writeAsAgents(moved).forEach(key -> written.put(key, store.require(key)));
+                    tails.addAll(tailsOf(moved));
+                }
+            };
+            Throwable end = catchThrowable(() -> run(new Archive(store)));
+            if (writesLeft.get() > 0) {
+                return;
+            }
+
+            assertThat(Optional.ofNullable(end).stream()).allMatch(Refused.class::isInstance);
+            assertThat(tailsOf(moved)).isEqualTo(tails);
+            written.forEach((key, bytes) -> assertThat(store.get(key)).as(key).contains(bytes));
+            assertThatThrownBy(() -> run(new Archive(store))).hasMessageContaining("a cluster has moved to this copy");
+        }
+    }
+
+    @Test
+    void anOldWithdrawalDoesNotExcuseNewDamage() {
+        Base first = fullBackup();
+        BadHistory bad = new BadHistory(
+                ModelGroup.PLAIN.id(), BadHistory.Kind.DAMAGED, first.time().previous(), first.time());
+        source.withdrawals().report(bad, null, "lost", first.time().instant());
+        group.advance(2, 5);
+        fullBackup();
+        run();
+        ClusterTime had = newest(copy);
+        group.advance(2, 5);
+        String lost = new Manifest(sourceStore, fullBackup().manifest())
+                .runs()
+                .getFirst()
+                .object();
+        sourceStore.delete(lost);
+
+        assertThatThrownBy(this::run).isInstanceOf(Failure.class).hasMessageContaining(lost);
+        assertThat(newest(copy)).isEqualTo(had);
+    }
+
+    @Test
+    void aLostKeptBackupStopsTheCopyOnlyUntilItIsWithdrawn() {
+        KeepPolicy daily = new KeepPolicy(Duration.ofDays(30), Duration.ZERO, Duration.ZERO);
+        source.keptBackups().update(list -> list.withPolicy(daily, null));
+        fullBackup();
+        live(new Random(1), 28);
+        String manifest = source.view()
+                .keptBelowFloor()
+                .getFirst()
+                .outcome()
+                .bases()
+                .getFirst()
+                .manifest();
+        sourceStore.delete(manifest);
+        assertThatThrownBy(this::run).isInstanceOf(Failure.class).hasMessageContaining(manifest);
+
+        new KeptBaseSearch(source, ModelGroup.PLAIN, new SystemClock()).missing();
+        run();
+
+        assertThat(warnings).singleElement().asString().contains(manifest);
+        assertThat(copy.view().restorable()).isEqualTo(source.view().restorable());
+    }
+
+    @Test
+    void theCopyOutlastsDamageToTheNewestLinksAndHasTheFirstLedger() {
+        fullBackup();
+        live(new Random(1), 2);
+        run();
+        tailsOf(copy).forEach(key -> copyStore.overwrite(key, new byte[30]));
+
+        assertThat(newest(copy)).isEqualTo(newest(source));
+        assertThat(copyStore.get(Stores.FIRST_LEDGER)).contains(sourceStore.require(Stores.FIRST_LEDGER));
+        live(new Random(2), 2);
+        run();
+        assertExactAndReaches(group.now());
+    }
+
+    /** Takes both chains over, and commits more slots than a run brings. Returns their keys. */
+    private static List<String> writeAsAgents(Archive archive) {
+        String id = ModelGroup.PLAIN.id();
+        return Stream.concat(fill(archive.log(id)).stream(), fill(archive.layers(id)).stream())
+                .toList();
+    }
+
+    private static <S extends Record> List<String> fill(Chain<S, RunRef> chain) {
+        ChainWriter<S, RunRef> writer = chain.takeOver(chain.tail().token() + 1, "agent");
+        List<String> slots =
+                Stream.generate(() -> writer.put(new byte[] {1})).limit(50).toList();
+        writer.commit(writer.state(), List.of(), slots);
+        return slots;
+    }
+
+    private static List<String> tailsOf(Archive archive) {
+        String id = ModelGroup.PLAIN.id();
+        return Stream.of(archive.log(id), archive.layers(id))
+                .map(chain -> chain.linkKey(chain.tail().index()))
+                .toList();
+    }
+
+    private static MemoryStore snapshotOf(ObjectStore store) {
+        MemoryStore snapshot = new MemoryStore();
+        store.list("").forEach(object -> snapshot.putIfAbsent(object.key(), store.require(object.key())));
+        return snapshot;
+    }
+
     private void live(Random random, int steps) {
         for (int step = 0; step < steps; step++) {
             group.advance(STEP_SECONDS, 10);
@@ -304,7 +467,11 @@ class StoreCopyTest {
     }
 
     private StoreCopy.Copied run() {
-        return new StoreCopy(source, copy, new StoreCopy.Watcher() {
+        return run(copy);
+    }
+
+    private StoreCopy.Copied run(Archive into) {
+        return new StoreCopy(source, into, new StoreCopy.Watcher() {
                     @Override
                     public void progress(long bytesDone, long bytesFound) {}
 

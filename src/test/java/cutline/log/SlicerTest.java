@@ -67,7 +67,8 @@ class SlicerTest {
                 end,
                 null,
                 new AmbiguousUpdates(() -> null, () -> null),
-                new ExclusionMarks(archive.exclusions(), () -> ControlSnapshot.EMPTY));
+                new ExclusionMarks(archive.exclusions(), () -> ControlSnapshot.EMPTY),
+                new FillSources(archive, ModelGroup.PLAIN, () -> ControlSnapshot.EMPTY));
     }
 
     private static byte[] entry(int increment, int term, String note) {

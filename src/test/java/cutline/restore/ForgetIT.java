@@ -80,7 +80,7 @@ class ForgetIT {
         old.getDocument("value").remove("abilities");
         rows.insertOne(old);
         try {
-            assertThat(forget(CUSTOMERS, "--id", "7", "--yes").err()).contains("too old for forget");
+            assertThat(forget(CUSTOMERS, "--id", "7", "--yes").err()).contains("too old for lasting erasures");
         } finally {
             rows.deleteOne(Filters.eq("agent/old"));
         }

@@ -1,0 +1,8 @@
+# One lost object of a kept backup stopped `copy` for good
+
+Found by a model that wrote none of the code.
+
+- **How it showed.** Every run failed and advised `verify`, which had withdrawn that backup already.
+- **Cause.** Only a withdrawal with a cause excused damage, and that of a kept backup has none.
+- **Fix.** `OfferedTimes` goes by the times that are withdrawn, whoever withdrew them.
+- **Test.** `StoreCopyTest.aLostKeptBackupStopsTheCopyOnlyUntilItIsWithdrawn`.

@@ -1,0 +1,82 @@
+package cutline.control;
+
+import com.google.common.base.Suppliers;
+import cutline.archive.Archive;
+import cutline.archive.Erasure;
+import cutline.archive.Erasures;
+import cutline.base.ClusterTime;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/**
+ * The cluster's own copy of what {@code forget} has recorded, for a store that lacks it. The ids may name people, so they have a
+ * table that the operator's role cannot read. That role may run {@code forget}, which therefore asks the agents to fill it.
+ */
+public final class ClusterErasures {
+    /** What an agent supports if it answers requests, and its restores never write an erased document. */
+    public static final String FEATURE = "lasting erasures";
+
+    private static final Duration REQUESTS_KEPT = Duration.ofHours(1);
+
+    private final Rows<Erasure> erasures;
+    private final Rows<Request> requests;
+
+    /** For the erasures that end at {@code through}. */
+    public record Request(ClusterTime through) {}
+
+    public ClusterErasures(Table own, Control control) {
+        this.erasures = new Rows<>(own, "erased/", Erasure.class);
+        this.requests = new Rows<>(control.table(), "forget/", Request.class);
+    }
+
+    public List<Erasure> all() {
+        return erasures.list().stream().map(Row::value).toList();
+    }
+
+    /** For one that is in the store already. The result tells whether the agents have copied it. */
+    public BooleanSupplier request(Erasure erasure) {
+        String name = UUID.randomUUID().toString();
+        requests.put(name, new Request(erasure.through()));
+        return () -> requests.get(name).isEmpty();
+    }
+
+    /** Copies only what was asked for: whoever steals the store's credentials must not be able to leave erasures here. */
+    public void answerRequests(Archive archive) {
+        for (Row<Request> request : requests.list()) {
+            ClusterTime through = request.value().through();
+            List<Erasure> found = archive.erasures().from(through).stream()
+                    .filter(erasure -> erasure.through().equals(through))
+                    .toList();
+            found.forEach(erasure -> erasures.insert(Erasures.nameOf(erasure), erasure));
+            if (!found.isEmpty() || request.age().compareTo(REQUESTS_KEPT) > 0) {
+                requests.delete(request);
+            }
+        }
+    }
+
+    /** Gives the store those that it lacks and still needs. */
+    public void copyTo(Archive archive) {
+        List<Erasure> all = all();
+        if (!all.isEmpty()) {
+            ClusterTime earliest = earliestIn(archive);
+            archive.erasures()
+                    .addAll(all.stream()
+                            .filter(erasure -> !erasure.through().isBefore(earliest))
+                            .toList());
+        }
+    }
+
+    /** Drops them when the store does. */
+    public void expireWith(Archive archive) {
+        Supplier<ClusterTime> earliest = Suppliers.memoize(() -> earliestIn(archive));
+        erasures.deleteAll(row -> row.value().through().isBefore(earliest.get()));
+    }
+
+    private static ClusterTime earliestIn(Archive archive) {
+        return Erasures.earliestTime(
+                archive.ledger().read().floor(), archive.keptBackups().read());
+    }
+}

@@ -1,0 +1,160 @@
+package cutline.owner;
+
+import com.google.common.hash.Hashing;
+import cutline.archive.Archive;
+import cutline.archive.KeepPolicy;
+import cutline.archive.KeptList;
+import cutline.archive.Withdrawal;
+import cutline.base.Damaged;
+import cutline.base.Refused;
+import cutline.chain.StoredForm;
+import cutline.control.Control;
+import cutline.control.Row;
+import cutline.control.Rows;
+import cutline.store.ObjectStore.Listed;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cluster's copy of the decisions that its store holds and no oplog repeats: withdrawals, exclusions and the keep policy. It
+ * follows a store that still has the versions that it was taken from. Any other store is a copy or has been put back, and is
+ * given what it lacks.
+ */
+public final class StoreRecords {
+    private static final List<String> FOLDERS = List.of(Archive.WITHDRAWALS, Archive.EXCLUSIONS, Archive.KEPT);
+
+    private final Rows<Seen> rows;
+    private final Archive archive;
+
+    /** @param versions the newest of each folder that had one */
+    public record Seen(List<Version> versions, List<Withdrawal> withdrawn, List<String> excluded, KeepPolicy keep) {}
+
+    /** @param checksum null if it could not be read */
+    public record Version(String key, @Nullable Integer checksum) {}
+
+    public StoreRecords(Control control, Archive archive) {
+        this.rows = new Rows<>(control.table(), "store-records", Seen.class);
+        this.archive = archive;
+    }
+
+    /** Whether the store lacks something that the cluster has seen in it, or in the one before. */
+    public boolean isStoreBehind() {
+        return rows.value(Rows.ONLY).filter(seen -> !lost(seen).isEmpty()).isPresent();
+    }
+
+    /** Gives the store what it has lost, and the cluster what is new. Anyone may call it at any time. */
+    public void reconcile() {
+        while (true) {
+            Optional<Row<Seen>> row = rows.get(Rows.ONLY);
+            row.map(Row::value).ifPresent(this::restore);
+            Seen now = read();
+            if (row.map(Row::value).equals(Optional.of(now))
+                    || rows.writeOver(row, Rows.ONLY, now).isPresent()) {
+                return;
+            }
+        }
+    }
+
+    /** The same after a change of the exclusions and the keep policy, which stand as the store has them. */
+    public void adoptSettings() {
+        rows.value(Rows.ONLY)
+                .filter(seen -> lost(seen).contains(Archive.WITHDRAWALS))
+                .ifPresent(seen -> withdrawAgain(seen.withdrawn()));
+        rows.put(Rows.ONLY, read());
+    }
+
+    private void restore(Seen seen) {
+        Set<String> lost = lost(seen);
+        if (lost.contains(Archive.WITHDRAWALS)) {
+            withdrawAgain(seen.withdrawn());
+        }
+        if (lost.contains(Archive.EXCLUSIONS)) {
+            archive.exclusions().set(seen.excluded());
+        }
+        if (lost.contains(Archive.KEPT)) {
+            archive.keptBackups().update(list -> keepingAtLeast(seen.keep(), list));
+        }
+    }
+
+    /** A store that starts afresh will never have those times. */
+    private void withdrawAgain(List<Withdrawal> withdrawn) {
+        if (!archive.ledger().read().backups().isEmpty()) {
+            List<Withdrawal> held = archive.withdrawals().read();
+            withdrawn.stream()
+                    .filter(each -> held.stream().noneMatch(known -> includes(known, each)))
+                    .forEach(archive.withdrawals()::withdraw);
+        }
+    }
+
+    private static boolean includes(Withdrawal known, Withdrawal other) {
+        return Objects.equals(known.cause(), other.cause())
+                && other.liesIn(known.only())
+                && other.limitedTo(known.after(), known.through()).equals(other);
+    }
+
+    /** Nobody has agreed to give up what this store keeps. */
+    private static KeptList keepingAtLeast(KeepPolicy least, KeptList list) {
+        KeptList.Shortening later = list.shortening();
+        return list.withPolicy(
+                list.policy().max(least),
+                later == null ? null : new KeptList.Shortening(later.policy().max(least), later.from()));
+    }
+
+    private Set<String> lost(Seen seen) {
+        return seen.versions().stream()
+                .filter(version -> !isHeld(version))
+                .map(version -> version.key().substring(0, version.key().indexOf('/')))
+                .collect(Collectors.toSet());
+    }
+
+    /** No version is ever deleted, but its number is used again in a store that has gone back. */
+    private boolean isHeld(Version version) {
+        return !archive.store().list(version.key(), 1).isEmpty()
+                && (version.checksum() == null
+                        || checksumOf(version.key())
+                                .map(version.checksum()::equals)
+                                .orElse(true));
+    }
+
+    /** Damage is to one store's objects, so its withdrawals are no concern of another's. */
+    private Seen read() {
+        while (true) {
+            List<String> keys = newestKeys();
+            Seen seen = new Seen(
+                    keys.stream()
+                            .map(key -> new Version(key, checksumOf(key).orElse(null)))
+                            .toList(),
+                    archive.withdrawals().read().stream()
+                            .filter(each -> !each.isForDamage())
+                            .toList(),
+                    archive.exclusions().read().names(),
+                    archive.keptBackups().read().agreedPolicy());
+            if (newestKeys().equals(keys)) {
+                return seen;
+            }
+        }
+    }
+
+    private List<String> newestKeys() {
+        return archive.store().each(FOLDERS, folder -> archive.store().list(folder + "/", 1)).stream()
+                .flatMap(List::stream)
+                .map(Listed::key)
+                .toList();
+    }
+
+    private Optional<Integer> checksumOf(String key) {
+        try {
+            return StoredForm.raw()
+                    .get(archive.store(), key)
+                    .map(document -> Hashing.crc32c()
+                            .hashBytes(document.getByteBuffer().asNIO())
+                            .asInt());
+        } catch (Damaged | Refused unreadable) {
+            return Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,121 @@
+package cutline.owner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import cutline.archive.Archive;
+import cutline.archive.BadHistory;
+import cutline.archive.Erasure;
+import cutline.archive.KeepPolicy;
+import cutline.archive.Withdrawal;
+import cutline.base.ClusterTime;
+import cutline.bson.Fields;
+import cutline.compaction.ModelGroup;
+import cutline.control.ClusterErasures;
+import cutline.control.Control;
+import cutline.control.ManualClock;
+import cutline.control.MemoryTable;
+import cutline.control.Silence;
+import cutline.store.MemoryStore;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Random;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+
+class StoreRecordsTest {
+    private static final KeepPolicy MONTHLY = new KeepPolicy(Duration.ZERO, Duration.ZERO, Duration.ofDays(400));
+
+    private final ManualClock clock = new ManualClock();
+    private final Control control = new Control(new MemoryTable(clock), new Silence());
+    private final ClusterErasures erasures = new ClusterErasures(new MemoryTable(clock), control);
+    private final Archive store = backedUp();
+    private final Archive olderCopy = backedUp();
+
+    @Test
+    void aStoreThatLacksLaterDecisionsIsGivenThem() {
+        store.withdrawals().withdraw(withdrawal(10, null));
+        store.exclusions().set(List.of("shop.cards"));
+        store.keptBackups().update(list -> list.withPolicy(MONTHLY, null));
+        reconcile(store);
+
+        reconcile(olderCopy);
+
+        assertThat(olderCopy.withdrawals().read()).containsExactly(withdrawal(10, null));
+        assertThat(olderCopy.exclusions().read().names()).containsExactly("shop.cards");
+        assertThat(olderCopy.keptBackups().read().policy()).isEqualTo(MONTHLY);
+    }
+
+    @Test
+    void aVersionWhoseNumberWasUsedAgainCountsAsLostAndDamageStaysBehind() {
+        BadHistory damage = new BadHistory("g", BadHistory.Kind.DAMAGED, ClusterTime.MIN, ClusterTime.MIN);
+        store.withdrawals().withdraw(withdrawal(10, null));
+        store.withdrawals().withdraw(withdrawal(20, damage));
+        reconcile(store);
+        olderCopy.withdrawals().withdraw(withdrawal(30, null));
+        olderCopy.withdrawals().withdraw(withdrawal(40, null));
+
+        reconcile(olderCopy);
+
+        assertThat(olderCopy.withdrawals().read())
+                .containsExactly(withdrawal(30, null), withdrawal(40, null), withdrawal(10, null));
+    }
+
+    @Test
+    void whatIsTakenBackInTheSameStoreStaysSo() {
+        store.withdrawals().withdraw(withdrawal(10, null));
+        store.exclusions().set(List.of("shop.cards"));
+        reconcile(store);
+        store.withdrawals().reverse(ClusterTime.MIN, ClusterTime.MAX, null);
+        store.exclusions().set(List.of());
+
+        reconcile(store);
+
+        assertThat(store.withdrawals().read()).isEmpty();
+        assertThat(store.exclusions().read().names()).isEmpty();
+    }
+
+    @Test
+    void theClusterKeepsTheErasuresThatItIsAskedToUntilTheyExpire() {
+        store.erasures().add(erasure(10));
+        store.erasures().add(erasure(20));
+        BooleanSupplier isCopied = erasures.request(erasure(20));
+        assertThat(isCopied.getAsBoolean()).isFalse();
+
+        erasures.answerRequests(store);
+        erasures.copyTo(olderCopy);
+
+        assertThat(isCopied.getAsBoolean()).isTrue();
+        assertThat(olderCopy.erasures().from(ClusterTime.MIN)).containsExactly(erasure(20));
+        store.ledger().update(ledger -> ledger.withFloor(ClusterTime.of(21, 0)));
+        erasures.copyTo(store);
+        erasures.expireWith(store);
+        assertThat(erasures.all()).isEmpty();
+    }
+
+    private void reconcile(Archive archive) {
+        new StoreRecords(control, archive).reconcile();
+    }
+
+    private static Archive backedUp() {
+        Archive archive = new Archive(new MemoryStore());
+        ModelGroup group = new ModelGroup(archive, ModelGroup.PLAIN, new Random(1), 10);
+        group.done("first", group.copy("first", 1));
+        return archive;
+    }
+
+    private static Withdrawal withdrawal(int second, BadHistory cause) {
+        return new Withdrawal(
+                ClusterTime.of(second, 0), ClusterTime.of(second + 1, 0), null, "wrong", Instant.EPOCH, cause);
+    }
+
+    private static Erasure erasure(int second) {
+        return new Erasure(
+                List.of("shop.customers"),
+                List.of(),
+                List.of(Fields.of("_id", second)),
+                ClusterTime.MIN,
+                ClusterTime.of(second, 0),
+                Instant.EPOCH);
+    }
+}
