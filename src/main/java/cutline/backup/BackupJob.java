@@ -90,7 +90,7 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
         if (!bases.isEmpty() && badUntil.isEmpty()) {
             check(heldLease, () -> {
                 List<String> missing = missingSince(bases.getLast());
-                return missing.isEmpty() && !request.full() ? source.compareCatalog() : missing;
+                return missing.isEmpty() ? source.compareCatalog() : missing;
             });
             badUntil = archive.withdrawals().imageWantedAfter(stored);
         }

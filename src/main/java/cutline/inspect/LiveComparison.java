@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Ordering;
 import com.google.common.collect.Table;
 import com.mongodb.MongoCommandException;
+import com.mongodb.MongoException;
 import com.mongodb.MongoExecutionTimeoutException;
 import com.mongodb.MongoNamespace;
 import com.mongodb.MongoSocketReadTimeoutException;
@@ -225,7 +226,11 @@ public final class LiveComparison {
     }
 
     private Obstacle explained(Obstacle obstacle, MongoNamespace name) {
-        return ddlSince(recent(), name).map(ddl -> new Obstacle(ddl, true)).orElse(obstacle);
+        try {
+            return ddlSince(recent(), name).map(ddl -> new Obstacle(ddl, true)).orElse(obstacle);
+        } catch (MongoException | MissingObject alsoUnreadable) {
+            return obstacle;
+        }
     }
 
     /** Returns what kept it from an answer, if anything did. */

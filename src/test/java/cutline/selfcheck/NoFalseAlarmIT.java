@@ -8,16 +8,23 @@ import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.UpdateOptions;
 import com.mongodb.client.model.Updates;
+import cutline.archive.Archive;
+import cutline.archive.Seam;
 import cutline.kit.Lab;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.ReplicaSet;
+import cutline.lab.sandbox.Sandbox;
+import cutline.store.ObjectStore;
+import cutline.store.StoreAddress;
+import cutline.store.Stores;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.bson.Document;
 import org.bson.types.MaxKey;
 import org.bson.types.MinKey;
@@ -73,6 +80,7 @@ class NoFalseAlarmIT {
             awaitRounds(comparison);
 
             assertThat(comparison.alarms()).isEmpty();
+            shop.backUp("--full");
         } finally {
             running.set(false);
             writes.join();
@@ -81,7 +89,18 @@ class NoFalseAlarmIT {
                 "the agents' own checks to show",
                 () -> shop.cli().json("status").get("checked", Document.class).values().stream()
                         .allMatch(String.class::isInstance));
-        assertThat(shop.backups()).hasSize(1);
+        assertThat(shop.backups()).hasSize(2);
+        assertTheCopyAgreesWithTheLog(shop.sandbox());
+    }
+
+    private static void assertTheCopyAgreesWithTheLog(Sandbox sandbox) {
+        try (ObjectStore store = Stores.open(
+                StoreAddress.parse(sandbox.store().url(), sandbox.store().endpoint()))) {
+            Supplier<List<Seam.Verdict>> verdicts =
+                    () -> new Archive(store).view().groups().getFirst().layers().verdicts();
+            Await.until("the compactor's verdict", () -> verdicts.get() != null);
+            assertThat(verdicts.get()).singleElement().returns(List.of(), Seam.Verdict::differing);
+        }
     }
 
     private static void awaitRounds(ConstantComparison comparison) {
