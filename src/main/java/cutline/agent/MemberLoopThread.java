@@ -1,5 +1,6 @@
 package cutline.agent;
 
+import cutline.restore.files.RestartLosses;
 import com.google.common.util.concurrent.Uninterruptibles;
 import cutline.base.Clock;
 import cutline.base.Refused;
@@ -75,7 +76,7 @@ final class MemberLoopThread implements AutoCloseable {
                 setup = found;
             }
             restartResumesExpiry =
-                    MemberInspection.restartResumesExpiry(context.member().server());
+                    RestartLosses.resumesExpiry(context.member().server());
             obstacle = null;
         } catch (Refused refusal) {
             obstacle = refusal.getMessage();

@@ -51,7 +51,7 @@ class RoutersIT {
                         "mongodb://" + servers.config().primary().address()))) {
             MongoDatabase config = servers.config().primary().client().getDatabase("config");
             // No report passes this, so the list stays empty.
-            config.getCollection("mongos").insertOne(new Document());
+            config.createCollection("mongos");
             config.runCommand(Document.parse("{collMod: 'mongos', validator: {never: true}}"));
             config.getCollection("mongos").deleteMany(new Document());
             assertThatThrownBy(() -> agent.router(List.of())).hasMessageContaining("no mongos");

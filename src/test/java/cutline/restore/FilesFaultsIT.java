@@ -135,10 +135,6 @@ class FilesFaultsIT {
         drill.startRestore().await().succeeded();
 
         Node other = set.secondaries().getFirst();
-        // Until then its agent would take a stop for its own late request, and start it again.
-        Await.until(
-                "the other's restart to be over",
-                () -> FilesDrill.sideFiles(other).findAny().isEmpty());
         away.process().start();
         Await.until("the arm to stop it", () -> !away.process().isAlive());
         other.stop();
@@ -151,6 +147,24 @@ class FilesFaultsIT {
 
         drill.assertRestored();
         assertThat(FilesDrill.initialSyncs(away)).isEqualTo(syncs + 1);
+    }
+
+    @Test
+    void aTtlMonitorThatIsStoppedDuringTheRestartsFailsTheRestoreAndStaysStopped() {
+        drill.holdStarts();
+        Cli.Running restore = drill.startRestore();
+        drill.awaitStopped();
+        Node primary = set.primary();
+        primary.admin(Document.parse("{setParameter: 1, ttlMonitorEnabled: false}"));
+        drill.releaseStarts();
+
+        Cli.Result result = restore.await();
+
+        assertThat(primary.admin(Document.parse("{setParameter: 1, ttlMonitorEnabled: true}")))
+                .containsEntry("was", false);
+        assertThat(result.json().getString("reason")).contains("TTL monitor", "No live data was changed");
+        drill.startRestore().await().succeeded();
+        drill.assertRestored();
     }
 
     @Test

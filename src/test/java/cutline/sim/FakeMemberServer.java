@@ -18,6 +18,11 @@ record FakeMemberServer(World world, FakeMongod member, SimProcess process) impl
     }
 
     @Override
+    public Optional<String> lossByRestart() {
+        return Optional.empty();
+    }
+
+    @Override
     public Optional<Condition> condition() {
         process.mayBeStruck(1);
         if (!member.answers()) {

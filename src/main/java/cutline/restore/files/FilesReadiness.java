@@ -66,6 +66,9 @@ public final class FilesReadiness {
             if (setting != null && holdsData(agent)) {
                 throw new Refused("--method files would be faster, but see " + agent.host() + ": " + setting);
             }
+            if (holdsData(agent) && !List.of("PRIMARY", "SECONDARY").contains(agent.memberState())) {
+                throw new Refused("--method files would be faster, but " + agent.host() + " is " + agent.memberState());
+            }
             if (access(agent).filter(FileAccess::restartResumesExpiry).isPresent()) {
                 throw new Refused("--method files would be faster, but a restart of " + agent.host()
                         + " would start its TTL monitor, which has been stopped");

@@ -42,6 +42,8 @@ public final class FilesRoute extends StagingRoute {
     private static final String LOAD = "fill";
     private static final String BUILD = "build files";
     private static final String LOAD_LATE = "fill what was not written";
+    private static final String SPARE = "check the members";
+    private static final String LOAD_LAST = "fill instead of restarting";
     private static final String TAKE = "take files";
     private static final String TAKE_TOGETHER = "take files together";
     private static final String TAKE_LAST = "take files last";
@@ -79,14 +81,11 @@ public final class FilesRoute extends StagingRoute {
         new Staging(job, DEFINE, all).create(dispatcher);
         fill(dispatcher, LOAD);
         guard.keepUpDuring(dispatcher, loadedBy(LOAD), () -> dispatcher.run(BUILD));
-        load(
-                LOAD_LATE,
-                () -> dispatcher.saved(BUILD, Unwritten.class).stream()
-                        .flatMap(unwritten -> unwritten.collections().stream())
-                        .distinct()
-                        .toList());
-        fill(dispatcher, LOAD_LATE);
-        guard.keepUpDuring(dispatcher, loadedBy(LOAD, LOAD_LATE), () -> take(dispatcher));
+        loadUnwritten(dispatcher, BUILD, LOAD_LATE);
+        // The builds may have taken hours, and a load can itself teach a server what a restart would make it forget.
+        guard.keepUpDuring(dispatcher, loadedBy(LOAD, LOAD_LATE), () -> dispatcher.run(SPARE));
+        loadUnwritten(dispatcher, SPARE, LOAD_LAST);
+        guard.keepUpDuring(dispatcher, loaded(), () -> take(dispatcher));
         // Not sooner: until its shard has the files, a range can move without a document showing it.
         Parallel.forEach(
                 Hosts.SIDE_BY_SIDE, written(), new StagingLayout(job.hosts(), job.operation())::requireAsPlanned);
@@ -99,7 +98,8 @@ public final class FilesRoute extends StagingRoute {
             case REQUEST -> own.requestBuilds(writtenAtFirst());
             case DEFINE -> own.define(writtenAtFirst());
             case BUILD -> taskRun.save(own.awaitBuilt(writtenAtFirst()));
-            case LOAD, LOAD_LATE -> staging(taskRun.task()).fill(taskRun);
+            case SPARE -> taskRun.save(own.spareMembers(writtenByBuilds()));
+            case LOAD, LOAD_LATE, LOAD_LAST -> staging(taskRun.task()).fill(taskRun);
             case TAKE, TAKE_TOGETHER -> {
                 if (isConfigShard()) {
                     taskRun.forTask(TAKE).save(new FilesProgress(job.context().group(), Step.DEFERRED, null));
@@ -132,7 +132,7 @@ public final class FilesRoute extends StagingRoute {
             }
             staged.add(copy);
         }
-        loadedBy(LOAD, LOAD_LATE).forEach(staging -> staged.addAll(staging.built(dispatcher, live)));
+        loaded().forEach(staging -> staged.addAll(staging.built(dispatcher, live)));
         return staged;
     }
 
@@ -145,7 +145,7 @@ public final class FilesRoute extends StagingRoute {
                 progress -> watches.computeIfAbsent(progress.group(), _ -> watch(progress, written))
                         .search());
         guard.requireShardKeys(written);
-        guard.requireIntact(dispatcher, loadedBy(LOAD, LOAD_LATE));
+        guard.requireIntact(dispatcher, loaded());
     }
 
     @Override
@@ -184,6 +184,20 @@ public final class FilesRoute extends StagingRoute {
         toLoad.put(task, Set.copyOf(arguments.collections()));
     }
 
+    private void loadUnwritten(TaskDispatcher dispatcher, String foundBy, String task) {
+        load(
+                task,
+                () -> dispatcher.saved(foundBy, Unwritten.class).stream()
+                        .flatMap(unwritten -> unwritten.collections().stream())
+                        .distinct()
+                        .toList());
+        fill(dispatcher, task);
+    }
+
+    private List<Staging> loaded() {
+        return loadedBy(LOAD, LOAD_LATE, LOAD_LAST);
+    }
+
     private void fill(TaskDispatcher dispatcher, String task) {
         if (!staging(task).collections().isEmpty()) {
             staging(task).awaitFilled(dispatcher);
@@ -214,6 +228,12 @@ public final class FilesRoute extends StagingRoute {
     }
 
     private List<Planned> written() {
+        return writtenByBuilds().stream()
+                .filter(collection -> !isLoadedBy(LOAD_LAST, collection))
+                .toList();
+    }
+
+    private List<Planned> writtenByBuilds() {
         return writtenAtFirst().stream()
                 .filter(collection -> !isLoadedBy(LOAD_LATE, collection))
                 .toList();

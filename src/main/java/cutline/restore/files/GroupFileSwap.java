@@ -167,14 +167,19 @@ public final class GroupFileSwap {
                 .toList());
     }
 
-    /** One at a time, and the primary only once it has a successor with files, so that there is one election. */
+    /** One at a time, and the primary last, so that there is one election. */
     private static Optional<MemberState> nextToStop(
             List<MemberState> members, List<MemberState> unfinished, RestartPermit current) {
-        boolean oneCameBack = members.stream().anyMatch(member -> member.is(Stage.VERIFIED));
-        for (MemberState member : members) {
-            if (!oneCameBack && member.is(Stage.RESTARTING) && member.member().hasAgent() && member.hasStalled()) {
-                throw new Failure(member.host() + " was stopped and has not come back, so no other member is stopped;"
-                        + " see what should restart it");
+        if (members.stream().noneMatch(member -> member.is(Stage.VERIFIED))) {
+            // Nothing shows yet that anything restarts members, and that holds whatever has become of this one's agent.
+            for (MemberState member : members) {
+                if (member.is(Stage.RESTARTING) && (member.member().hasAgent() || !member.member().up())) {
+                    if (member.silence().compareTo(MemberProgress.STALLED_AFTER) > 0) {
+                        throw new Failure(member.host() + " was stopped and has not come back, so no other member is"
+                                + " stopped; see what should restart it");
+                    }
+                    return Optional.of(member);
+                }
             }
         }
         Stream<MemberState> underWay = unfinished.stream()
@@ -182,8 +187,7 @@ public final class GroupFileSwap {
                         || (member.is(Stage.READY) && current.mayStop().contains(member.host())));
         Stream<MemberState> ready = unfinished.stream()
                 .filter(member -> member.is(Stage.READY))
-                .filter(member -> !member.member().primary() || oneCameBack || unfinished.size() == 1)
-                .sorted(Comparator.comparing(member -> member.member().primary()));
+                .filter(member -> !member.member().primary() || unfinished.size() == 1);
         return Stream.concat(underWay, ready).findFirst();
     }
 

@@ -1,5 +1,6 @@
 package cutline.restore.files;
 
+import com.mongodb.MongoException;
 import com.google.common.collect.Lists;
 import cutline.archive.Group;
 import cutline.base.ClusterTime;
@@ -102,15 +103,15 @@ final class GroupFiles {
         if (copies.isEmpty()) {
             return new Unwritten(List.of());
         }
+        Unwritten spared = spareMembers(written);
+        if (!spared.collections().isEmpty()) {
+            return spared;
+        }
         Map<String, Map<String, String>> distrusted = checkSamples(copies);
         GroupFileSwap fileSwap = fileSwap(new MongoStagedGroup(job, group, copies, null, _ -> {}));
         Optional<String> otherFormat = fileSwap.awaitFormatChecks();
         if (otherFormat.isPresent()) {
-            job.heldLease()
-                    .post("loading its collections, as a member's files are not as Cutline writes them: "
-                            + otherFormat.get());
-            return new Unwritten(
-                    Lists.transform(copies, copy -> copy.planned().source().uuid()));
+            return loadAll(copies, "a member's files are not as Cutline writes them: " + otherFormat.get());
         }
         BuiltFiles built = fileSwap.awaitBuilt();
         return new Unwritten(Parallel.map(
@@ -124,6 +125,33 @@ final class GroupFiles {
                 .stream()
                 .flatMap(Optional::stream)
                 .toList());
+    }
+
+    /** All of this group's collections if a restart would harm one of its members, so that none is restarted. */
+    Unwritten spareMembers(List<Planned> written) {
+        List<StagingCopy> copies = takingFiles(copies(written));
+        List<DataMember> members =
+                copies.isEmpty() ? List.of() : new GroupMembers(context, job.heldLease()).read().members();
+        return members.stream()
+                .filter(DataMember::up)
+                .flatMap(member -> job.heldLease().waiting(() -> lossByRestart(member.host())).stream())
+                .findFirst()
+                .map(loss -> loadAll(copies, loss))
+                .orElse(new Unwritten(List.of()));
+    }
+
+    private Optional<String> lossByRestart(String host) {
+        try {
+            return RestartLosses.of(context.cluster().connector().direct(host))
+                    .map(loss -> "a restart of " + host + " " + loss);
+        } catch (MongoException _) {
+            return Optional.empty(); // Its own agent asks again before it stops it.
+        }
+    }
+
+    private Unwritten loadAll(List<StagingCopy> copies, String why) {
+        job.heldLease().post("loading its collections, as " + why);
+        return new Unwritten(Lists.transform(copies, copy -> copy.planned().source().uuid()));
     }
 
     /** Has the members take their files, arms, and lets the server build the other indexes. */

@@ -17,6 +17,7 @@ final class ServerFiles {
 
     static final String CATALOG = "_mdb_catalog.wt";
     static final String SIZES = "sizeStorer.wt";
+    static final String JOURNAL = "journal";
 
     private ServerFiles() {}
 

@@ -1,5 +1,8 @@
 package cutline.wiredtiger.swap;
 
+import java.util.Objects;
+import java.util.Comparator;
+import com.google.common.io.MoreFiles;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import cutline.base.Lossless;
@@ -37,6 +40,7 @@ import java.util.stream.Collectors;
 final class TableSwap {
     private static final int SIZES_BUFFER_BYTES = 256 << 10;
     private static final String PROBE = "cutline.probe";
+    private static final String JOURNAL_FILE = "WiredTigerLog.";
 
     private final Path data;
     private final FolderState state;
@@ -134,12 +138,15 @@ final class TableSwap {
         }
     }
 
-    /** A replaced table keeps its id and its place in the journal, and changes only its checkpoint. */
+    /** A replaced table keeps its id, and changes only its checkpoint. Of those, the journal covers only the counts. */
     private void writeMetadata(Path file) throws IOException {
         NavigableMap<String, String> rows = new TreeMap<>(state.metadata());
         tables.forEach((name, table) -> rows.put(
                 FolderState.FILE_ROW + name,
                 state.config(name).with("checkpoint", table.checkpoint()).toString()));
+        // After a crash the server would replay the old tables' counts over the new ones.
+        String counts = FolderState.FILE_ROW + ServerFiles.SIZES;
+        rows.put(counts, TableConfig.parse(Objects.requireNonNull(rows.get(counts))).with("checkpoint_lsn", endOfJournal()).toString());
         for (String listed : state.files()) {
             if (Files.notExists(data.resolve(listed))) {
                 String ident = listed.replaceFirst("\\.wt$", "");
@@ -152,6 +159,16 @@ final class TableSwap {
                 out.write(row.getKey() + "\n" + row.getValue() + "\n");
             }
         }
+    }
+
+    /** A server begins a new file at each start, so all that it writes from then on comes after this. */
+    private String endOfJournal() throws IOException {
+        Path last = MoreFiles.listFiles(data.resolve(ServerFiles.JOURNAL)).stream()
+                .filter(file -> file.getFileName().toString().startsWith(JOURNAL_FILE))
+                .max(Comparator.naturalOrder())
+                .orElseThrow(() -> new Refused(data + " has no journal"));
+        long number = Long.parseLong(last.getFileName().toString().substring(JOURNAL_FILE.length()));
+        return "(" + number + "," + Files.size(last) + ")";
     }
 
     /** Only a trial tells: two mounts of one device cannot rename between them either. */

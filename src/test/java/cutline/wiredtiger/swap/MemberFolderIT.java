@@ -1,5 +1,6 @@
 package cutline.wiredtiger.swap;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -116,6 +117,34 @@ class MemberFolderIT {
     }
 
     @Test
+    void countsThatWereSavedAfterTheLastCheckpointAreNotReplayedOverTheNewOnes() throws IOException {
+        start(ClusterSpec.DEFAULT_VERSION, "snappy", false);
+        node.admin(Document.parse("{setParameter: 1, syncdelay: 3600}"));
+        node.admin(Document.parse("{setParameter: 1, logComponentVerbosity: {storage: {verbosity: 2, wt: {verbosity: 0}}}}"));
+        fill("source", 100);
+        fill("staged", 1);
+        checkpoint();
+        // It makes the count dirty, and the server saves counts once a minute.
+        collection("staged").insertOne(new Document("_id", "passing"));
+        collection("staged").deleteOne(Filters.eq("passing"));
+        int logged = node.process().log().length();
+        Await.until("the counts to be saved", Duration.ofMinutes(3), () -> {
+            collection("marks").insertOne(new Document());
+            return node.process().log().indexOf("SizeStorer::flush completed", logged) >= 0;
+        });
+        collection("marks").withWriteConcern(WriteConcern.JOURNALED).insertOne(new Document());
+        node.kill();
+
+        try (LockedFolder folder = lock(new MemberFolder(data))) {
+            folder.beginSwap(side.resolve("swap"), List.of(copy(folder.read(), "shop.source", "shop.staged", "snappy")));
+            folder.finish();
+        }
+        restart();
+
+        assertThat(collection("staged").estimatedDocumentCount()).isEqualTo(100);
+    }
+
+    @Test
     void whatDoesNotSuitIsRefusedAndAMemberCanBeSetAsideWithoutLoss() throws IOException {
         start(ClusterSpec.DEFAULT_VERSION, "snappy", true);
         fill("staged", 100);
@@ -124,6 +153,7 @@ class MemberFolderIT {
         assertThat(member.tryLock()).isEmpty();
         node.stop();
         Files.writeString(data.resolve("notes.txt"), "the operator's");
+        Files.writeString(data.resolve("shop/collection/99.wt"), "a table that the checkpoint lacks");
         Map<Path, String> before = serverFiles();
 
         try (LockedFolder folder = lock(member)) {

@@ -1,5 +1,6 @@
 package cutline.restore.files.member;
 
+import com.google.common.graph.Traverser;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.mongodb.MongoException;
@@ -198,9 +199,12 @@ public final class LocalMemberDisk implements MemberDisk {
 
     @Override
     public boolean hasRoomForCopy() {
+        // A folder that cannot be read, such as a volume's lost+found, holds nothing of the server's.
+        Traverser<File> files = Traverser.forTree(
+                file -> Files.isSymbolicLink(file.toPath()) || file.toPath().equals(side) ? List.of() : children(file.toPath()));
         long used = 0;
-        for (Path file : MoreFiles.fileTraverser().depthFirstPreOrder(data)) {
-            used += file.startsWith(side) ? 0 : file.toFile().length();
+        for (File file : files.depthFirstPreOrder(data.toFile())) {
+            used += file.length();
         }
         return data.toFile().getUsableSpace() > used;
     }

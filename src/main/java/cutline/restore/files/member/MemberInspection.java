@@ -1,5 +1,6 @@
 package cutline.restore.files.member;
 
+import java.io.File;
 import cutline.base.Refused;
 import cutline.mongo.Member;
 import cutline.mongo.Server;
@@ -19,7 +20,6 @@ import org.bson.BsonString;
 /** Finds a running member's data folder, and proves that this process could swap files into it. It writes nothing. */
 public final class MemberInspection {
     private static final String DEFAULT_FOLDER = "/data/db";
-    private static final String TTL_MONITOR = "ttlMonitorEnabled";
     private static final String LOCK_FILE = "mongod.lock";
     /** Folders that hold no table, and are often mounted apart. */
     private static final List<String> NO_TABLES = List.of("journal", "diagnostic.data", "lost+found");
@@ -62,23 +62,8 @@ public final class MemberInspection {
         }
     }
 
-    /** Whether its TTL monitor is stopped, but not by its configuration. */
-    public static boolean restartResumesExpiry(Server server) {
-        BsonDocument configured = server.run(Server.ADMIN, Server.command("getCmdLineOpts"))
-                .getDocument("parsed")
-                .getDocument("setParameter", new BsonDocument());
-        // The server keeps each parameter's text as it was given.
-        String atStart =
-                configured.getString(TTL_MONITOR, new BsonString("true")).getValue();
-        return List.of("true", "1").contains(atStart)
-                && !server.run(Server.ADMIN, Server.command("getParameter").append(TTL_MONITOR, BsonBoolean.TRUE))
-                        .getBoolean(TTL_MONITOR)
-                        .getValue();
-    }
-
     private static Path requireOwnFolder(Path given, long pid) {
-        // A relative path is so to the server's working folder.
-        Path folder = Path.of("/proc/" + pid + "/cwd").resolve(given);
+        Path folder = given.isAbsolute() ? given : folderLockedBy(pid).orElse(given);
         Path lock = folder.resolve(LOCK_FILE);
         try {
             if (!Files.isReadable(lock) || !Files.readString(lock).strip().equals(Long.toString(pid))) {
@@ -94,6 +79,22 @@ public final class MemberInspection {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** A relative path was so to a working folder that a server leaves if it forks. But it keeps its lock file open. */
+    static Optional<Path> folderLockedBy(long pid) {
+        File[] descriptors = new File("/proc/" + pid + "/fd").listFiles();
+        for (File descriptor : descriptors == null ? new File[0] : descriptors) {
+            try {
+                Path open = Files.readSymbolicLink(descriptor.toPath());
+                if (open.endsWith(LOCK_FILE)) {
+                    return Optional.ofNullable(open.getParent());
+                }
+            } catch (IOException _) {
+                // It has been closed meanwhile.
+            }
+        }
+        return Optional.empty();
     }
 
     /** Files go in by renaming. */

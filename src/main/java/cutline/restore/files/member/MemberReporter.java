@@ -22,7 +22,7 @@ final class MemberReporter {
     private static final Logger LOG = LoggerFactory.getLogger(MemberReporter.class);
     private static final Duration PROGRESS_EVERY = Duration.ofSeconds(2);
 
-    /** A server that writes, and neither serves nor syncs, is stopping or recovering, but not for longer than this. */
+    /** A server that writes, and does not answer, is stopping or recovering, but not for longer than this. */
     private static final Duration LONGEST_RECOVERY = Duration.ofMinutes(30);
 
     /** One that has been started more often than this without serving is crashing. */
@@ -109,7 +109,8 @@ final class MemberReporter {
         if (plan == null) {
             return;
         }
-        if (member.filter(Condition::serving).isEmpty()) {
+        // One that answers without serving may have fallen off the oplog, and still writes a file every minute.
+        if (member.isEmpty() || member.get().syncing()) {
             observeFiles();
         } else if (!member.get().servesAt(plan.tripwireAt())
                 && member.get().applied().isAfter(applied)) {

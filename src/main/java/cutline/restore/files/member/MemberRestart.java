@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * STARTING -> WATCHING  it answers, but the request to stop has not ended
  * WATCHING -> STARTING  it has stopped after all
  * WATCHING -> STOPPING  {@link #stop}
- * WATCHING -> RUNNING   it has answered for so long that no request to stop can still be on its way
+ * WATCHING -> RUNNING   it has answered for so long that no request to stop can still be on its way, or none can reach it
  * </pre>
  */
 final class MemberRestart {
@@ -118,7 +118,7 @@ final class MemberRestart {
         switch (phase) {
             case RUNNING, STOPPING -> awaitStop(stopped.get());
             case STARTING -> awaitStart();
-            case WATCHING -> watch();
+            case WATCHING -> watch(stopped.get());
         }
     }
 
@@ -219,12 +219,19 @@ final class MemberRestart {
         }
     }
 
-    private void watch() {
-        if (keepsAnswering()) {
+    private void watch(String stoppedRun) {
+        if (keepsAnswering() || isBeyondReach(stoppedRun)) {
             end();
         } else if (answeredFor.isZero()) {
             disk.lock(LOCK_WAIT).ifPresent(this::swap);
         }
+    }
+
+    /** An earlier agent's request died with the run that it was sent to, so a stop of any later run is somebody else's. */
+    private boolean isBeyondReach(String stoppedRun) {
+        return shutdown == null
+                && disk.run().filter(run -> !run.equals(stoppedRun)).isPresent()
+                && server.condition().isPresent();
     }
 
     /** A frozen server still stops when it wakes, and a frozen agent has seen nothing, so only what was observed counts. */

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * VERIFIED    its own build had the group's digest, it has no ballast, and it passed {@link FileSwapChecks}
  * UNABLE      it may not be restarted, its build differs from the group's, or its restarts did not help
  * UNSUITED    its server's files are not as we write them
- * FAILED      the build or the check failed
+ * FAILED      the build or the check failed, or a restart would do harm
  * REFUSED     the build found that the target cannot hold the documents
  * </pre>
  */
@@ -220,6 +220,12 @@ final class MemberRestore implements AutoCloseable {
         }
         RestartPermit permit = rows.restarts();
         if (permit.mayStop().contains(reporter.host()) || MissedRestores.mayBeArmed(control, group, swapPlan)) {
+            // To go on without it would be no better: the arm restarts a member that lacks the files.
+            Optional<String> loss = server.lossByRestart().filter(_ -> !MissedRestores.mayBeArmed(control, group, swapPlan));
+            if (loss.isPresent()) {
+                reporter.end(Stage.FAILED, "a restart " + loss.get() + "; restore again, and its shard is loaded");
+                return;
+            }
             reporter.enter(Stage.RESTARTING, "");
             if (!permit.together()) {
                 reporter.sendIfDue();

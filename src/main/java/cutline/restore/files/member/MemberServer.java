@@ -35,6 +35,9 @@ public interface MemberServer {
     /** Why the agent must leave this member and its folder alone. */
     Optional<String> obstacle();
 
+    /** See {@link cutline.restore.files.RestartLosses#of}. */
+    Optional<String> lossByRestart();
+
     /** Empty if it does not answer. */
     Optional<Condition> condition();
 

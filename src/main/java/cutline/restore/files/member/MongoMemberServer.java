@@ -1,5 +1,7 @@
 package cutline.restore.files.member;
 
+import cutline.bson.Fields;
+import cutline.restore.files.RestartLosses;
 import com.google.common.collect.Comparators;
 import com.google.common.net.HostAndPort;
 import com.mongodb.MongoCommandException;
@@ -92,6 +94,11 @@ public final class MongoMemberServer implements MemberServer {
     @Override
     public Optional<String> obstacle() {
         return obstacle.get();
+    }
+
+    @Override
+    public Optional<String> lossByRestart() {
+        return RestartLosses.of(member.server());
     }
 
     @Override
@@ -204,15 +211,20 @@ public final class MongoMemberServer implements MemberServer {
         return Optional.empty();
     }
 
-    /** Whether another member may be elected. */
+    /** Whether another member could be elected now. Each try to hand over to nobody stops writes for 10 s. */
     private boolean hasSuccessor() {
+        List<String> secondaries = member.server().run(Server.ADMIN, Server.command("replSetGetStatus")).getArray("members").stream()
+                .map(BsonValue::asDocument)
+                .filter(other -> Fields.text(other, "stateStr").equals("SECONDARY"))
+                .map(other -> Fields.text(other, "name"))
+                .toList();
         BsonArray members = member.server()
                 .run(Server.ADMIN, Server.command("replSetGetConfig"))
                 .getDocument("config")
                 .getArray("members");
         return members.stream()
                 .map(BsonValue::asDocument)
-                .anyMatch(other -> !other.getString("host").getValue().equals(member.host())
+                .anyMatch(other -> secondaries.contains(Fields.text(other, "host"))
                         && other.getNumber("priority").doubleValue() > 0);
     }
 

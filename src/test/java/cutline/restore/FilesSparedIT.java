@@ -1,0 +1,102 @@
+package cutline.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import com.mongodb.client.model.Filters;
+import cutline.bson.Fields;
+import cutline.kit.Lab;
+import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Node;
+import cutline.lab.sandbox.Sandbox;
+import java.time.Instant;
+import java.util.List;
+import org.bson.BsonDateTime;
+import org.bson.Document;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A group is loaded, and not restarted, if its members would forget something that matters. */
+class FilesSparedIT {
+    @RegisterExtension
+    static final Lab LAB = new Lab();
+
+    private static final String DB = "shop";
+
+    private static Restoring files;
+    private static Node member;
+
+    @BeforeAll
+    static void backUp() {
+        Sandbox sandbox = LAB.sandbox(ClusterSpec.replicaSet().members(1));
+        files = new Restoring(sandbox, "files");
+        member = sandbox.cluster().members().getFirst();
+        Menagerie.insert(files.client(), DB, "orders", 100, "{_id: %d}"::formatted);
+        sandbox.init();
+        sandbox.cli().json("backup");
+    }
+
+    @AfterEach
+    void dropSeries() {
+        Menagerie.collection(files.client(), DB, "weather").drop();
+    }
+
+    @Test
+    void aStoppedTtlMonitorStaysStopped() {
+        Snapshot good = files.remember();
+        member.admin(Document.parse("{setParameter: 1, ttlMonitorEnabled: false}"));
+
+        files.restore(good);
+
+        assertThat(member.admin(Document.parse("{setParameter: 1, ttlMonitorEnabled: true}")))
+                .containsEntry("was", false);
+        files.assertHolds(good);
+    }
+
+    @Test
+    void aRestoredSeriesKeepsItsFarTimes() {
+        measureIn(1900);
+        Snapshot good = files.remember();
+        dropSeries();
+
+        files.restore(good);
+
+        assertThat(measurementsBefore(1980)).isOne();
+    }
+
+    @Test
+    void soDoesOneOutsideTheRestore() {
+        measureIn(1900);
+
+        files.restore(files.remember(), "--only", "shop.orders");
+
+        assertThat(measurementsBefore(1980)).isOne();
+    }
+
+    @Test
+    void timesThatAStartingServerNoticesCostNoLoad() {
+        measureIn(1960);
+        Object process = member.admin(new Document("serverStatus", 1)).get("pid");
+
+        files.restore(files.remember(), "--only", "shop.orders");
+
+        assertThat(member.admin(new Document("serverStatus", 1)).get("pid")).isNotEqualTo(process);
+        assertThat(measurementsBefore(1980)).isOne();
+    }
+
+    private static void measureIn(int year) {
+        Menagerie.run(files.client(), DB, "{create: 'weather', timeseries: {timeField: 't'}}");
+        for (int each : List.of(year, 2020)) {
+            Menagerie.collection(files.client(), DB, "weather").insertOne(Fields.of("t", startOf(each)));
+        }
+    }
+
+    private static long measurementsBefore(int year) {
+        return Menagerie.collection(files.client(), DB, "weather").countDocuments(Filters.lt("t", startOf(year)));
+    }
+
+    private static BsonDateTime startOf(int year) {
+        return new BsonDateTime(Instant.parse(year + "-01-01T00:00:00Z").toEpochMilli());
+    }
+}

@@ -1,0 +1,51 @@
+package cutline.restore.files.member;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import cutline.base.SystemClock;
+import com.sun.security.auth.module.UnixSystem;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataFolderTest {
+    @TempDir
+    Path data;
+
+    @Test
+    void aFolderThatTheAgentMayNotReadDoesNotStopItMeasuringTheRest() throws Exception {
+        Files.createDirectory(data.resolve("lost+found"), PosixFilePermissions.asFileAttribute(Set.of()));
+        List<String> command = new ArrayList<>();
+        if (new UnixSystem().getUid() == 0) {
+            command.addAll(List.of("setpriv", "--bounding-set=-dac_override,-dac_read_search"));
+        }
+        String java = ProcessHandle.current().info().command().orElseThrow();
+        command.addAll(List.of(java, "-cp", System.getProperty("java.class.path"), Measure.class.getName(), data.toString()));
+
+        Process agent = new ProcessBuilder(command).redirectErrorStream(true).start();
+
+        assertThat(agent.inputReader().readAllLines()).containsExactly("room: true");
+    }
+
+    @Test
+    void aServersFolderIsFoundWhateverItsWorkingFolder() throws IOException {
+        try (OutputStream _ = Files.newOutputStream(data.resolve("mongod.lock"))) {
+            assertThat(MemberInspection.folderLockedBy(ProcessHandle.current().pid())).contains(data.toRealPath());
+        }
+    }
+
+    static final class Measure {
+        private Measure() {}
+
+        static void main(String[] folder) {
+            MemberSetup setup = new MemberSetup("db1", null, "", "", folder[0], "snappy");
+            System.out.println("room: " + new LocalMemberDisk(setup, null, null, new SystemClock()).hasRoomForCopy());
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package cutline.restore.files.member;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import cutline.control.Control;
+import cutline.control.ManualClock;
+import cutline.control.MemoryTable;
+import cutline.control.Silence;
+import cutline.archive.Group;
+import cutline.base.ClusterTime;
+import cutline.restore.files.FilesRows;
+import cutline.restore.files.FileSwapPlan;
+import cutline.restore.files.MemberReport;
+import cutline.restore.files.member.MemberServer.Condition;
+import com.google.common.reflect.Reflection;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** What an agent concludes from its member and its disk. */
+class MemberStepsTest {
+    private static final Group GROUP = new Group("s", "one", "one", Group.Role.SHARD);
+
+    private final ManualClock clock = new ManualClock();
+    private Optional<String> noteOfStop = Optional.of("first run");
+
+    private final MemberDisk disk = Reflection.newProxy(MemberDisk.class, (_, method, _) -> switch (method.getName()) {
+        case "lastWrite" -> clock.uptime().toMillis();
+        case "run" -> Optional.of("second run");
+        case "stoppedRun" -> noteOfStop;
+        case "isBarred" -> false;
+        case "forgetStop" -> {
+            noteOfStop = Optional.empty();
+            yield null;
+        }
+        default -> null;
+    });
+
+    @Test
+    void aMemberThatHasFallenOffTheOplogMakesNoProgressByWritingFiles() {
+        FilesRows rows = new FilesRows(new Control(new MemoryTable(clock), new Silence()), "r1", GROUP);
+        MemberReporter reporter = new MemberReporter("db1", rows, disk, clock);
+        Condition stale = new Condition(false, false, ClusterTime.MIN, ClusterTime.MIN);
+
+        for (int minute = 0; minute < 3; minute++) {
+            clock.sleep(Duration.ofMinutes(1));
+            reporter.observe(Optional.of(stale), new FileSwapPlan("r1", "", ClusterTime.MAX, List.of()));
+            reporter.sendIfDue();
+        }
+
+        assertThat(rows.reports()).extracting(MemberReport::steps).containsExactly(0L);
+    }
+
+    @Test
+    void aNewAgentDoesNotTakeLaterStopsForItsOwnOnceTheMemberIsBack() {
+        Condition serving = new Condition(true, false, ClusterTime.MAX, ClusterTime.MAX);
+        MemberServer server = Reflection.newProxy(MemberServer.class, (_, _, _) -> Optional.of(serving));
+        MemberRestart restart = new MemberRestart(server, disk, clock);
+
+        restart.advance();
+        restart.advance();
+
+        assertThat(noteOfStop).isEmpty();
+    }
+}

@@ -1,0 +1,41 @@
+package cutline.restore.files.member;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import com.mongodb.ConnectionString;
+import cutline.kit.Lab;
+import cutline.kit.Reconfiguration;
+import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Node;
+import cutline.lab.sandbox.ReplicaSet;
+import cutline.mongo.Connector;
+import cutline.mongo.Member;
+import java.util.List;
+import java.util.Optional;
+import org.bson.Document;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class MongoMemberServerIT {
+    @RegisterExtension
+    static final Lab LAB = new Lab();
+
+    @Test
+    void aPrimaryWhoseOnlySuccessorIsDownStopsWithoutAHandOver() throws Exception {
+        ReplicaSet set = LAB.cluster(ClusterSpec.replicaSet().withoutLogins()).config();
+        Node primary = set.primary();
+        List<Node> others = set.secondaries();
+        Reconfiguration.reconfigure(set, members -> members.stream()
+                .filter(entry -> entry.getString("host").equals(others.getFirst().address()))
+                .forEach(entry -> entry.put("priority", 0)));
+        others.getLast().kill();
+        Await.until("the primary to notice", () -> primary.admin(new Document("replSetGetStatus", 1)).toJson().contains("not reachable"));
+
+        try (Connector connector = new Connector(new ConnectionString("mongodb://" + primary.address()))) {
+            MemberServer server = new MongoMemberServer(Member.at(connector, primary.address()), null, null, Optional::empty);
+
+            assertThat(server.shutDown(true).get()).isEmpty();
+        }
+        Await.until("it to stop", () -> !primary.process().isAlive());
+    }
+}
