@@ -57,7 +57,9 @@ final class Admission {
     private final Clock clock;
     private final @Nullable String deployment = deploymentName();
     private final Map<StoreAddress, Door> doors = new ConcurrentHashMap<>();
-    private final Set<StoreAddress> approved = ConcurrentHashMap.newKeySet();
+    /** Only the latest, or an operator could send the backups to a store that the cluster has left. */
+    private volatile @Nullable StoreAddress approved;
+
     private volatile boolean refusing;
     private boolean announced;
     private @Nullable UUID judgedSettings;
@@ -200,11 +202,11 @@ final class Admission {
     }
 
     private void requireApproved(StoreAddress address) {
-        if (!approved.contains(address) && !place.cluster().storeApproval().allows(address)) {
+        if (!address.equals(approved) && !place.cluster().storeApproval().allows(address)) {
             throw new Refused("the settings name " + address.describe() + ", which no login with the role "
                     + Access.BACKUP.role() + " has chosen; run 'cutline init --store' as such a user");
         }
-        approved.add(address);
+        approved = address;
     }
 
     private static boolean readsOtherStore(@Nullable Operation operation) {

@@ -1,5 +1,7 @@
 package cutline.cli;
 
+import java.util.Optional;
+import java.util.Objects;
 import com.mongodb.MongoException;
 import cutline.archive.Group;
 import cutline.base.Failure;
@@ -62,10 +64,10 @@ final class RolesCommand implements Runnable {
     @Option(
             names = "--level",
             paramLabel = "LEVEL",
-            defaultValue = "restore",
             description =
-                    "operator (commands only), backup, restore, or accounts (restores users too). Default: restore.")
-    Access level;
+                    "operator (commands only), backup, restore, or accounts (restores users too). Default: the user's own, or restore for a new one.")
+    @Nullable
+    Access asked;
 
     @Mixin
     AdministratorOption administrator;
@@ -82,7 +84,7 @@ final class RolesCommand implements Runnable {
     @Override
     public void run() {
         if (print) {
-            BsonDocument roles = new BsonDocument("roles", new BsonArray(level.definitions()));
+            BsonDocument roles = new BsonDocument("roles", new BsonArray(Objects.requireNonNullElse(asked, Access.RESTORE).definitions()));
             output.result(
                     roles,
                     roles.toJson(JsonWriterSettings.builder().indent(true).build()));
@@ -94,10 +96,14 @@ final class RolesCommand implements Runnable {
                 Connector forShards = administrator.connectToGroups(cluster.uri())) {
             Server given = asAdministrator.asGiven();
             boolean sharded = Cluster.isRouter(given.run(Server.ADMIN, Server.command("hello")));
-            level.grant(sharded ? given : primary(given, forShards), name, password);
+            Server first = sharded ? given : primary(given, forShards);
+            Access level = Optional.ofNullable(asked)
+                    .or(() -> Access.grantedTo(first, name, password != null))
+                    .orElse(Access.RESTORE);
+            level.grant(first, name, password);
             List<Shard> shards = sharded ? shardsOf(given) : List.of();
             grantOnShards(shards, shard -> level.grant(forShards.primary(shard.seeds()), name, password));
-            report(name, sharded, shards.stream().map(Shard::name).toList());
+            report(name, level, sharded, shards.stream().map(Shard::name).toList());
         }
     }
 
@@ -134,7 +140,7 @@ final class RolesCommand implements Runnable {
         }
     }
 
-    private void report(String name, boolean sharded, List<String> shards) {
+    private void report(String name, Access level, boolean sharded, List<String> shards) {
         BsonDocument result = new BsonDocument("user", new BsonString(name))
                 .append("role", new BsonString(level.role()))
                 .append(

@@ -1,5 +1,9 @@
 package cutline.mongo;
 
+import cutline.bson.Fields;
+import java.util.stream.Stream;
+import java.util.Comparator;
+import java.util.Optional;
 import com.google.common.base.Ascii;
 import com.google.common.io.Resources;
 import com.mongodb.MongoCommandException;
@@ -63,6 +67,15 @@ public enum Access {
             fields.append("pwd", new BsonString(password));
         }
         createOrUpdate(primary, password == null ? EXTERNAL : Server.ADMIN, "User", new BsonString(user), fields);
+    }
+
+    /** The highest level that a user has been given. Empty if there is no such user, or it has none. */
+    public static Optional<Access> grantedTo(Server primary, String user, boolean hasPassword) {
+        List<String> roles = primary.run(hasPassword ? Server.ADMIN : EXTERNAL, Fields.of("usersInfo", user)).getArray("users").stream()
+                .flatMap(found -> found.asDocument().getArray("roles").stream())
+                .map(held -> Fields.text(held.asDocument(), "role"))
+                .toList();
+        return Stream.of(values()).filter(level -> roles.contains(level.role)).max(Comparator.naturalOrder());
     }
 
     /** Throws {@link Refused} if this process has logged in to {@code server} as a user who is plainly below this level. */

@@ -1,5 +1,6 @@
 package cutline.cli;
 
+import cutline.lab.sandbox.Child;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.client.MongoCollection;
@@ -113,6 +114,15 @@ class SafeDefaultsIT {
 
         sandbox.cli().json("init", "--store", elsewhere, "--endpoint", endpoint, "--schedule", "off");
         assertThat(operator.json("backup").getString("state")).isEqualTo("done");
+
+        Child agent = sandbox.agents().getFirst();
+        int logged = agent.log().length();
+        rows(sandbox)
+                .updateOne(
+                        Filters.eq("settings"),
+                        Updates.combine(
+                                Updates.set("value.store.prefix", prefix), Updates.set("version", UUID.randomUUID())));
+        Await.until("the agent to refuse the store that it has left", () -> agent.log().indexOf("has chosen", logged) >= 0);
     }
 
     @Test

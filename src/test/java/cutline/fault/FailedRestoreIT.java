@@ -78,6 +78,7 @@ class FailedRestoreIT {
         Cli.Result tooLate = drill.cli().run("cancel");
 
         assertThat(tooLate.status()).as(tooLate.toString()).isEqualTo(REFUSED);
+        assertThat(tooLate.err()).contains("cutline wait " + restore).doesNotContain("restore to");
         restores.requireExact(restore);
     }
 

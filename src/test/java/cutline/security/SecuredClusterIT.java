@@ -180,6 +180,14 @@ class SecuredClusterIT {
 
     @Test
     @Order(5)
+    void aNewPasswordAloneLeavesTheLevel() {
+        roles("--user", "nightShift", "--level", "operator").succeeded();
+
+        assertThat(roles("--user", "nightShift").succeeded().out()).contains("cutlineOperator");
+    }
+
+    @Test
+    @Order(5)
     void eachMistakeIsNamed() {
         String right = byPassword("operator", router());
         assertFails(right.replace("Xw47", "wrong"), "user name or password");

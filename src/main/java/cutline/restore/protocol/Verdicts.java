@@ -30,8 +30,8 @@ public record Verdicts(Control control) {
         decide(operation, state -> {
             if (state.phase().changesLiveData()) {
                 throw new Refused("restore " + operation.id() + " has begun to change live data, and stopping it now"
-                        + " would leave a mixture; let it finish, then restore to "
-                        + state.block().at() + " to undo it");
+                        + " would leave a mixture; let it finish, and 'cutline wait " + operation.id()
+                        + "' then says how to undo it");
             }
             return state.cancelled(reason);
         });
