@@ -1,6 +1,5 @@
 package cutline.agent;
 
-import cutline.restore.files.RestartLosses;
 import com.google.common.util.concurrent.Uninterruptibles;
 import cutline.base.Clock;
 import cutline.base.Refused;
@@ -8,6 +7,7 @@ import cutline.control.AgentInfo.FileAccess;
 import cutline.job.AgentContext;
 import cutline.mongo.Connector;
 import cutline.mongo.Member;
+import cutline.restore.files.RestartLosses;
 import cutline.restore.files.member.DownloadSharing;
 import cutline.restore.files.member.LocalMemberDisk;
 import cutline.restore.files.member.MemberInspection;
@@ -75,8 +75,7 @@ final class MemberLoopThread implements AutoCloseable {
                 state.remember(agent.address(), found);
                 setup = found;
             }
-            restartResumesExpiry =
-                    RestartLosses.resumesExpiry(context.member().server());
+            restartResumesExpiry = RestartLosses.resumesExpiry(context.member().server());
             obstacle = null;
         } catch (Refused refusal) {
             obstacle = refusal.getMessage();

@@ -1,7 +1,5 @@
 package cutline.cli;
 
-import java.util.Optional;
-import java.util.Objects;
 import com.mongodb.MongoException;
 import cutline.archive.Group;
 import cutline.base.Failure;
@@ -16,6 +14,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import javax.security.auth.x500.X500Principal;
 import org.bson.BsonArray;
@@ -84,7 +84,10 @@ final class RolesCommand implements Runnable {
     @Override
     public void run() {
         if (print) {
-            BsonDocument roles = new BsonDocument("roles", new BsonArray(Objects.requireNonNullElse(asked, Access.RESTORE).definitions()));
+            BsonDocument roles = new BsonDocument(
+                    "roles",
+                    new BsonArray(
+                            Objects.requireNonNullElse(asked, Access.RESTORE).definitions()));
             output.result(
                     roles,
                     roles.toJson(JsonWriterSettings.builder().indent(true).build()));

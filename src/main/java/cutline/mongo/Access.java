@@ -1,17 +1,17 @@
 package cutline.mongo;
 
-import cutline.bson.Fields;
-import java.util.stream.Stream;
-import java.util.Comparator;
-import java.util.Optional;
 import com.google.common.base.Ascii;
 import com.google.common.io.Resources;
 import com.mongodb.MongoCommandException;
 import cutline.base.Refused;
+import cutline.bson.Fields;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
@@ -71,10 +71,14 @@ public enum Access {
 
     /** The highest level that a user has been given. Empty if there is no such user, or it has none. */
     public static Optional<Access> grantedTo(Server primary, String user, boolean hasPassword) {
-        List<String> roles = primary.run(hasPassword ? Server.ADMIN : EXTERNAL, Fields.of("usersInfo", user)).getArray("users").stream()
-                .flatMap(found -> found.asDocument().getArray("roles").stream())
-                .map(held -> Fields.text(held.asDocument(), "role"))
-                .toList();
+        List<String> roles =
+                primary
+                        .run(hasPassword ? Server.ADMIN : EXTERNAL, Fields.of("usersInfo", user))
+                        .getArray("users")
+                        .stream()
+                        .flatMap(found -> found.asDocument().getArray("roles").stream())
+                        .map(held -> Fields.text(held.asDocument(), "role"))
+                        .toList();
         return Stream.of(values()).filter(level -> roles.contains(level.role)).max(Comparator.naturalOrder());
     }
 

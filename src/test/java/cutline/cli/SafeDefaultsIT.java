@@ -1,6 +1,5 @@
 package cutline.cli;
 
-import cutline.lab.sandbox.Child;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.client.MongoCollection;
@@ -9,6 +8,7 @@ import com.mongodb.client.model.Updates;
 import cutline.kit.Lab;
 import cutline.lab.sandbox.AgentSpec;
 import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.Child;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Sandbox;
@@ -122,7 +122,9 @@ class SafeDefaultsIT {
                         Filters.eq("settings"),
                         Updates.combine(
                                 Updates.set("value.store.prefix", prefix), Updates.set("version", UUID.randomUUID())));
-        Await.until("the agent to refuse the store that it has left", () -> agent.log().indexOf("has chosen", logged) >= 0);
+        Await.until(
+                "the agent to refuse the store that it has left",
+                () -> agent.log().indexOf("has chosen", logged) >= 0);
     }
 
     @Test

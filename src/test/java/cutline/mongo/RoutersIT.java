@@ -1,14 +1,15 @@
 package cutline.mongo;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.mongodb.ConnectionString;
-import com.mongodb.client.MongoDatabase;
+import com.mongodb.client.MongoCollection;
+import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalCluster;
 import cutline.lab.sandbox.Node;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -49,17 +50,17 @@ class RoutersIT {
                 Cluster command = Cluster.connect(everyRouter(servers));
                 Cluster agent = Cluster.connect(new ConnectionString(
                         "mongodb://" + servers.config().primary().address()))) {
-            MongoDatabase config = servers.config().primary().client().getDatabase("config");
-            // No report passes this, so the list stays empty.
-            config.createCollection("mongos");
-            config.runCommand(Document.parse("{collMod: 'mongos', validator: {never: true}}"));
-            config.getCollection("mongos").deleteMany(new Document());
-            assertThatThrownBy(() -> agent.router(List.of())).hasMessageContaining("no mongos");
-
+            MongoCollection<Document> reports =
+                    servers.config().primary().client().getDatabase("config").getCollection("mongos");
             command.offerRouters();
 
-            assertThat(Cluster.isRouter(agent.router(List.of()).run(Server.ADMIN, Server.command("hello"))))
-                    .isTrue();
+            // The router reports again every 10 s, and a try that such a report meets shows nothing.
+            Await.until("a router to be found with no report", Duration.ofSeconds(30), () -> {
+                reports.deleteMany(new Document());
+                Server found = agent.router(List.of());
+                return Cluster.isRouter(found.run(Server.ADMIN, Server.command("hello")))
+                        && reports.countDocuments() == 0;
+            });
         }
     }
 

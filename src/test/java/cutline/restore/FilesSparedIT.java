@@ -1,6 +1,7 @@
 package cutline.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.mongodb.client.model.Filters;
 import cutline.bson.Fields;
 import cutline.kit.Lab;
@@ -12,9 +13,9 @@ import java.time.Instant;
 import java.util.List;
 import org.bson.BsonDateTime;
 import org.bson.Document;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** A group is loaded, and not restarted, if its members would forget something that matters. */

@@ -173,7 +173,8 @@ public final class GroupFileSwap {
         if (members.stream().noneMatch(member -> member.is(Stage.VERIFIED))) {
             // Nothing shows yet that anything restarts members, and that holds whatever has become of this one's agent.
             for (MemberState member : members) {
-                if (member.is(Stage.RESTARTING) && (member.member().hasAgent() || !member.member().up())) {
+                if (member.is(Stage.RESTARTING)
+                        && (member.member().hasAgent() || !member.member().up())) {
                     if (member.silence().compareTo(MemberProgress.STALLED_AFTER) > 0) {
                         throw new Failure(member.host() + " was stopped and has not come back, so no other member is"
                                 + " stopped; see what should restart it");

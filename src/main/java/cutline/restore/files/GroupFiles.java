@@ -1,7 +1,7 @@
 package cutline.restore.files;
 
-import com.mongodb.MongoException;
 import com.google.common.collect.Lists;
+import com.mongodb.MongoException;
 import cutline.archive.Group;
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
@@ -130,8 +130,9 @@ final class GroupFiles {
     /** All of this group's collections if a restart would harm one of its members, so that none is restarted. */
     Unwritten spareMembers(List<Planned> written) {
         List<StagingCopy> copies = takingFiles(copies(written));
-        List<DataMember> members =
-                copies.isEmpty() ? List.of() : new GroupMembers(context, job.heldLease()).read().members();
+        List<DataMember> members = copies.isEmpty()
+                ? List.of()
+                : new GroupMembers(context, job.heldLease()).read().members();
         return members.stream()
                 .filter(DataMember::up)
                 .flatMap(member -> job.heldLease().waiting(() -> lossByRestart(member.host())).stream())
@@ -151,7 +152,8 @@ final class GroupFiles {
 
     private Unwritten loadAll(List<StagingCopy> copies, String why) {
         job.heldLease().post("loading its collections, as " + why);
-        return new Unwritten(Lists.transform(copies, copy -> copy.planned().source().uuid()));
+        return new Unwritten(
+                Lists.transform(copies, copy -> copy.planned().source().uuid()));
     }
 
     /** Has the members take their files, arms, and lets the server build the other indexes. */

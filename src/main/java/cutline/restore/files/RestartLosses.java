@@ -39,7 +39,8 @@ public final class RestartLosses {
                 .getDocument("parsed")
                 .getDocument("setParameter", new BsonDocument());
         // The server keeps each parameter's text as it was given.
-        String atStart = configured.getString(TTL_MONITOR, new BsonString("true")).getValue();
+        String atStart =
+                configured.getString(TTL_MONITOR, new BsonString("true")).getValue();
         return List.of("true", "1").contains(atStart)
                 && !member.run(Server.ADMIN, Fields.of("getParameter", 1, TTL_MONITOR, true))
                         .getBoolean(TTL_MONITOR)
@@ -48,7 +49,8 @@ public final class RestartLosses {
 
     /** The server counts the series in which it has seen a time outside 1970 to 2038, and does not name them. */
     private static Optional<Name> forgottenSeries(Server member) {
-        BsonDocument catalog = member.run(Server.ADMIN, Server.command("serverStatus")).getDocument("catalogStats");
+        BsonDocument catalog =
+                member.run(Server.ADMIN, Server.command("serverStatus")).getDocument("catalogStats");
         if (!Fields.flag(catalog, "timeseriesExtendedRange", false)) {
             return Optional.empty();
         }
@@ -80,7 +82,8 @@ public final class RestartLosses {
                         Fields.of(start, Fields.of("$lt", new BsonDateTime(0))),
                         Fields.of(start, Fields.of("$gte", new BsonDateTime(FIRST_FAR_MILLIS)))));
         try {
-            return firstId(member, buckets, Fields.of("filter", far, "maxTimeMS", SEARCH_MILLIS)).isPresent();
+            return firstId(member, buckets, Fields.of("filter", far, "maxTimeMS", SEARCH_MILLIS))
+                    .isPresent();
         } catch (MongoExecutionTimeoutException tooLargeToTell) {
             return true;
         }

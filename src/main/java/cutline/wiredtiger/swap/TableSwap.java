@@ -1,10 +1,8 @@
 package cutline.wiredtiger.swap;
 
-import java.util.Objects;
-import java.util.Comparator;
-import com.google.common.io.MoreFiles;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.common.io.MoreFiles;
 import cutline.base.Lossless;
 import cutline.base.Refused;
 import cutline.bson.Fields;
@@ -23,10 +21,12 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -146,7 +146,11 @@ final class TableSwap {
                 state.config(name).with("checkpoint", table.checkpoint()).toString()));
         // After a crash the server would replay the old tables' counts over the new ones.
         String counts = FolderState.FILE_ROW + ServerFiles.SIZES;
-        rows.put(counts, TableConfig.parse(Objects.requireNonNull(rows.get(counts))).with("checkpoint_lsn", endOfJournal()).toString());
+        rows.put(
+                counts,
+                TableConfig.parse(Objects.requireNonNull(rows.get(counts)))
+                        .with("checkpoint_lsn", endOfJournal())
+                        .toString());
         for (String listed : state.files()) {
             if (Files.notExists(data.resolve(listed))) {
                 String ident = listed.replaceFirst("\\.wt$", "");

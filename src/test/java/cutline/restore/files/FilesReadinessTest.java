@@ -2,6 +2,7 @@ package cutline.restore.files;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
+
 import cutline.archive.Group;
 import cutline.control.AgentInfo;
 import cutline.control.LiveAgents;

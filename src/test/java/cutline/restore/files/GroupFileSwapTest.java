@@ -2,17 +2,18 @@ package cutline.restore.files;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.reflect.Reflection;
+import cutline.archive.Group;
+import cutline.base.ClusterTime;
 import cutline.control.Control;
 import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
 import cutline.control.Silence;
-import cutline.archive.Group;
-import cutline.base.ClusterTime;
 import cutline.job.HeldLease;
 import cutline.restore.files.MemberReport.Stage;
 import cutline.restore.files.StagedGroup.DataMember;
 import cutline.restore.files.StagedGroup.Membership;
-import com.google.common.reflect.Reflection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,7 +56,9 @@ class GroupFileSwapTest {
             default -> null;
         });
         HeldLease lease = new HeldLease(
-                control, clock, control.leases().claim("r1", GROUP, "host", "run").orElseThrow());
+                control,
+                clock,
+                control.leases().claim("r1", GROUP, "host", "run").orElseThrow());
         new GroupFileSwap("r1", rows, group, lease, clock).adopt(false);
     }
 

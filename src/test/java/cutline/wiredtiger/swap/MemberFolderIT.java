@@ -1,6 +1,5 @@
 package cutline.wiredtiger.swap;
 
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,6 +29,7 @@ import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -120,7 +120,8 @@ class MemberFolderIT {
     void countsThatWereSavedAfterTheLastCheckpointAreNotReplayedOverTheNewOnes() throws IOException {
         start(ClusterSpec.DEFAULT_VERSION, "snappy", false);
         node.admin(Document.parse("{setParameter: 1, syncdelay: 3600}"));
-        node.admin(Document.parse("{setParameter: 1, logComponentVerbosity: {storage: {verbosity: 2, wt: {verbosity: 0}}}}"));
+        node.admin(Document.parse(
+                "{setParameter: 1, logComponentVerbosity: {storage: {verbosity: 2, wt: {verbosity: 0}}}}"));
         fill("source", 100);
         fill("staged", 1);
         checkpoint();
@@ -136,7 +137,8 @@ class MemberFolderIT {
         node.kill();
 
         try (LockedFolder folder = lock(new MemberFolder(data))) {
-            folder.beginSwap(side.resolve("swap"), List.of(copy(folder.read(), "shop.source", "shop.staged", "snappy")));
+            folder.beginSwap(
+                    side.resolve("swap"), List.of(copy(folder.read(), "shop.source", "shop.staged", "snappy")));
             folder.finish();
         }
         restart();

@@ -201,7 +201,9 @@ public final class LocalMemberDisk implements MemberDisk {
     public boolean hasRoomForCopy() {
         // A folder that cannot be read, such as a volume's lost+found, holds nothing of the server's.
         Traverser<File> files = Traverser.forTree(
-                file -> Files.isSymbolicLink(file.toPath()) || file.toPath().equals(side) ? List.of() : children(file.toPath()));
+                file -> Files.isSymbolicLink(file.toPath()) || file.toPath().equals(side)
+                        ? List.of()
+                        : children(file.toPath()));
         long used = 0;
         for (File file : files.depthFirstPreOrder(data.toFile())) {
             used += file.length();

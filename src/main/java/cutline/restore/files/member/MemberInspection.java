@@ -1,11 +1,11 @@
 package cutline.restore.files.member;
 
-import java.io.File;
 import cutline.base.Refused;
 import cutline.mongo.Member;
 import cutline.mongo.Server;
 import cutline.wiredtiger.Compressor;
 import cutline.wiredtiger.TableConfig;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -221,7 +221,8 @@ final class MemberRestore implements AutoCloseable {
         RestartPermit permit = rows.restarts();
         if (permit.mayStop().contains(reporter.host()) || MissedRestores.mayBeArmed(control, group, swapPlan)) {
             // To go on without it would be no better: the arm restarts a member that lacks the files.
-            Optional<String> loss = server.lossByRestart().filter(_ -> !MissedRestores.mayBeArmed(control, group, swapPlan));
+            Optional<String> loss =
+                    server.lossByRestart().filter(_ -> !MissedRestores.mayBeArmed(control, group, swapPlan));
             if (loss.isPresent()) {
                 reporter.end(Stage.FAILED, "a restart " + loss.get() + "; restore again, and its shard is loaded");
                 return;

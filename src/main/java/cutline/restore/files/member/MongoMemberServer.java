@@ -1,7 +1,5 @@
 package cutline.restore.files.member;
 
-import cutline.bson.Fields;
-import cutline.restore.files.RestartLosses;
 import com.google.common.collect.Comparators;
 import com.google.common.net.HostAndPort;
 import com.mongodb.MongoCommandException;
@@ -9,6 +7,7 @@ import com.mongodb.MongoException;
 import com.mongodb.ServerAddress;
 import cutline.base.Parallel;
 import cutline.base.Refused;
+import cutline.bson.Fields;
 import cutline.bson.RawDocument;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Member;
@@ -19,6 +18,7 @@ import cutline.mongo.RawCursor;
 import cutline.mongo.Server;
 import cutline.past.Name;
 import cutline.restore.files.FileSwapPlan.Destination;
+import cutline.restore.files.RestartLosses;
 import cutline.restore.files.Tripwire;
 import cutline.wiredtiger.swap.StoredCollection;
 import java.net.InetAddress;
@@ -213,11 +213,12 @@ public final class MongoMemberServer implements MemberServer {
 
     /** Whether another member could be elected now. Each try to hand over to nobody stops writes for 10 s. */
     private boolean hasSuccessor() {
-        List<String> secondaries = member.server().run(Server.ADMIN, Server.command("replSetGetStatus")).getArray("members").stream()
-                .map(BsonValue::asDocument)
-                .filter(other -> Fields.text(other, "stateStr").equals("SECONDARY"))
-                .map(other -> Fields.text(other, "name"))
-                .toList();
+        List<String> secondaries =
+                member.server().run(Server.ADMIN, Server.command("replSetGetStatus")).getArray("members").stream()
+                        .map(BsonValue::asDocument)
+                        .filter(other -> Fields.text(other, "stateStr").equals("SECONDARY"))
+                        .map(other -> Fields.text(other, "name"))
+                        .toList();
         BsonArray members = member.server()
                 .run(Server.ADMIN, Server.command("replSetGetConfig"))
                 .getDocument("config")

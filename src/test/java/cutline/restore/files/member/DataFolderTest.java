@@ -1,8 +1,9 @@
 package cutline.restore.files.member;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import cutline.base.SystemClock;
+
 import com.sun.security.auth.module.UnixSystem;
+import cutline.base.SystemClock;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -26,7 +27,8 @@ class DataFolderTest {
             command.addAll(List.of("setpriv", "--bounding-set=-dac_override,-dac_read_search"));
         }
         String java = ProcessHandle.current().info().command().orElseThrow();
-        command.addAll(List.of(java, "-cp", System.getProperty("java.class.path"), Measure.class.getName(), data.toString()));
+        command.addAll(
+                List.of(java, "-cp", System.getProperty("java.class.path"), Measure.class.getName(), data.toString()));
 
         Process agent = new ProcessBuilder(command).redirectErrorStream(true).start();
 
@@ -36,7 +38,8 @@ class DataFolderTest {
     @Test
     void aServersFolderIsFoundWhateverItsWorkingFolder() throws IOException {
         try (OutputStream _ = Files.newOutputStream(data.resolve("mongod.lock"))) {
-            assertThat(MemberInspection.folderLockedBy(ProcessHandle.current().pid())).contains(data.toRealPath());
+            assertThat(MemberInspection.folderLockedBy(ProcessHandle.current().pid()))
+                    .contains(data.toRealPath());
         }
     }
 

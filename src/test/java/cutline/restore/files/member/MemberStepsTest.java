@@ -1,17 +1,18 @@
 package cutline.restore.files.member;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import cutline.archive.Group;
+import cutline.base.ClusterTime;
 import cutline.control.Control;
 import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
 import cutline.control.Silence;
-import cutline.archive.Group;
-import cutline.base.ClusterTime;
-import cutline.restore.files.FilesRows;
 import cutline.restore.files.FileSwapPlan;
+import cutline.restore.files.FilesRows;
 import cutline.restore.files.MemberReport;
 import cutline.restore.files.member.MemberServer.Condition;
-import com.google.common.reflect.Reflection;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

@@ -1,6 +1,7 @@
 package cutline.restore.files.member;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.mongodb.ConnectionString;
 import cutline.kit.Lab;
 import cutline.kit.Reconfiguration;
@@ -25,14 +26,22 @@ class MongoMemberServerIT {
         ReplicaSet set = LAB.cluster(ClusterSpec.replicaSet().withoutLogins()).config();
         Node primary = set.primary();
         List<Node> others = set.secondaries();
-        Reconfiguration.reconfigure(set, members -> members.stream()
-                .filter(entry -> entry.getString("host").equals(others.getFirst().address()))
-                .forEach(entry -> entry.put("priority", 0)));
+        Reconfiguration.reconfigure(
+                set,
+                members -> members.stream()
+                        .filter(entry ->
+                                entry.getString("host").equals(others.getFirst().address()))
+                        .forEach(entry -> entry.put("priority", 0)));
         others.getLast().kill();
-        Await.until("the primary to notice", () -> primary.admin(new Document("replSetGetStatus", 1)).toJson().contains("not reachable"));
+        Await.until(
+                "the primary to notice",
+                () -> primary.admin(new Document("replSetGetStatus", 1))
+                        .toJson()
+                        .contains("not reachable"));
 
         try (Connector connector = new Connector(new ConnectionString("mongodb://" + primary.address()))) {
-            MemberServer server = new MongoMemberServer(Member.at(connector, primary.address()), null, null, Optional::empty);
+            MemberServer server =
+                    new MongoMemberServer(Member.at(connector, primary.address()), null, null, Optional::empty);
 
             assertThat(server.shutDown(true).get()).isEmpty();
         }
