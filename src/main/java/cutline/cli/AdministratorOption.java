@@ -1,8 +1,8 @@
 package cutline.cli;
 
-import com.google.common.base.CharMatcher;
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoCredential;
+import cutline.cli.input.ClusterKeys;
 import cutline.cli.input.WrongUsage;
 import cutline.mongo.Connector;
 import java.io.IOException;
@@ -25,7 +25,7 @@ final class AdministratorOption {
         if (keyFile == null) {
             return new Connector(uri);
         }
-        String key = CharMatcher.whitespace().removeFrom(read("--key-file", keyFile));
+        String key = ClusterKeys.first(read("--key-file", keyFile));
         return new Connector(uri, MongoCredential.createScramSha256Credential("__system", "local", key.toCharArray()));
     }
 

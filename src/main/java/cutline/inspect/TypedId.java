@@ -1,5 +1,6 @@
 package cutline.inspect;
 
+import cutline.bson.ShellJson;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -24,8 +25,8 @@ import org.bson.types.ObjectId;
 public record TypedId(List<BsonValue> readings, List<BsonValue> nearMisses) {
     private static final Pattern UUID_TEXT = Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
     private static final Pattern LITERAL = Pattern.compile("-?(0|[1-9]\\d*)(\\.\\d+)?([eE][+-]?\\d+)?|true|false|null");
-    private static final Pattern JSON = Pattern.compile(
-            "(?s)([{\"']|(new )?(ObjectId|UUID|ISODate|Date|BinData|Timestamp|Number(Int|Long|Decimal))\\().*");
+    /** What looks like a constructor is never a string, as one that is not known would then name another document. */
+    private static final Pattern JSON = Pattern.compile("(?s)([{\"']|(new\\s+)?[A-Z][\\w.]*\\().*");
 
     /** Throws {@link IllegalArgumentException} with a message for the person. */
     public static TypedId parse(String typed) {
@@ -80,7 +81,7 @@ public record TypedId(List<BsonValue> readings, List<BsonValue> nearMisses) {
     private static BsonValue json(String text) {
         try {
             // The closing field shows that the text was one whole value.
-            BsonDocument parsed = BsonDocument.parse("{id: " + text + ", end: true}");
+            BsonDocument parsed = BsonDocument.parse("{id: " + ShellJson.forDriver(text) + ", end: true}");
             if (parsed.size() != 2 || !parsed.containsKey("end")) {
                 throw new JsonParseException("there is more after the value");
             }

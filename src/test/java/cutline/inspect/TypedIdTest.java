@@ -22,6 +22,12 @@ class TypedIdTest {
             ~ 42 ~                                   | [42]
             -9007199254740993                        | [{$numberLong: '-9007199254740993'}]
             NumberLong("7")                          | [{$numberLong: '7'}]
+            Long('9007199254740993')                 | [{$numberLong: '9007199254740993'}]
+            Decimal128('9.99')                       | [{$numberDecimal: '9.99'}]
+            new Date("1990-05-01T00:00:00Z")         | [{$date: '1990-05-01T00:00:00Z'}]
+            Binary.createFromBase64('AQI=', 128)     | [{$binary: {base64: 'AQI=', subType: '80'}}]
+            "Long('7')"                              | ["Long('7')"]
+            report(1)                                | ['report(1)']
             1.5                                      | [1.5]
             "42"                                     | ['42']
             007                                      | ['007']
@@ -42,7 +48,19 @@ class TypedIdTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"", "{a: ", "{a: 1}}", "\"a\", b: 1", "ObjectId('12')", "{\"$oid\": \"zz\"}", "\"open"})
+    @ValueSource(
+            strings = {
+                "",
+                "{a: ",
+                "{a: 1}}",
+                "\"a\", b: 1",
+                "ObjectId('12')",
+                "{\"$oid\": \"zz\"}",
+                "\"open",
+                "Lnog('7')",
+                "Long(1, 2)",
+                "Date('2027-01-05')"
+            })
     void brokenJsonIsRefusedRatherThanTakenForAString(String typed) {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> TypedId.parse(typed))

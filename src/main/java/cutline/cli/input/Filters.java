@@ -2,6 +2,7 @@ package cutline.cli.input;
 
 import com.google.common.collect.Iterables;
 import cutline.bson.RawDocument;
+import cutline.bson.ShellJson;
 import org.bson.BSONException;
 import org.bson.BsonDocument;
 import org.bson.RawBsonDocument;
@@ -15,7 +16,8 @@ public final class Filters {
     public static BsonDocument parse(String option, String typed) {
         try {
             // The closing field shows that the text was one whole value.
-            RawBsonDocument parsed = RawBsonDocument.parse("{filter: " + typed.strip() + ", end: true}");
+            RawBsonDocument parsed =
+                    RawBsonDocument.parse("{filter: " + ShellJson.forDriver(typed.strip()) + ", end: true}");
             if (Iterables.size(RawDocument.of(parsed)) != 2 || !parsed.containsKey("end")) {
                 throw new JsonParseException("there is more after the filter");
             }
