@@ -11,6 +11,8 @@ tests:
       - {series: 'cutline_last_check_failure_timestamp_seconds{instance="a",group="s0"}', values: 0x40}
       - {series: 'cutline_operation_token{instance="a",group="s0"}', values: 3x20 1x20}
       - {series: 'cutline_log_held{instance="a",group="s0"}', values: 1x20 0x1 1x20}
+      - {series: 'up{instance="a",job="cutline"}', values: 1x40}
+      - {series: 'cutline_groups_without_log{instance="a",job="cutline",group="config"}', values: 0x33 1 0x6}
       # Its first image takes hours.
       - {series: 'cutline_log_restorable{instance="a",group="s0"}', values: 0x40}
     promql_expr_test:
@@ -38,6 +40,8 @@ tests:
       - {series: 'cutline_log_restorable{instance="a",group="s0"}', values: 0x400}
       - {series: 'cutline_agent_warnings{instance="a",group="s0"}', values: 1x400}
       - {series: 'cutline_store_up{instance="a",group="s0"}', values: 0x400}
+      - {series: 'cutline_groups_without_log{instance="f",job="cutline-2",group="config"}', values: 1x400}
+      - {series: 'cutline_groups_without_log{instance="g",job="cutline-2",group="config"}', values: 1x400}
       - {series: 'up{instance="d",job="cutline"}', values: 0x400}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -45,6 +49,9 @@ tests:
         exp_samples:
           - {labels: '{alertname="CutlineRestorableTimeLags"}', value: 1}
           - {labels: '{alertname="CutlineOplogHeadroomLow"}', value: 1}
+          - {labels: '{alertname="CutlineStoreDown"}', value: 1}
+          - {labels: '{alertname="CutlineGroupWithoutLog"}', value: 1}
+          - {labels: '{alertname="CutlineConfigGroupSilent"}', value: 1}
           - {labels: '{alertname="CutlineBackupOverdue"}', value: 1}
           - {labels: '{alertname="CutlineNoGoodBackup"}', value: 1}
           - {labels: '{alertname="CutlineLastBackupFailed"}', value: 1}

@@ -18,6 +18,33 @@ groups:
           summary: "If its log is not stored, {{ $labels.group }} gets a gap in {{ $value | humanizeDuration }}."
           action: "Mend what 'cutline status' shows, or enlarge the oplog as 'cutline doctor' says."
 
+      - alert: CutlineStoreDown
+        # An agent that started in the outage knows no lag.
+        expr: max without (instance) (cutline_store_up) == 0
+        for: 4m
+        labels: {severity: critical}
+        annotations:
+          summary: "No agent of {{ $labels.group }} can read the store, so recent writes cannot be restored."
+          action: "Mend the store before the oplogs wrap."
+
+      - alert: CutlineGroupWithoutLog
+        expr: min without (instance, group) (cutline_groups_without_log) > 0
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: "Recent writes cannot be restored: no agent stores the log of {{ $value }} of the groups."
+          action: "'cutline status' names them. A new shard needs its login and its agents."
+
+      - alert: CutlineConfigGroupSilent
+        expr: >
+          max without (instance) (up{job=~"cutline.*"})
+          unless max without (instance, group) (cutline_groups_without_log)
+        for: 4m
+        labels: {severity: critical}
+        annotations:
+          summary: "No agent of the config group reports, so recent writes may not be restorable."
+          action: "Start those agents, or scrape them. Their /health gives any other reason."
+
       - alert: CutlineBackupOverdue
         expr: min without (instance, group) (cutline_backup_overdue_seconds) > 3 * 3600
         labels: {severity: critical}

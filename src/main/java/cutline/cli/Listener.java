@@ -12,6 +12,7 @@ import cutline.base.Failure;
 import cutline.cli.input.WrongUsage;
 import cutline.cli.output.Json;
 import cutline.job.AgentContext;
+import cutline.monitor.MetricSources;
 import cutline.monitor.Metrics;
 import cutline.monitor.MonitorServer;
 import cutline.monitor.StatusReader;
@@ -86,10 +87,11 @@ final class Listener implements AutoCloseable {
     }
 
     private static MonitorServer.Content content(Agent agent) {
+        MetricSources sources = new MetricSources();
         return new MonitorServer.Content(
                 Suppliers.memoizeWithExpiration(() -> statusJson(agent), FRESH_FOR),
                 Suppliers.memoizeWithExpiration(() -> changesJson(agent), CHART_FRESH_FOR),
-                Suppliers.memoizeWithExpiration(() -> Metrics.of(agent, Main.release()), FRESH_FOR),
+                Suppliers.memoizeWithExpiration(() -> Metrics.of(agent, sources, Main.release()), FRESH_FOR),
                 () -> Metrics.ailment(agent));
     }
 

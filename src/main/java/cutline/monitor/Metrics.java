@@ -1,25 +1,21 @@
 package cutline.monitor;
 
-import com.mongodb.MongoException;
 import cutline.agent.Agent;
 import cutline.agent.AgentState;
-import cutline.archive.Archive;
 import cutline.archive.GroupView;
 import cutline.archive.LedgerState;
 import cutline.archive.Outcome;
 import cutline.archive.Withdrawal;
-import cutline.archive.Withdrawals;
 import cutline.base.ClusterTime;
-import cutline.base.Failure;
 import cutline.control.AgentInfo;
 import cutline.control.Lease;
 import cutline.control.Leases;
-import cutline.control.Row;
 import cutline.control.Schedule;
 import cutline.control.Settings;
-import cutline.job.AgentContext;
+import cutline.monitor.MetricSources.Answers;
+import cutline.monitor.MetricSources.Stored;
+import cutline.monitor.MetricSources.WholeCluster;
 import cutline.selfcheck.CheckProgress;
-import cutline.store.StoreUnavailable;
 import cutline.store.Stores;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
@@ -32,8 +28,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * One agent's Prometheus metrics. They cover its own group and come from its member and the store, so scraping every
- * agent costs the config group nothing, and works while that group is down.
+ * One agent's Prometheus metrics. They cover its own group and come from its member and the store, so they work while the
+ * config group is down. Only that group's own agents add what concerns the whole cluster.
  */
 public final class Metrics {
     private final MetricSnapshots.Builder gauges = MetricSnapshots.builder();
@@ -56,7 +52,7 @@ public final class Metrics {
         return abilities.memberSetting() == null ? abilities.whyIdle() : Optional.empty();
     }
 
-    public static String of(Agent agent, String version) {
+    public static String of(Agent agent, MetricSources sources, String version) {
         Optional<AgentState> state = agent.state();
         Metrics metrics = new Metrics(
                 state.map(known -> Labels.of("group", known.context().group().name()))
@@ -66,11 +62,11 @@ public final class Metrics {
         metrics.flag("agent_healthy", "Whether the agent could take work.", ailment.isEmpty());
         ailment.ifPresent(
                 why -> metrics.gauge("agent_ailment", "Why it could not, as a label.", 1, Labels.of("reason", why)));
-        state.ifPresent(metrics::add);
+        state.ifPresent(known -> metrics.add(known, sources.ask(known)));
         return PrometheusTextFormatWriter.create().toDebugString(metrics.gauges.build());
     }
 
-    private void add(AgentState state) {
+    private void add(AgentState state, Answers answers) {
         gauge(
                 "agent_warnings",
                 "How many periodic tasks keep failing.",
@@ -113,15 +109,21 @@ public final class Metrics {
         Optional.ofNullable(state.controlSnapshot().operation())
                 .flatMap(operation -> state.controlSnapshot().lease(operation.id()))
                 .ifPresent(part -> addPart(part.value()));
-        Optional<ClusterTime> storedThrough = Optional.ofNullable(
-                        state.controlSnapshot().settings())
-                .flatMap(settings -> addStore(state, settings.value()));
-        if (state.member() != null) {
-            addOplog(state.context(), storedThrough);
-        }
-        if (state.inContact() && state.context().group().leads()) {
-            addCopies(state.context());
-        }
+        Optional.ofNullable(state.controlSnapshot().settings()).ifPresent(settings -> {
+            flag(
+                    "store_up",
+                    "Whether the agent can read the store.",
+                    answers.stored().isPresent());
+            answers.stored().ifPresent(stored -> addStore(stored, settings.value()));
+            // These must go on rising in an outage, so that their alerts fire.
+            answers.lastStored().ifPresent(stored -> {
+                Instant now = state.context().clock().now();
+                addOverdue(stored.ledger(), settings.value(), now);
+                addLag(stored.view(), now);
+            });
+        });
+        answers.oplog().ifPresent(oplog -> addOplog(oplog, answers.lastStored()));
+        answers.cluster().ifPresent(this::addCluster);
     }
 
     private void addPart(Lease part) {
@@ -139,43 +141,19 @@ public final class Metrics {
                 part.progress().bytesTotal());
     }
 
-    /** Returns how far the group's log is stored, if it is being kept. */
-    private Optional<ClusterTime> addStore(AgentState state, Settings settings) {
-        AgentContext context = state.context();
-        String help = "Whether the agent can read the store.";
-        try {
-            Archive archive = context.archive(settings.store());
-            LedgerState ledger = archive.contents();
-            GroupView view = new GroupView(archive, context.group(), ledger.backups());
-            List<Withdrawal> withdrawn = archive.withdrawals().read();
-            flag("store_up", help, true);
-            addChecks(
-                    view,
-                    withdrawn,
-                    Withdrawals.awaitingImage(withdrawn, view),
-                    Checks.progressOf(
-                            view,
-                            state.controlSnapshot().leases().stream()
-                                    .map(Row::value)
-                                    .toList(),
-                            settings),
-                    settings);
-            flag("store_encrypted", "Whether the store is encrypted.", Stores.encrypts());
-            flag(
-                    "log_restorable",
-                    "Whether the group's log leads on unbroken from an image.",
-                    view.coverage().willCover(ClusterTime.MAX));
-            addBackups(ledger, settings, context.clock().now());
-            gauge(
-                    "clock_ahead_seconds",
-                    "How far cluster time is ahead of the group's clock.",
-                    view.log().clockAhead().toSeconds());
-            addLag(view, context.clock().now());
-            return view.log().openEpoch().map(_ -> view.log().settled());
-        } catch (StoreUnavailable | Failure | LinkageError e) {
-            flag("store_up", help, false);
-            return Optional.empty();
-        }
+    private void addStore(Stored stored, Settings settings) {
+        GroupView view = stored.view();
+        addChecks(view, stored.withdrawn(), stored.unmended(), stored.progress(), settings);
+        flag("store_encrypted", "Whether the store is encrypted.", Stores.encrypts());
+        flag(
+                "log_restorable",
+                "Whether the group's log leads on unbroken from an image.",
+                view.coverage().willCover(ClusterTime.MAX));
+        addBackups(stored.ledger());
+        gauge(
+                "clock_ahead_seconds",
+                "How far cluster time is ahead of the group's clock.",
+                view.log().clockAhead().toSeconds());
     }
 
     private void addChecks(
@@ -215,7 +193,7 @@ public final class Metrics {
                 progress.map(CheckProgress::comparedAt).orElse(ClusterTime.MIN).seconds());
     }
 
-    private void addBackups(LedgerState ledger, Settings settings, Instant now) {
+    private void addBackups(LedgerState ledger) {
         List<Outcome> backups = ledger.backups();
         flag(
                 "last_backup_failed",
@@ -225,14 +203,15 @@ public final class Metrics {
                 "dirty",
                 "Whether a restore has changed live data and not finished.",
                 ledger.dirty().stream().anyMatch(span -> span.until().equals(ClusterTime.MAX)));
-        Optional<Instant> lastGood =
-                backups.reversed().stream().filter(Outcome::isDone).findFirst().map(Outcome::endedAt);
         gauge(
                 "last_backup_timestamp_seconds",
                 "When the last good backup ended; 0 if there is none.",
-                lastGood.orElse(Instant.EPOCH).getEpochSecond());
+                ledger.lastDone().map(Outcome::endedAt).orElse(Instant.EPOCH).getEpochSecond());
+    }
+
+    private void addOverdue(LedgerState ledger, Settings settings, Instant now) {
         Optional.ofNullable(settings.schedule())
-                .flatMap(cron -> lastGood.flatMap(new Schedule(cron)::firstAfter))
+                .flatMap(cron -> ledger.lastDone().map(Outcome::endedAt).flatMap(new Schedule(cron)::firstAfter))
                 .ifPresent(due -> gauge(
                         "backup_overdue_seconds", "How long ago the next backup fell due.", secondsSince(due, now)));
     }
@@ -248,35 +227,26 @@ public final class Metrics {
                         secondsSince(newest, now)));
     }
 
-    private void addOplog(AgentContext context, Optional<ClusterTime> storedThrough) {
-        OplogSize oplog;
-        try {
-            oplog = OplogSize.of(context.member().server());
-        } catch (MongoException memberIsDown) {
-            return;
-        }
+    private void addOplog(OplogSize oplog, Optional<Stored> stored) {
         gauge(
                 "oplog_window_seconds",
                 "How long the member keeps an entry, at its write rate.",
                 oplog.window().toSeconds());
-        storedThrough.ifPresent(time -> gauge(
-                "oplog_headroom_seconds",
-                "How long until the member drops an entry that is not stored.",
-                oplog.headroom(time).toSeconds()));
+        stored.map(known -> known.view().log())
+                .filter(log -> log.openEpoch().isPresent())
+                .ifPresent(log -> gauge(
+                        "oplog_headroom_seconds",
+                        "How long until the member drops an entry that is not stored.",
+                        oplog.headroom(log.settled()).toSeconds()));
     }
 
-    private void addCopies(AgentContext context) {
-        try {
-            context.control().copies().list().stream()
-                    .map(row -> row.value().lag(row.readAt()))
-                    .max(Comparator.naturalOrder())
-                    .ifPresent(lag -> gauge(
-                            "copy_lag_seconds",
-                            "How far the furthest behind of the store's copies trails.",
-                            lag.toSeconds()));
-        } catch (MongoException configGroupIsDown) {
-            // Other metrics say so.
-        }
+    private void addCluster(WholeCluster cluster) {
+        gauge("groups_without_log", "How many groups have no agent that stores their log.", cluster.groupsWithoutLog());
+        cluster.copyLag()
+                .ifPresent(lag -> gauge(
+                        "copy_lag_seconds",
+                        "How far the furthest behind of the store's copies trails.",
+                        lag.toSeconds()));
     }
 
     private void flag(String name, String help, boolean value) {
