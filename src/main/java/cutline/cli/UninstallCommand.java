@@ -2,6 +2,7 @@ package cutline.cli;
 
 import com.mongodb.MongoException;
 import cutline.archive.Group;
+import cutline.base.Clock;
 import cutline.base.Failure;
 import cutline.base.Refused;
 import cutline.base.SystemClock;
@@ -9,7 +10,9 @@ import cutline.base.Units;
 import cutline.cli.output.Json;
 import cutline.cli.output.Output;
 import cutline.control.AgentInfo;
+import cutline.control.Control;
 import cutline.control.LiveAgents;
+import cutline.control.Row;
 import cutline.mongo.Cluster;
 import cutline.mongo.Connector;
 import cutline.mongo.Installation;
@@ -18,9 +21,13 @@ import cutline.mongo.Seeds;
 import cutline.mongo.Shard;
 import cutline.restore.Restores;
 import cutline.restore.ttl.TtlPauses;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -68,7 +75,7 @@ final class UninstallCommand implements Runnable {
     }
 
     /** The control tables are the only record of a mixed state and of paused expiry, and an agent would make them again. */
-    private static void requireAtRest(Cluster connected) {
+    private void requireAtRest(Cluster connected) {
         try (OpenStores stores = new OpenStores()) {
             Restores restores = new Restores(connected, stores, new SystemClock());
             restores.requireIdle();
@@ -81,11 +88,26 @@ final class UninstallCommand implements Runnable {
             throw new Refused("expiry is paused on " + Units.some(paused)
                     + "; with the agents running, run 'cutline resume-ttl' first");
         }
-        List<AgentInfo> agents = LiveAgents.of(connected.control()).all();
-        if (!agents.isEmpty()) {
-            throw new Refused("agents are running beside "
-                    + Units.some(agents.stream().map(AgentInfo::host).toList()) + "; stop every agent first");
+        awaitAgentsGone(connected.control(), new SystemClock());
+    }
+
+    /** An agent that has stopped leaves its last heartbeat, so only a new one shows that it runs. */
+    private void awaitAgentsGone(Control control, Clock clock) {
+        if (LiveAgents.of(control).all().isEmpty()) {
+            return;
         }
+        output.note("Waiting up to " + Units.span(AgentInfo.MISSING_AFTER) + " to see that every agent has stopped.");
+        Set<UUID> heard = control.agents().list().stream().map(Row::version).collect(Collectors.toSet());
+        do {
+            clock.sleep(Duration.ofSeconds(1));
+            List<String> running = control.agents().list().stream()
+                    .filter(row -> !heard.contains(row.version()))
+                    .map(row -> row.value().host())
+                    .toList();
+            if (!running.isEmpty()) {
+                throw new Refused("agents are running beside " + Units.some(running) + "; stop every agent first");
+            }
+        } while (!LiveAgents.of(control).all().isEmpty());
     }
 
     /** Every group is read before any is changed. The leading group comes last, so that a second run can finish a first. */

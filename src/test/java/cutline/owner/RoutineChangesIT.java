@@ -89,7 +89,6 @@ class RoutineChangesIT {
 
         Shop.assertRefused(run(shop, uninstall, withKey), "stop every agent");
         sandbox.agents().forEach(Child::stop);
-        Await.until("the agents to be gone", () -> run(shop, uninstall).status() != 3);
         assertThat(run(shop, uninstall, "--yes").toString()).contains("nothing was removed", "--key-file");
         Cli.Result unconfirmed = run(shop, uninstall, withKey[0], withKey[1]);
         assertThat(unconfirmed.status()).isEqualTo(2);
