@@ -1,6 +1,5 @@
 package cutline.cli;
 
-import com.google.common.collect.EvictingQueue;
 import com.mongodb.MongoNamespace;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
@@ -14,13 +13,15 @@ import cutline.cli.output.Json;
 import cutline.cli.output.Output;
 import cutline.inspect.History;
 import cutline.inspect.Lookup;
+import cutline.inspect.NewestRevisions;
 import cutline.inspect.Revision;
 import cutline.inspect.TypedId;
 import cutline.store.ObjectStore;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;
 import picocli.CommandLine.Command;
@@ -56,24 +57,7 @@ final class HistoryCommand implements Runnable {
     Output output;
 
     /** The newest revisions, and a summary of them all. */
-    private static final class Shown {
-        final Queue<Revision> newest;
-        final Set<BsonValue> ids = new LinkedHashSet<>();
-        long total;
-        boolean erased;
-
-        Shown(int limit) {
-            newest = EvictingQueue.create(limit);
-        }
-
-        void add(Revision revision) {
-            newest.add(revision);
-            total++;
-            if (revision.after() != null) {
-                ids.add(Lookup.id(revision.after()));
-            }
-        }
-    }
+    private record Shown(NewestRevisions newest, Set<BsonValue> ids, boolean erased) {}
 
     @Override
     public void run() {
@@ -95,7 +79,7 @@ final class HistoryCommand implements Runnable {
     private Set<String> knownNames(ArchiveView view, TypedId id) {
         Set<String> names = TypedName.namesAt(view, List.of(since, until));
         MongoNamespace asTyped = new MongoNamespace(document.namespace.stripLeading());
-        if (replay(view.ignoringWithdrawals(), asTyped, id.readings()).total > 0) {
+        if (replay(view.ignoringWithdrawals(), asTyped, id.readings()).newest.total() > 0) {
             names.add(asTyped.getFullName());
         }
         return names;
@@ -108,10 +92,10 @@ final class HistoryCommand implements Runnable {
             throw new Refused("no time in that range is kept; the newest that is kept is " + newest.describe());
         }
         Shown shown = replay(view, name, id.readings());
-        if (shown.total == 0 && shown.erased) {
+        if (shown.newest.total() == 0 && shown.erased) {
             throw new NoSuchDocument("that document of " + name + " was erased, as 'cutline forget' has recorded");
         }
-        if (shown.total == 0) {
+        if (shown.newest.total() == 0) {
             throw document.missing("at any time kept", replay(view, name, id.nearMisses()).ids);
         }
         document.requireOneMeaning(shown.ids);
@@ -119,17 +103,25 @@ final class HistoryCommand implements Runnable {
     }
 
     private Shown replay(ArchiveView view, MongoNamespace name, List<BsonValue> ids) {
-        Shown shown = new Shown(limit);
-        if (!ids.isEmpty()) {
-            History history = new History(view, name.getDatabaseName(), name.getCollectionName(), ids);
-            history.replay(new Span(since, until), shown::add);
-            shown.erased = history.hasLeftOutErased();
-        }
-        return shown;
+        Set<BsonValue> found = new LinkedHashSet<>();
+        AtomicBoolean erased = new AtomicBoolean();
+        Consumer<Consumer<Revision>> replay = out -> {
+            if (!ids.isEmpty()) {
+                History history = new History(view, name.getDatabaseName(), name.getCollectionName(), ids);
+                history.replay(new Span(since, until), out);
+                erased.set(history.hasLeftOutErased());
+            }
+        };
+        NewestRevisions newest = new NewestRevisions(limit, replay, revision -> {
+            if (revision.after() != null) {
+                found.add(Lookup.id(revision.after()));
+            }
+        });
+        return new Shown(newest, found, erased.get());
     }
 
     private void print(Shown shown) {
-        long omitted = shown.total - shown.newest.size();
+        long omitted = shown.newest.omitted();
         if (shown.erased) {
             output.note("Left out: the versions that 'cutline forget' recorded as erased.");
         }
@@ -137,9 +129,11 @@ final class HistoryCommand implements Runnable {
             output.note(omitted + " older versions are not shown; raise --limit, or give --until.");
         }
         if (output.json()) {
-            BsonDocument versions = Json.object(
-                    "versions", shown.newest.stream().map(HistoryCommand::json).toList());
-            output.result(versions.toJson(DocumentOption.CANONICAL), "");
+            AtomicBoolean begun = new AtomicBoolean();
+            output.stream().print("{\"versions\": [");
+            shown.newest.forEach(each -> output.stream()
+                    .print((begun.getAndSet(true) ? ", " : "") + json(each).toJson(DocumentOption.CANONICAL)));
+            output.result("]}", "");
             return;
         }
         Columns table = new Columns().row("TIME", "CLUSTER TIME", "CHANGE", "");

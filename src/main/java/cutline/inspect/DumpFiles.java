@@ -2,7 +2,6 @@ package cutline.inspect;
 
 import com.google.common.hash.Hashing;
 import cutline.base.Lossless;
-import cutline.base.PrivateFiles;
 import cutline.oplog.Namespaces;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -11,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.HexFormat;
-import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -21,8 +19,8 @@ import org.bson.json.JsonMode;
 import org.bson.json.JsonWriter;
 import org.bson.json.JsonWriterSettings;
 
-/** The files of a dump under {@code root}, named and encoded as {@code mongorestore} reads them. Only their owner can. */
-record DumpFiles(Path root) {
+/** The files of a dump, named and encoded as {@code mongorestore} reads them. Only their owner can. */
+record DumpFiles(PartialDump dump) {
     /** A name of just this length with an escaped {@code $} in it tells mongorestore to take the name from the metadata. */
     private static final int LONGEST_STEM = 238;
 
@@ -35,30 +33,21 @@ record DumpFiles(Path root) {
     /** An escaped backslash, or an escaped surrogate with the digits in group 1. */
     private static final Pattern SURROGATE = Pattern.compile("\\\\(?:\\\\|u(d[89a-f]\\p{XDigit}{2}))");
 
-    static Path createFolders(Path folder) throws IOException {
-        return Files.createDirectories(folder, PrivateFiles.FOLDER);
-    }
-
     Path documents(String db, String collection) {
         return file(db, collection, DOCUMENTS);
     }
 
     void createDocuments(String db, String collection) throws IOException {
-        create(documents(db, collection));
+        dump.create(documents(db, collection));
     }
 
     void writeMetadata(String db, String name, BsonDocument metadata) throws IOException {
-        Files.write(create(file(db, name, METADATA)), json(metadata));
-    }
-
-    private static Path create(Path file) throws IOException {
-        createFolders(Objects.requireNonNull(file.getParent()));
-        return Files.createFile(file, PrivateFiles.FILE);
+        Files.write(dump.create(file(db, name, METADATA)), json(metadata));
     }
 
     /** By way of a URI, which can name any bytes whatever the locale. */
     private Path file(String db, String name, String suffix) {
-        String folder = root.toUri().toString().replaceFirst("/?$", "/");
+        String folder = dump.root().toUri().toString().replaceFirst("/?$", "/");
         return Path.of(URI.create(folder + escape(db, DumpFiles::isPlain) + "/"
                 + escape(stem(name, suffix), DumpFiles::isPlain) + suffix));
     }

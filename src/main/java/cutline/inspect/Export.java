@@ -1,11 +1,8 @@
 package cutline.inspect;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Striped;
 import cutline.archive.Erasure;
 import cutline.base.Failure;
-import cutline.base.Refused;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
 import cutline.fold.CatalogEntry;
@@ -38,7 +35,6 @@ import org.bson.BsonDocument;
 
 /** Writes collections and views into a folder laid out as {@code mongodump} does it. */
 public final class Export {
-    private static final String PARTIAL = ".partial";
     private static final int BUFFER_BYTES = 1 << 20;
     private static final Striped<Lock> APPENDING = Striped.lock(64);
 
@@ -46,7 +42,6 @@ public final class Export {
     private final List<Erasure> erasures;
     private final LongAdder leftOut = new LongAdder();
     private final Path folder;
-    private final DumpFiles files;
     private final LongConsumer onBytes;
     private final Set<String> mixedSeries = ConcurrentHashMap.newKeySet();
     private final List<String> remarks = new ArrayList<>();
@@ -59,35 +54,20 @@ public final class Export {
         this.afresh = afresh;
         this.erasures = erasures;
         this.folder = folder;
-        this.files = new DumpFiles(folder.resolve(PARTIAL));
         this.onBytes = onBytes;
     }
 
-    /**
-     * Returns the number of documents written. A dump that was cut short would load without complaint, so its databases
-     * stay a level down, where {@code mongorestore} does not look, until all are whole. Where a collection's order
-     * is lost it fails only after that, so that every document can still be had.
-     */
+    /** Returns the number of documents written. The folder stays empty unless all are. */
     public long write(List<CollectionAt> collections, List<ViewAt> views) {
         return write(collections, views, _ -> true);
     }
 
     /** The same with only some {@code parts}' documents, so that several machines can share one export. */
     public long write(List<CollectionAt> collections, List<ViewAt> views, Predicate<CollectionAt.Part> parts) {
-        try {
-            if (!MoreFiles.listFiles(DumpFiles.createFolders(folder)).isEmpty()) {
-                throw new Refused(folder + " is not empty; choose a new folder");
-            }
-            Path partial = DumpFiles.createFolders(files.root());
-            try {
-                long documents = writeFiles(collections, views, parts);
-                for (Path database : MoreFiles.listFiles(partial)) {
-                    Files.move(database, folder.resolve(database.getFileName()));
-                }
-                return documents;
-            } finally {
-                MoreFiles.deleteRecursively(partial, RecursiveDeleteOption.ALLOW_INSECURE);
-            }
+        try (PartialDump dump = new PartialDump(folder)) {
+            long documents = writeFiles(new DumpFiles(dump), collections, views, parts);
+            dump.publish();
+            return documents;
         } catch (IOException e) {
             throw cannotWrite("a dump", e);
         }
@@ -103,25 +83,26 @@ public final class Export {
         return remarks;
     }
 
-    private long writeFiles(List<CollectionAt> collections, List<ViewAt> views, Predicate<CollectionAt.Part> parts)
+    private long writeFiles(
+            DumpFiles files, List<CollectionAt> collections, List<ViewAt> views, Predicate<CollectionAt.Part> parts)
             throws IOException {
         Release release = Release.ofFeatures(cluster.version());
         for (ViewAt view : views) {
-            writeMetadata(view.db(), view.name(), "view", Creatable.view(view.options()), List.of());
+            writeMetadata(files, view.db(), view.name(), "view", Creatable.view(view.options()), List.of());
         }
         for (CollectionAt collection : collections) {
             files.createDocuments(collection.db(), collection.name());
         }
-        long documents = Piece.sum(cluster, collections, parts, this::write);
+        long documents = Piece.sum(cluster, collections, parts, piece -> write(files, piece));
         for (CollectionAt collection : collections) {
-            writeMetadata(collection, release);
+            writeMetadata(files, collection, release);
         }
         return documents;
     }
 
     /** Every view gives the same documents in the same order, so after a fresh one the piece goes on by their count. */
-    private long write(Piece piece) {
-        Appender output = new Appender(piece.collection());
+    private long write(DumpFiles files, Piece piece) {
+        Appender output = new Appender(files, piece.collection());
         return FreshView.retrying(
                 () -> {
                     try (Cursor<Folded> cursor =
@@ -133,7 +114,7 @@ public final class Export {
                 () -> cluster = afresh.get());
     }
 
-    private void writeMetadata(CollectionAt collection, Release release) throws IOException {
+    private void writeMetadata(DumpFiles files, CollectionAt collection, Release release) throws IOException {
         collection
                 .unevenIndexes()
                 .forEach(index -> remarks.add("The shards of " + collection.namespace() + " differed in the index "
@@ -143,7 +124,7 @@ public final class Export {
                 .map(spec -> Creatable.asRequested(Creatable.index(spec, collection.options())))
                 .toList();
         if (!collection.isTimeSeries()) {
-            writeMetadata(collection.db(), collection.name(), "collection", options, indexes);
+            writeMetadata(files, collection.db(), collection.name(), "collection", options, indexes);
             return;
         }
         if (mixedSeries.contains(collection.namespace())) {
@@ -154,7 +135,7 @@ public final class Export {
                 series.defaultIndex().map(standard -> beside(standard, indexes, collection)).orElse(indexes).stream()
                         .map(series::index)
                         .toList();
-        writeMetadata(collection.db(), collection.visibleName(), "timeseries", options, visible);
+        writeMetadata(files, collection.db(), collection.visibleName(), "timeseries", options, visible);
     }
 
     /** A dump cannot drop, hide or rename the index that the server makes, and {@code mongorestore} fails on its twin. */
@@ -171,7 +152,8 @@ public final class Export {
                 .toList();
     }
 
-    private void writeMetadata(String db, String name, String type, BsonDocument options, List<BsonDocument> indexes)
+    private static void writeMetadata(
+            DumpFiles files, String db, String name, String type, BsonDocument options, List<BsonDocument> indexes)
             throws IOException {
         files.writeMetadata(
                 db, name, Fields.of("options", options, "indexes", indexes, "collectionName", name, "type", type));
@@ -183,13 +165,15 @@ public final class Export {
 
     /** What one piece has added to its collection's file. */
     private final class Appender {
+        private final Path file;
         private final CollectionAt collection;
         private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
         private final ErasedDocuments erased;
         private long documents;
         private long read;
 
-        Appender(CollectionAt collection) {
+        Appender(DumpFiles files, CollectionAt collection) {
+            this.file = files.documents(collection.db(), collection.name());
             this.collection = collection;
             this.erased = ErasedDocuments.among(
                     erasures, collection.namespace(), collection.uuid(), cluster.time(), cluster.time());
@@ -220,7 +204,6 @@ public final class Export {
 
         /** A collection's pieces take turns, each with whole documents. */
         private void flush() {
-            Path file = files.documents(collection.db(), collection.name());
             Lock turn = APPENDING.get(file);
             turn.lock();
             try (OutputStream out = Files.newOutputStream(file, StandardOpenOption.APPEND)) {

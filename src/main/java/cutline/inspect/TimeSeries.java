@@ -20,13 +20,15 @@ record TimeSeries(CollectionAt buckets) {
 
     private static final Pattern MIXED_SETTING = Pattern.compile("(?<=timeseriesBucketsMayHaveMixedSchemaData=)\\w+");
 
-    /** {@code collMod} hides only the index of the buckets, and not the definition that it keeps of the user's. */
+    /** The definition that the server keeps of the user's index lacks what it, or {@code collMod}, set on the buckets'. */
     BsonDocument index(BsonDocument spec) {
         if (!spec.isDocument("originalSpec")) {
             return translated(spec);
         }
         BsonDocument original = spec.getDocument("originalSpec").clone();
-        original.compute("hidden", (flag, _) -> spec.get(flag));
+        for (String field : List.of("hidden", "2dsphereIndexVersion")) {
+            original.compute(field, (name, _) -> spec.get(name));
+        }
         return original;
     }
 

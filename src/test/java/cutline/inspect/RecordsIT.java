@@ -34,6 +34,8 @@ import cutline.store.MemoryStore;
 import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
 import cutline.store.Stores;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -65,6 +67,7 @@ class RecordsIT {
     private static String backup;
     private static ClusterTime packed;
     private static ClusterTime deleted;
+    private static ClusterTime idShared;
     private static ClusterTime end;
 
     @BeforeAll
@@ -88,6 +91,7 @@ class RecordsIT {
             a {createIndexes: 'odd name/é+%', indexes: [{key: {n: 1}, name: 'n', unique: true, collation: {locale: 'simple'}}]}
             a {create: 'heat', timeseries: {timeField: 't', metaField: 'truck'}}
             a {createIndexes: 'heat', indexes: [{key: {'truck.fleet': 1, celsius: -1}, name: 'c'}]}
+            a {createIndexes: 'heat', indexes: [{key: {at: '2dsphere'}, name: 'g'}, {key: {'truck.home': '2dsphere'}, name: 'h'}]}
             a {insert: 'heat', documents: [{t: {$date: '2024-01-01T00:00:00Z'}, truck: {fleet: 1}, celsius: 4}]}
             a {create: 'open', viewOn: 'parcels', pipeline: [{$match: {state: 'new'}}]}
             admin {shardCollection: 'a.scans', key: {_id: 'hashed'}}
@@ -108,6 +112,9 @@ class RecordsIT {
         deleted = now();
         run("""
             a {insert: 'parcels', documents: [{_id: 7, depot: 71}, {_id: 8, depot: 1}, {_id: 8, depot: 99}]}
+            """);
+        idShared = now();
+        run("""
             admin {renameCollection: 'a.parcels', to: 'a.archive'}
             a {delete: 'archive', deletes: [{q: {_id: 8, depot: 1}, limit: 1}]}
             a {insert: 'ring', documents: [{_id: 0}]}
@@ -183,7 +190,7 @@ class RecordsIT {
 
     @Test
     @Order(1)
-    void mongorestoreLoadsAnExport() {
+    void mongorestoreLoadsAnExport() throws IOException {
         Path dump = LAB.newFolder().resolve("dump");
         Document export = sandbox.cli().json("export", "--time", end.toString(), "--out", dump.toString());
         assertThat(export.getInteger("views")).isOne();
@@ -191,15 +198,27 @@ class RecordsIT {
         assertThat(cutline("export", "--only", "a.nothing", "--out", dump + "2").status())
                 .isEqualTo(3);
         LocalCluster target = LAB.cluster(ClusterSpec.replicaSet().members(1));
-        Cli.of(Checkout.mongoProgram(ClusterSpec.DEFAULT_VERSION, "mongorestore"), Map.of(), LAB.newFolder())
-                .run("--uri", target.uri(), "--stopOnError", "--maintainInsertionOrder", dump.toString())
-                .succeeded();
+        assertThat(loadAsTheManualSays(target, dump).err()).contains(" 0 document(s) failed");
         List<String> names = client.getDatabase("a").listCollectionNames().into(new ArrayList<>());
         assertThat(target.client().getDatabase("a").listCollectionNames()).containsExactlyInAnyOrderElementsOf(names);
         for (String name :
                 names.stream().filter(each -> !each.equals("system.views")).toList()) {
             assertThat(contents(target.client(), name)).as(name).isEqualTo(contents(client, name));
         }
+    }
+
+    @Test
+    @Order(1)
+    void anIdOnTwoShardsCostsALoadOnlyOneOfItsDocuments() throws IOException {
+        Path dump = LAB.newFolder().resolve("dump");
+        sandbox.cli().json("export", "--time", idShared.toString(), "--only", "a.parcels", "--out", dump.toString());
+        LocalCluster target = LAB.cluster(ClusterSpec.replicaSet().members(1));
+
+        assertThat(loadAsTheManualSays(target, dump).err()).contains(" 1 document(s) failed");
+
+        MongoCollection<Document> parcels = target.client().getDatabase("a").getCollection("parcels");
+        assertThat(parcels.distinct("_id", Integer.class)).containsExactlyInAnyOrder(7, 8);
+        assertThat(parcels.listIndexes()).hasSize(2);
     }
 
     @Test
@@ -281,6 +300,18 @@ class RecordsIT {
                         .err())
                 .contains(object);
         assertThat(dump).isEmptyDirectory();
+    }
+
+    private static Cli.Result loadAsTheManualSays(LocalCluster target, Path dump) throws IOException {
+        String line = Files.readAllLines(Path.of("docs/records.md")).stream()
+                .filter(each -> each.startsWith("$ mongorestore "))
+                .findFirst()
+                .orElseThrow();
+        List<String> arguments = new ArrayList<>(List.of("--uri", target.uri(), "--dir", dump.toString()));
+        arguments.addAll(List.of(line.replaceAll("^.* --uri \\S+ | dump$", "").split(" ", -1)));
+        return Cli.of(Checkout.mongoProgram(ClusterSpec.DEFAULT_VERSION, "mongorestore"), Map.of(), LAB.newFolder())
+                .run(arguments.toArray(String[]::new))
+                .succeeded();
     }
 
     /** In pieces so small that the collection of scans takes several. */

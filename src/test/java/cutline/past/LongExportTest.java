@@ -9,6 +9,7 @@ import cutline.archive.RunSet;
 import cutline.archive.Sources;
 import cutline.base.ClusterTime;
 import cutline.base.Lossless;
+import cutline.base.Refused;
 import cutline.bson.Fields;
 import cutline.bson.SortKey;
 import cutline.fold.CatalogEntry;
@@ -19,6 +20,8 @@ import cutline.run.Version;
 import cutline.store.MemoryStore;
 import cutline.store.MissingObject;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +33,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Compaction removes the object that an export is half way through. */
+/** What can happen while an export is half way through, such as compaction removing the object that it reads. */
 class LongExportTest {
     private static final ClusterTime TIME = new ClusterTime(1);
     private static final int DOCUMENTS = 24_000;
@@ -69,6 +72,32 @@ class LongExportTest {
 
         assertThatThrownBy(() -> export(lost, lost)).isInstanceOf(MissingObject.class);
         assertThat(folder).isEmptyDirectory();
+    }
+
+    @Test
+    void itClearsWhatAKilledExportLeft() throws IOException {
+        Files.writeString(
+                Files.createDirectories(folder.resolve(".partial/shop")).resolve("orders.bson"), "half");
+        ClusterAt cluster = stored("whole");
+
+        assertThat(export(cluster, cluster)).isEqualTo(DOCUMENTS);
+        assertThat(folder.resolve("shop/orders.bson")).hasBinaryContent(expected.toByteArray());
+        assertThat(folder.resolve(".partial")).doesNotExist();
+    }
+
+    @Test
+    void itRefusesTheFolderOfAnExportThatIsRunning() {
+        ClusterAt cluster = stored("whole");
+
+        new Export(
+                        cluster,
+                        () -> cluster,
+                        List.of(),
+                        folder,
+                        _ -> assertThatThrownBy(() -> export(cluster, cluster)).isInstanceOf(Refused.class))
+                .write(cluster.collections(), List.of());
+
+        assertThat(folder.resolve("shop/orders.bson")).hasBinaryContent(expected.toByteArray());
     }
 
     private long export(ClusterAt first, ClusterAt fresh) {
