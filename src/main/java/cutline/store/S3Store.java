@@ -2,6 +2,7 @@ package cutline.store;
 
 import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Ints;
+import cutline.base.SystemClock;
 import cutline.store.ObjectStore.Listed;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -38,6 +39,7 @@ public final class S3Store implements ObjectStore {
     private final String root;
     private final ServerEncryption encryption;
     private final S3Client client;
+    private final Downloads downloads = new Downloads(new SystemClock());
 
     /** With these credentials, and nothing of this host's variables or profiles but its region, proxy and authorities. */
     public S3Store(StoreAddress address, AwsCredentialsProvider credentials) {
@@ -102,7 +104,7 @@ public final class S3Store implements ObjectStore {
                 .versionId(version)
                 .range("bytes=" + offset + "-" + last)
                 .overrideConfiguration(call -> call.apiCallAttemptTimeout(timeoutFor(length)));
-        byte[] bytes = read(key, request).orElseThrow(() -> new MissingObject(key));
+        byte[] bytes = downloads.inTurn(length, () -> read(key, request)).orElseThrow(() -> new MissingObject(key));
         return length == 0 ? new byte[0] : bytes;
     }
 

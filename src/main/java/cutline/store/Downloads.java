@@ -1,0 +1,106 @@
+package cutline.store;
+
+import cutline.base.Clock;
+import cutline.base.Parallel;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes large reads of one store wait their turn. A link shares itself among its requests, so with too many on a slow one
+ * they all time out together, and nothing arrives. The bytes allowed at once double while replies are quick, and halve with
+ * each slow one.
+ */
+final class Downloads {
+    /** At the slowest rate allowed for, two of the largest reads take less than their timeout. */
+    static final int LEAST_BYTES = 4 << 20;
+
+    private static final int MOST_BYTES = 1 << 30;
+    private static final int SMALL_BYTES = 64 << 10;
+    private static final Duration QUICK = Duration.ofSeconds(3);
+    private static final Duration SLOW = QUICK.multipliedBy(2);
+
+    private final Clock clock;
+    private final Room room = new Room();
+    private int allowedBytes = LEAST_BYTES;
+    private volatile @Nullable Outage lastOutage;
+
+    private record Outage(Duration at, StoreUnavailable failure) {}
+
+    private static final class Room extends Semaphore {
+        Room() {
+            super(LEAST_BYTES, true);
+        }
+
+        void shrink(int bytes) {
+            reducePermits(bytes);
+        }
+    }
+
+    Downloads(Clock clock) {
+        this.clock = clock;
+    }
+
+    <T> T inTurn(int bytes, Supplier<T> read) {
+        if (bytes <= SMALL_BYTES) {
+            return read.get();
+        }
+        int share = Math.min(bytes, LEAST_BYTES);
+        Duration queuedAt = clock.uptime();
+        try {
+            room.acquire(share);
+        } catch (InterruptedException e) {
+            throw Parallel.cancelled();
+        }
+        try {
+            // Otherwise each read in the queue would take its own timeouts to learn the same.
+            Outage outage = lastOutage;
+            if (outage != null && outage.at().compareTo(queuedAt) > 0) {
+                throw new StoreUnavailable(
+                        String.valueOf(outage.failure().getMessage()),
+                        outage.failure().getCause());
+            }
+            return timed(share, read);
+        } finally {
+            room.release(share);
+        }
+    }
+
+    private <T> T timed(int share, Supplier<T> read) {
+        Duration began = clock.uptime();
+        try {
+            T result = read.get();
+            if (clock.since(began).compareTo(QUICK) < 0 && room.hasQueuedThreads()) {
+                grow(share);
+            }
+            return result;
+        } catch (StoreUnavailable e) {
+            if (isSlow(began)) {
+                lastOutage = new Outage(clock.uptime(), e);
+            }
+            throw e;
+        } finally {
+            if (isSlow(began)) {
+                halve();
+            }
+        }
+    }
+
+    private boolean isSlow(Duration began) {
+        return clock.since(began).compareTo(SLOW) > 0;
+    }
+
+    private synchronized void grow(int bytes) {
+        if (allowedBytes < MOST_BYTES) {
+            allowedBytes += bytes;
+            room.release(bytes);
+        }
+    }
+
+    private synchronized void halve() {
+        int less = allowedBytes - Math.max(LEAST_BYTES, allowedBytes / 2);
+        allowedBytes -= less;
+        room.shrink(less);
+    }
+}
