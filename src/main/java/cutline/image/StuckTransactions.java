@@ -22,6 +22,7 @@ import cutline.oplog.OplogDecoder;
 import cutline.oplog.PreparedTransaction;
 import cutline.run.Cursor;
 import cutline.run.Key;
+import cutline.run.KeysOnDisk;
 import cutline.run.RunBytes;
 import cutline.run.RunWriter;
 import cutline.run.Sorter;
@@ -33,8 +34,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
 import org.bson.BsonBinary;
 import org.bson.BsonDocument;
@@ -48,10 +48,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class StuckTransactions implements AutoCloseable {
     private static final int RUN_BYTES = 8 << 20;
-    /** The keys stay in the heap. A copy that meets more waits for the transaction instead. */
-    private static final long MOST_KEY_BYTES = 16 << 20;
-
-    private static final int KEY_OVERHEAD_BYTES = 100;
 
     private final AgentContext context;
     private final HeldLease heldLease;
@@ -59,8 +55,7 @@ final class StuckTransactions implements AutoCloseable {
     private final Coordinators coordinators;
     private final Set<ClusterTime> passed = new HashSet<>();
     private final Set<ClusterTime> impassable = new HashSet<>();
-    private final Set<Key> workedOut = ConcurrentHashMap.newKeySet();
-    private long keyBytes;
+    private final List<KeysOnDisk> workedOut = new CopyOnWriteArrayList<>();
     private @Nullable BiConsumer<List<RunBytes>, ClusterTime> commit;
 
     StuckTransactions(AgentContext context, HeldLease heldLease) {
@@ -77,7 +72,7 @@ final class StuckTransactions implements AutoCloseable {
 
     /** Whether scans must leave the document out. */
     boolean hasWorkedOut(Key key) {
-        return !workedOut.isEmpty() && workedOut.contains(key);
+        return !workedOut.isEmpty() && workedOut.stream().anyMatch(keys -> keys.contains(key));
     }
 
     /** Passes those that it can, and returns the others. {@code now} is the member's majority point. */
@@ -103,11 +98,12 @@ final class StuckTransactions implements AutoCloseable {
     @Override
     public void close() {
         coordinators.close();
+        workedOut.forEach(KeysOnDisk::close);
     }
 
     private void workOut(Decision decision, BiConsumer<List<RunBytes>, ClusterTime> chunks) {
-        Set<Key> keys = new HashSet<>();
-        try (Sorter versions = new Sorter(RUN_BYTES)) {
+        try (Sorter versions = new Sorter(RUN_BYTES);
+                Sorter keys = new Sorter(RUN_BYTES)) {
             if (!readChanges(decision, versions, keys)) {
                 impassable.add(decision.prepared());
                 return;
@@ -125,16 +121,19 @@ final class StuckTransactions implements AutoCloseable {
                 RunWriter.cut(images, RUN_BYTES).forEachRemaining(run -> chunks.accept(List.of(run), time));
             }
             chunks.accept(List.of(), time); // What it deleted is left out as of that time too.
+            KeysOnDisk written = new KeysOnDisk();
+            workedOut.add(written);
+            try (Cursor<Key> sorted = keys.sorted().map(Version::key)) {
+                written.addAll(sorted);
+            }
         }
-        workedOut.addAll(keys);
-        keyBytes += keys.stream().mapToLong(StuckTransactions::heapBytes).sum();
         passed.add(decision.prepared());
         heldLease.post(
                 "copying past a transaction that was decided, and is still prepared since " + decision.prepared());
     }
 
-    /** Adds its changes, and the documents that it updates. False if it is too large, or no longer in the oplog. */
-    private boolean readChanges(Decision decision, Sorter versions, Set<Key> keys) {
+    /** Adds its changes, and the documents that it updates. False if it is no longer in the oplog. */
+    private boolean readChanges(Decision decision, Sorter versions, Sorter keys) {
         List<ClusterTime> chain = new ArrayList<>();
         for (ClusterTime time = decision.prepared(); !time.equals(ClusterTime.MIN); ) {
             chain.add(time);
@@ -148,7 +147,6 @@ final class StuckTransactions implements AutoCloseable {
                     .require("ts")
                     .longValue());
         }
-        AtomicLong room = new AtomicLong(MOST_KEY_BYTES - keyBytes);
         try (OplogDecoder decoder = new OplogDecoder(ClusterTime.MIN)) {
             for (ClusterTime time : chain.reversed()) {
                 byte[] entry = entryAt(time).orElseThrow();
@@ -158,16 +156,10 @@ final class StuckTransactions implements AutoCloseable {
             // Only the order matters to the fold, and the decoder has not read as far as the commit time.
             decoder.decide(new Decision(decision.prepared(), decision.prepared()), version -> {
                 versions.add(version);
-                if (room.get() > 0 && keys.add(version.key())) {
-                    room.addAndGet(-heapBytes(version.key()));
-                }
+                keys.add(new Version(version.key(), ClusterTime.MIN, 0, Version.Kind.DELETE, new byte[0]));
             });
         }
-        return room.get() > 0;
-    }
-
-    private static long heapBytes(Key key) {
-        return KEY_OVERHEAD_BYTES + (long) key.bytes().length;
+        return true;
     }
 
     /** A majority read does not wait for a prepared transaction, and gives the document as it was before. */
