@@ -6,6 +6,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Iterator;
 import org.bson.BsonDocument;
 import org.bson.RawBsonDocument;
@@ -40,6 +41,20 @@ public record RawDocument(byte[] bytes, int offset) implements Iterable<Field> {
     /** A copy that encodes to the same bytes again, for paths that are not hot. See {@link Lossless}. */
     public BsonDocument decode() {
         return Lossless.decode(bytes, offset, length());
+    }
+
+    /** The same with only the top-level fields that dotted {@code paths} start with. A wide document is huge once decoded. */
+    public BsonDocument decodeFor(Collection<String> paths) {
+        BsonOutput out = new BsonOutput(64);
+        int start = out.startDocument();
+        for (Field field : this) {
+            String name = field.name();
+            if (paths.stream().anyMatch(path -> path.equals(name) || path.startsWith(name + "."))) {
+                out.put(bytes, field.start(), field.end());
+            }
+        }
+        out.endDocument(start);
+        return of(out.toBytes()).decode();
     }
 
     /** The first field of that name. */

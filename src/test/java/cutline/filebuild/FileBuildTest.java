@@ -16,6 +16,7 @@ import cutline.filebuild.BuiltCollection.BuiltIndex;
 import cutline.filebuild.BuiltCollection.GivenUp;
 import cutline.filebuild.CollectionRequest.OwnedRanges;
 import cutline.filebuild.FileBuild.Means;
+import cutline.kit.ExpectedFailure;
 import cutline.lab.generated.GeneratedRequest;
 import cutline.lab.generated.GeneratedStore;
 import cutline.lab.generated.StoreShape;
@@ -209,6 +210,22 @@ class FileBuildTest {
         new StoredImages().unsharded("parcels", all).writeTo(store);
 
         assertHolds(RESTLESS, request("parcels", LEFT, INDEXES), all);
+    }
+
+    /** A build holds every collection's witnesses at once, and encodes them as one record. */
+    @Test
+    @ExpectedFailure(
+            "a restore by files runs out of memory where many collections have only large documents with an indexed array")
+    void keepsNoLargeDocumentAsAWitness() {
+        List<BsonDocument> all = List.of(Fields.of("_id", 1, "tags", List.of("a", "b"), "note", "n".repeat(3_000_000)));
+        new StoredImages().unsharded("parcels", all).writeTo(store);
+
+        BuiltCollection built = assertHolds(USUAL, request("parcels", LEFT, INDEXES), all);
+
+        assertThat(built.witnesses().stream()
+                        .mapToInt(witness -> witness.getData().length)
+                        .sum())
+                .isLessThan(100_000);
     }
 
     @Test

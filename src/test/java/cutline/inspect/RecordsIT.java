@@ -349,10 +349,19 @@ class RecordsIT {
         List<String> documents = collection.find().map(BsonDocument::toJson).into(new ArrayList<>());
         Set<BsonDocument> indexes = name.equals("open")
                 ? Set.of()
-                : collection.listIndexes(BsonDocument.class).into(new HashSet<>());
+                : collection
+                        .listIndexes(BsonDocument.class)
+                        .map(RecordsIT::howeverAskedFor)
+                        .into(new HashSet<>());
         return List.of(
                 indexes,
                 name.equals("ring") ? documents : documents.stream().sorted().toList());
+    }
+
+    /** A bucket index records the request that made it, in which a load has to name the version. */
+    private static BsonDocument howeverAskedFor(BsonDocument index) {
+        index.getDocument("originalSpec", new BsonDocument()).remove("2dsphereIndexVersion");
+        return index;
     }
 
     private static List<Document> versions(String namespace, String id) {

@@ -237,6 +237,21 @@ final class OnlyWhatIsNamedIT {
     }
 
     /** Sharded by {@code k}, with 10 to 19 on the second shard. */
+    @Test
+    void documentsTooLargeForOneTransactionAreRefused() {
+        Rewinding db = Rewinding.in(sandbox, "large");
+        List<String> options = new ArrayList<>(List.of("--only", "large.scans"));
+        for (int id = 0; id < 5; id++) {
+            insert(db, "scans", "{_id: %d, image: '%s'}".formatted(id, "x".repeat(13_000_000)));
+            options.addAll(List.of("--id", String.valueOf(id)));
+        }
+        Snapshot good = db.remember();
+        db.collection("scans").deleteMany(new BsonDocument());
+
+        assertRefused(restore(good, options.toArray(String[]::new)), "name fewer at a time");
+        assertHolds(db, "scans");
+    }
+
     private static Rewinding tenants(String name) {
         Rewinding db = Rewinding.in(sandbox, name);
         db.shardByK("orders");

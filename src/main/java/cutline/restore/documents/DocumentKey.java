@@ -2,6 +2,7 @@ package cutline.restore.documents;
 
 import com.google.common.base.Splitter;
 import cutline.bson.Fields;
+import cutline.bson.RawDocument;
 import cutline.fold.Definitions;
 import cutline.inspect.TypedId;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.List;
 import org.bson.BsonDocument;
 import org.bson.BsonNull;
 import org.bson.BsonValue;
+import org.bson.RawBsonDocument;
 
 /**
  * An {@code _id}, and perhaps the values of other fields by their dotted names. Shards do not compare ids, so it can take
@@ -62,7 +64,8 @@ public record DocumentKey(BsonDocument fields) {
 
     /** As in a shard key, a missing field counts as null. */
     private static BsonValue valueAt(BsonDocument document, String path) {
-        BsonValue value = document;
+        BsonValue value =
+                document instanceof RawBsonDocument raw ? RawDocument.of(raw).decodeFor(List.of(path)) : document;
         for (String name : Splitter.on('.').split(path)) {
             value = value.isDocument() ? value.asDocument().get(name, BsonNull.VALUE) : BsonNull.VALUE;
         }

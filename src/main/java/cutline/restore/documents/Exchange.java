@@ -5,6 +5,7 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import cutline.archive.ArchiveView;
 import cutline.base.Refused;
+import cutline.base.Units;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
 import cutline.fold.Definitions;
@@ -30,6 +31,9 @@ import org.bson.RawBsonDocument;
  * be another tenant's, so it goes only if the log shows that an update took the document there.
  */
 final class Exchange {
+    /** The documents are all held for one transaction, which a server's cache must hold too. */
+    private static final long MOST_BYTES = 64_000_000;
+
     private final ClusterAt past;
     private final CollectionAt collection;
 
@@ -42,6 +46,7 @@ final class Exchange {
     private final Map<BsonValue, Set<DocumentKey>> seen = new LinkedHashMap<>();
 
     private final Set<BsonDocument> undo = new LinkedHashSet<>();
+    private long incomingBytes;
 
     /** {@code log} waits for the cluster's own store to reach the present, if it ever will. */
     Exchange(
@@ -70,13 +75,13 @@ final class Exchange {
     static Optional<RawBsonDocument> stored(ClusterAt past, CollectionAt collection, DocumentKey key) {
         List<RawBsonDocument> found = past.find(collection, List.of(key.id())).stream()
                 .map(document -> new RawBsonDocument(document.bytes()))
-                .filter(document -> key.matches(decode(document)))
+                .filter(document -> key.matches(document))
                 .toList();
         if (found.size() > 1) {
             throw new Refused(found.size() + " documents of " + collection.namespace() + " had the _id " + key
                     + ", on different shards; choose "
                     + found.stream()
-                            .map(document -> "--id '" + DocumentKey.of(decode(document), shardKey(collection)) + "'")
+                            .map(document -> "--id '" + DocumentKey.of(document, shardKey(collection)) + "'")
                             .collect(Collectors.joining(" or ")));
         }
         return found.stream().findFirst();
@@ -129,8 +134,8 @@ final class Exchange {
 
     private void add(DocumentKey key, Set<DocumentKey> live) {
         Optional<RawBsonDocument> wanted = stored(past, collection, key);
-        DocumentKey then = wanted.map(document -> DocumentKey.of(decode(document), eitherKey))
-                .orElse(key);
+        DocumentKey then =
+                wanted.map(document -> DocumentKey.of(document, eitherKey)).orElse(key);
         List<DocumentKey> own = successors(then, wanted.isPresent(), live);
         if (own.size() > 1) {
             throw new Refused(own.size() + " live documents match --id '" + key + "'; add their shard key to it");
@@ -141,7 +146,15 @@ final class Exchange {
                     + " --id '" + then + "'");
         }
         outgoing.addAll(own);
-        wanted.ifPresent(document -> incoming.put(then, document));
+        wanted.ifPresent(document -> {
+            incomingBytes += incoming.put(then, document) == null
+                    ? RawDocument.of(document).length()
+                    : 0;
+            if (incomingBytes > MOST_BYTES) {
+                throw new Refused("these documents come to more than " + Units.bytes(MOST_BYTES)
+                        + ", the most for one transaction; name fewer at a time");
+            }
+        });
         if (key.isPlain() && live.size() == 1 && wanted.isPresent()) {
             undo.add(key.fields());
         } else {
@@ -166,9 +179,5 @@ final class Exchange {
     private static Set<String> shardKey(CollectionAt collection) {
         CollectionAt.Sharding sharding = collection.sharding();
         return sharding == null ? Set.of() : sharding.key().keySet();
-    }
-
-    private static BsonDocument decode(RawBsonDocument document) {
-        return RawDocument.of(document).decode();
     }
 }

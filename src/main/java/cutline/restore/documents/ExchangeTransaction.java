@@ -5,7 +5,6 @@ import com.mongodb.MongoException;
 import com.mongodb.client.ClientSession;
 import cutline.base.Refused;
 import cutline.bson.Fields;
-import cutline.bson.RawDocument;
 import cutline.mongo.Endpoint;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Rejected;
@@ -90,7 +89,7 @@ record ExchangeTransaction(Hosts hosts, Planned collection, Ticket ticket, Excha
             if (hosts.isSharded()
                     && rejected.code() == ErrorCodes.DUPLICATE_KEY
                     && String.valueOf(rejected.getMessage()).contains(" index: _id_ ")) {
-                DocumentKey key = DocumentKey.of(RawDocument.of(document).decode(), List.of());
+                DocumentKey key = DocumentKey.of(document, List.of());
                 throw new Refused("the shard that would take the document " + key + " holds another with that _id;"
                         + " if no client sees that, it is an orphan of a migration, so restore again once the shard has"
                         + " deleted it, by default 15 minutes after the migration");

@@ -3,7 +3,6 @@ package cutline.restore.documents;
 import cutline.archive.ArchiveView;
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
-import cutline.bson.RawDocument;
 import cutline.inspect.History;
 import cutline.inspect.Revision;
 import cutline.past.ClusterAt;
@@ -49,16 +48,12 @@ final class KeyTrail {
         if (!begun) {
             begun = isCurrent(after);
         } else if (isCurrent(revision.before()) && !isCurrent(after)) {
-            current = after != null && isUpdate(revision)
-                    ? DocumentKey.of(RawDocument.of(after).decode(), paths)
-                    : null;
+            current = after != null && isUpdate(revision) ? DocumentKey.of(after, paths) : null;
         }
     }
 
     private boolean isCurrent(@Nullable RawBsonDocument document) {
-        return current != null
-                && document != null
-                && current.matches(RawDocument.of(document).decode());
+        return current != null && document != null && current.matches(document);
     }
 
     /** Across a gap in the log, or where another collection took the name, nothing says that one document became the other. */

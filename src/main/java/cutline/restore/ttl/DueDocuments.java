@@ -51,9 +51,11 @@ public final class DueDocuments {
     public long count(List<byte[]> documents) {
         long due = 0;
         List<BsonDocument> undecided = new ArrayList<>();
+        List<String> dated =
+                deadlines.stream().map(deadline -> deadline.path().getFirst()).toList();
         int bytes = 0;
         for (byte[] raw : documents) {
-            BsonDocument document = RawDocument.of(raw).decode();
+            BsonDocument document = RawDocument.of(raw).decodeFor(dated);
             List<Deadline> passed = deadlines.stream()
                     .filter(deadline -> hasDateBefore(document, deadline.path(), deadline.millis()))
                     .toList();

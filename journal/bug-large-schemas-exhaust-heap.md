@@ -1,0 +1,9 @@
+# A thousand collections with large schemas ran the agents out of memory
+
+Found by a model that wrote none of the code.
+
+- **How it showed.** With 15 KB of `$jsonSchema` on each, backups and restores killed agents that had 288 MB.
+- **Cause.** Every job kept each validator decoded, at seven or more times its size.
+- **Fix.** A validator of 1 KB or more stays as bytes, and equal ones are shared by the whole process.
+- **Test.** `CatalogEntryTest`.
+- **Left.** Distinct validators still cost their own size once, outside the budget.
