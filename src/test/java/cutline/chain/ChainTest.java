@@ -2,12 +2,15 @@ package cutline.chain;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import cutline.base.Damaged;
 import cutline.base.Fenced;
+import cutline.kit.ExpectedFailure;
 import cutline.store.MemoryStore;
 import cutline.store.MissingObject;
 import cutline.store.ObjectStore;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -131,6 +134,31 @@ public class ChainTest {
         assertThat(chain.readableBetween(0, chain.tail(), state -> state))
                 .map(Link::index)
                 .containsExactly(0L, 1L, 3L);
+    }
+
+    @Test
+    @ExpectedFailure("A bucket that is put back just as a log link is written loses seconds that the oplog still has")
+    void aLinkThatLandsInABucketThatHasJustBeenPutBackLeavesNoHole() {
+        List<String> toLose = new ArrayList<>();
+        MemoryStore bucket = new MemoryStore() {
+            @Override
+            public synchronized boolean putIfAbsent(String key, byte[] bytes) {
+                toLose.forEach(this::delete);
+                toLose.clear();
+                return super.putIfAbsent(key, bytes);
+            }
+        };
+        Chain<Count, Kept> log = new Chain<>(bucket, "job", new Count(0), Kept.class);
+        ChainWriter<Count, Kept> holder = log.takeOver(1, "a");
+        holder.commit(new Count(1), List.of(), List.of());
+        holder.commit(new Count(2), List.of(), List.of());
+        toLose.add(log.linkKey(holder.tail().index()));
+
+        Throwable _ = catchThrowable(() -> holder.commit(new Count(3), List.of(), List.of()));
+
+        assertThat(log.takeOver(2, "b").state())
+                .as("the successor starts from what the bucket has")
+                .isEqualTo(new Count(1));
     }
 
     @Test

@@ -22,6 +22,7 @@ import cutline.diff.CollectionHistory;
 import cutline.diff.DocumentWrites;
 import cutline.fold.Folded;
 import cutline.inspect.ObjectCheck;
+import cutline.kit.ExpectedFailure;
 import cutline.past.GroupAt;
 import cutline.retention.Retention;
 import cutline.run.KeyRange;
@@ -263,6 +264,27 @@ class HistoryAcrossFilesTest {
         }
 
         assertHoleUntilTheNextImage(clean);
+    }
+
+    @Test
+    @ExpectedFailure("The seconds after 'restore --from' by files stay withdrawn when the other store's objects are back")
+    void anOtherStoreWhoseObjectsComeBackLeavesNoHole() {
+        ClusterTime clean = restoreFromOther(true);
+        List<Runnable> putBack = new ArrayList<>();
+        otherStore.list("").forEach(object -> {
+            byte[] bytes = otherStore.require(object.key());
+            putBack.add(() -> otherStore.putIfAbsent(object.key(), bytes));
+            otherStore.delete(object.key());
+        });
+        for (int attempt = 0; attempt < 5; attempt++) {
+            assertThatThrownBy(compactor::writeBase).isInstanceOf(Failure.class);
+        }
+
+        putBack.forEach(Runnable::run);
+        compactor.settle();
+
+        assertThat(archive.view().window().contains(clean)).isTrue();
+        assertAllExact();
     }
 
     @Test

@@ -12,6 +12,7 @@ import com.mongodb.client.model.Filters;
 import cutline.archive.Base;
 import cutline.archive.Manifest;
 import cutline.base.Failure;
+import cutline.kit.ExpectedFailure;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalCluster;
@@ -83,6 +84,21 @@ class ResumeIT {
                 new CreateCollectionOptions()
                         .collation(Collation.builder().locale("en").build()));
         assertResumes("collated random", i -> Data.randomId(i).toString());
+    }
+
+    @Test
+    @ExpectedFailure("A takeover starts the copy of a capped collection over")
+    void aCappedCollectionContinuesOnAnotherMember() {
+        db.createCollection("parcels", new CreateCollectionOptions().capped(true).sizeInBytes(1L << 30));
+        Data.load(parcels, COUNT, Data::orderedId, 1);
+        stopAtUpload(secondaries.getFirst(), 8);
+
+        Base base = rig.copy(primary, store, backup, 0);
+
+        Truth.assertExact(primary, store, base);
+        assertThat(new Manifest(store, base.manifest()).runs().stream().mapToLong(RunRef::versions).sum())
+                .as("documents stored")
+                .isLessThan(COUNT + COUNT / 100);
     }
 
     /** With no limit, a worker reads on while its last chunk is stored. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import cutline.base.ClusterTime;
+import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
 import cutline.lab.sandbox.AgentSpec;
 import cutline.lab.sandbox.Await;
@@ -46,6 +47,19 @@ class ChangedTopologyIT {
                 () -> agent.log().contains("waiting for this shard to be added"));
         Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(4));
         assertThat(shop.archive().view().window().spans().getLast().to()).isLessThanOrEqualTo(converted);
+    }
+
+    @Test
+    @ExpectedFailure("The seconds between addShard and the new shard's first image cannot be restored")
+    void theMomentAfterAnEmptyShardHasJoinedCanBeRestored() {
+        Shop shop = Shop.open(LAB.sandbox(ClusterSpec.sharded(1).members(1).withoutLogins()));
+        Node joined = shop.sandbox().cluster().addShard().primary();
+        ClusterTime justAfter = ClusterTime.of(shop.judge().time());
+        shop.sandbox().startAgent(joined, AgentSpec.beside(joined));
+
+        shop.backUp();
+
+        assertThat(shop.archive().view().window().spans()).anyMatch(span -> span.contains(justAfter));
     }
 
     @Test
