@@ -83,8 +83,9 @@ public final class Agent implements AutoCloseable {
                 MemberLoopThread files = new MemberLoopThread(setup, connector, clock)) {
             login.start();
             files.start();
+            SplitWatch split = new SplitWatch(connector, setup.address());
             while (true) {
-                Optional<GroupService> found = findGroup(connector, files);
+                Optional<GroupService> found = findGroup(connector, files, split);
                 if (found.isPresent()) {
                     serve(found.get());
                 }
@@ -128,13 +129,18 @@ public final class Agent implements AutoCloseable {
         }
     }
 
-    private Optional<GroupService> findGroup(Connector connector, MemberLoopThread files) {
+    private Optional<GroupService> findGroup(Connector connector, MemberLoopThread files, SplitWatch split) {
         try {
             BsonDocument hello = connector.direct(setup.address()).run(Server.ADMIN, Server.command("hello"));
             if (hello.containsKey("arbiterOnly")) {
                 throw new Refused(setup.address() + " is an arbiter, which holds no data and needs no agent");
             }
             Member member = Member.at(connector, setup.address());
+            Optional<String> splitOff = split.look();
+            if (splitOff.isPresent()) {
+                waitFor("its member to rejoin its group: " + splitOff.get());
+                return Optional.empty();
+            }
             Optional<Member.Place> place = member.locate();
             if (place.isEmpty()) {
                 waitFor("this shard to be added to a cluster");
@@ -142,7 +148,7 @@ public final class Agent implements AutoCloseable {
             return place.map(found -> {
                 LOG.info(
                         "standing beside {} in {}", member.host(), found.group().name());
-                return new GroupService(member, found, this::archive, setup, files, clock);
+                return new GroupService(member, found, this::archive, setup, files, split, clock);
             });
         } catch (MongoException e) {
             if (e.getCode() == ErrorCodes.COMMAND_NOT_FOUND
@@ -154,7 +160,7 @@ public final class Agent implements AutoCloseable {
             waitFor("its member: " + Faults.describe(e));
             return files.troubledMember().map(known -> {
                 Member member = new Member(connector, setup.address(), known.host());
-                return new GroupService(member, known.place(member), this::archive, setup, files, clock);
+                return new GroupService(member, known.place(member), this::archive, setup, files, split, clock);
             });
         }
     }

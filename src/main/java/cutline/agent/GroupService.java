@@ -1,5 +1,6 @@
 package cutline.agent;
 
+import com.mongodb.MongoException;
 import cutline.agent.RequiredJobs.Duty;
 import cutline.archive.Archive;
 import cutline.base.Clock;
@@ -23,7 +24,7 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The agent's service to one group. It lasts until its member turns out to belong to another. */
+/** The agent's service to one group. It lasts until its member turns out to belong to another, or to be split off. */
 final class GroupService implements AgentLoop.Surroundings, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(GroupService.class);
     private static final Duration INSPECT_EVERY = Duration.ofSeconds(30);
@@ -43,6 +44,7 @@ final class GroupService implements AgentLoop.Surroundings, AutoCloseable {
     private final Heartbeat heartbeat;
     private final PeriodicTasks periodicTasks;
     private final MemberLoopThread files;
+    private final SplitWatch split;
     private final Thread commandListener;
     private boolean identityInDoubt;
     private volatile boolean inspected;
@@ -53,8 +55,10 @@ final class GroupService implements AgentLoop.Surroundings, AutoCloseable {
             Function<StoreAddress, Archive> archives,
             Agent.Setup setup,
             MemberLoopThread files,
+            SplitWatch split,
             Clock clock) {
         this.files = files;
+        this.split = split;
         this.fitness = new Fitness(member, clock);
         this.loop = new AgentLoop(
                 new AgentLoop.Claimant(place.cluster().control(), place.group(), member.host(), clock), fitness, this);
@@ -66,7 +70,7 @@ final class GroupService implements AgentLoop.Surroundings, AutoCloseable {
         this.heartbeat = new Heartbeat(context, fitness, readiness, lapses, files, setup.version());
         this.jobScheduler = loop.jobScheduler();
         this.shardMembership = new ShardMembership(context, wakeSignal::ring);
-        this.requiredJobs = new RequiredJobs(context, shardMembership);
+        this.requiredJobs = new RequiredJobs(context, shardMembership, split::requireWhole);
         this.periodicTasks = new PeriodicTasks(context, lapses, jobScheduler, new StateFolder(setup.stateDir()));
         this.commandListener = Thread.ofPlatform().daemon().name("doorbell").unstarted(this::listen);
     }
@@ -92,7 +96,7 @@ final class GroupService implements AgentLoop.Surroundings, AutoCloseable {
         if (fitness.status().isEmpty()) {
             readiness.doubt(); // The login may be at fault.
         }
-        return !(identityInDoubt && fitness.problem().isEmpty() && hasMoved());
+        return !isSplitOff() && !(identityInDoubt && fitness.problem().isEmpty() && hasMoved());
     }
 
     @Override
@@ -166,7 +170,8 @@ final class GroupService implements AgentLoop.Surroundings, AutoCloseable {
     }
 
     private void reviewStore() {
-        if (admission.review(reader.controlSnapshot())) {
+        // The driver may have followed a split-off member, whose hosts must not be recorded as the store's owner.
+        if (!isSplitOff() && admission.review(reader.controlSnapshot())) {
             readiness.doubt();
             wakeSignal.ring();
         }
@@ -176,6 +181,14 @@ final class GroupService implements AgentLoop.Surroundings, AutoCloseable {
     private void attemptEnded() {
         readiness.doubt();
         wakeSignal.ring();
+    }
+
+    private boolean isSplitOff() {
+        try {
+            return (fitness.status().isPresent() ? split.look() : split.found()).isPresent();
+        } catch (MongoException memberIsAway) {
+            return split.found().isPresent();
+        }
     }
 
     private boolean hasMoved() {

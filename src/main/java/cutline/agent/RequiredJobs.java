@@ -35,7 +35,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The jobs that a group should be running, given what the control tables say. */
-public record RequiredJobs(AgentContext context, BooleanSupplier inCluster) {
+public record RequiredJobs(AgentContext context, BooleanSupplier inCluster, Runnable requireOwnGroup) {
     /** What the heartbeat advertises. A command checks it before it starts an operation. */
     static final List<String> SUPPORTED = Stream.concat(
                     Stream.of("backup", BackupRules.FEATURE, Undos.FEATURE, Erasures.FEATURE, ClusterErasures.FEATURE),
@@ -63,7 +63,7 @@ public record RequiredJobs(AgentContext context, BooleanSupplier inCluster) {
         if (settings != null && settings.keepLog()) {
             requiredJobs.put(
                     new Duty(Lease.LOG, settings.store(), Needs.FIT_MEMBER),
-                    () -> new LogJob(context, archive(settings), inCluster));
+                    () -> new LogJob(context, archive(settings), inCluster, requireOwnGroup));
             requiredJobs.put(
                     new Duty(Lease.COMPACTION, settings.store(), Needs.NOTHING),
                     () -> new CompactionJob(context, settings));

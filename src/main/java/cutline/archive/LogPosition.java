@@ -29,13 +29,17 @@ public record LogPosition(
     public static LogPosition of(byte[] entry) {
         RawDocument fields = RawDocument.of(entry);
         ClusterTime time = new ClusterTime(fields.require("ts").longValue());
-        // A replica set's very first entry has no term.
-        Field term = fields.find("t");
         return new LogPosition(
                 time,
-                term == null ? -1 : term.longValue(),
+                termOf(entry),
                 Hashing.farmHashFingerprint64().hashBytes(entry).asLong(),
                 time);
+    }
+
+    /** A replica set's very first entry has none, which gives -1. */
+    public static long termOf(byte[] entry) {
+        Field term = RawDocument.of(entry).find("t");
+        return term == null ? -1 : term.longValue();
     }
 
     public LogPosition replayingFrom(ClusterTime first, List<Decision> early) {

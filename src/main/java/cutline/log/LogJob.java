@@ -44,12 +44,18 @@ public final class LogJob implements Job {
     private final AgentContext context;
     private final Archive archive;
     private final BooleanSupplier inCluster;
+    private final Runnable requireOwnGroup;
+    private long provenTerm = Long.MIN_VALUE;
 
-    /** {@code inCluster} turns false once this group is no longer one of the cluster's shards. */
-    public LogJob(AgentContext context, Archive archive, BooleanSupplier inCluster) {
+    /**
+     * @param inCluster turns false once this group is no longer one of the cluster's shards
+     * @param requireOwnGroup throws if the agent's member has been split off from the group
+     */
+    public LogJob(AgentContext context, Archive archive, BooleanSupplier inCluster, Runnable requireOwnGroup) {
         this.context = context;
         this.archive = archive;
         this.inCluster = inCluster;
+        this.requireOwnGroup = requireOwnGroup;
     }
 
     @Override
@@ -136,6 +142,7 @@ public final class LogJob implements Job {
         boolean removed = false;
         while (true) {
             List<byte[]> entries = tail.batch();
+            requireWrittenByGroup(entries);
             if (context.group().leads() && entries.stream().anyMatch(LogJob::mayChangeDirtySpans)) {
                 copyDirtySpans();
             }
@@ -166,6 +173,15 @@ public final class LogJob implements Job {
         }
     }
 
+    /** A member that is split off writes nothing before it has elected itself, so one look for each term is enough. */
+    private void requireWrittenByGroup(List<byte[]> entries) {
+        long term = entries.isEmpty() ? provenTerm : LogPosition.termOf(entries.getLast());
+        if (term != provenTerm) {
+            requireOwnGroup.run();
+            provenTerm = term;
+        }
+    }
+
     /** No time may become restorable before the ledger knows whether a restore was changing the cluster then. */
     private void copyDirtySpans() {
         if (context.group().leads()) {
@@ -188,6 +204,7 @@ public final class LogJob implements Job {
     }
 
     private void endEpoch(ChainWriter<LogState, RunRef> chain, HeldLease heldLease, String reason) {
+        requireOwnGroup.run();
         // Every link lists every epoch.
         LogState state =
                 chain.state().withoutEpochsBefore(archive.ledger().read().floor());

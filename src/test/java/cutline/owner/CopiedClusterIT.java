@@ -4,22 +4,29 @@ import static cutline.owner.Shop.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoException;
 import cutline.base.Refused;
 import cutline.kit.Lab;
+import cutline.kit.Reconfiguration;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.AgentSpec;
 import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.Child;
 import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Folders;
 import cutline.lab.sandbox.LocalCluster;
 import cutline.lab.sandbox.LocalStore;
 import cutline.lab.sandbox.Node;
+import cutline.lab.sandbox.ReplicaSet;
 import cutline.lab.sandbox.Sandbox;
 import cutline.mongo.Cluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import org.bson.Document;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -82,6 +89,41 @@ class CopiedClusterIT {
     }
 
     @Test
+    void aMemberThatIsSplitOffUnderItsRunningAgentAddsNothingToTheLog() {
+        Sandbox sandbox = LAB.sandboxWithoutAgents(ClusterSpec.replicaSet().withoutLogins());
+        ReplicaSet group = sandbox.cluster().config();
+        Node leaving = group.secondaries().getFirst();
+        List<Node> staying = group.members().stream().filter(member -> !member.equals(leaving)).toList();
+        Child agent = sandbox.startAgent(leaving, AgentSpec.beside(leaving));
+        Shop shop = Shop.open(sandbox);
+
+        agent.pause();
+        Document config = configOf(leaving);
+        Reconfiguration.reconfigure(
+                group, members -> members.removeIf(member -> member.get("host").equals(leaving.address())));
+        // A heartbeat that is under way would carry the forced configuration to the others.
+        Await.until(
+                "the removal",
+                () -> staying.stream()
+                        .allMatch(member -> configOf(member).getList("members", Document.class).size() == 2));
+        Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(10));
+        config.getList("members", Document.class).removeIf(member -> !member.get("host").equals(leaving.address()));
+        leaving.admin(new Document("replSetReconfig", config).append("force", true));
+        Await.until("the copy to lead", leaving::isPrimary);
+        Shop.order(leaving.client(), "in the copy");
+        agent.resume();
+
+        Path log = sandbox.logs().resolve("agent-" + leaving.name() + ".log");
+        Await.until("the agent to stand back", () -> Folders.read(log).contains("to rejoin its group"));
+        staying.forEach(member -> sandbox.startAgent(member, AgentSpec.beside(member)));
+        // The sandbox's own address lists the copy too.
+        shop.cli()
+                .run("backup", "--cluster", new ReplicaSet(group.name(), staying).uri())
+                .succeeded();
+        assertThat(shop.archive().view().window().spans()).hasSize(1);
+    }
+
+    @Test
     void aCopiedConfigGroupUsesNeitherTheOriginalsRouterNorItsShard() {
         LocalCluster production = LAB.cluster(ClusterSpec.sharded(1).members(1));
         Node router = production.routers().getFirst();
@@ -103,6 +145,10 @@ class CopiedClusterIT {
                     .isInstanceOf(Refused.class)
                     .hasMessageContaining("belongs to another cluster");
         }
+    }
+
+    private static Document configOf(Node member) {
+        return member.admin(new Document("replSetGetConfig", 1)).get("config", Document.class);
     }
 
     private static AgentSpec named(Node member, String deployment) {
