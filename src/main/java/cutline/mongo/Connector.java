@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -73,14 +74,14 @@ public final class Connector implements AutoCloseable {
 
     /** Whatever the URI names: routers, or a replica set. */
     public Server asGiven() {
-        return server("", cluster -> cluster.serverSelector(new SameServer()));
+        return server("", (cluster, _) -> cluster.serverSelector(new SameServer()));
     }
 
     /** One process, whatever its state. */
     public Server direct(String host) {
         return server(
                 host,
-                cluster -> cluster.applySettings(ClusterSettings.builder()
+                (cluster, _) -> cluster.applySettings(ClusterSettings.builder()
                         .hosts(List.of(new ServerAddress(host)))
                         .mode(ClusterConnectionMode.SINGLE)
                         .build()));
@@ -91,10 +92,11 @@ public final class Connector implements AutoCloseable {
         Seeds set = Seeds.parse(seeds);
         List<ServerAddress> hosts =
                 set.members().stream().map(ServerAddress::new).toList();
+        // A new client starts where the last one had got to, as every seed may have been replaced since.
         return server(
                 seeds,
-                cluster -> cluster.applySettings(ClusterSettings.builder()
-                        .hosts(hosts)
+                (cluster, known) -> cluster.applySettings(ClusterSettings.builder()
+                        .hosts(known.isEmpty() ? hosts : known)
                         .requiredReplicaSetName(set.name())
                         .mode(ClusterConnectionMode.MULTIPLE)
                         .build()));
@@ -105,11 +107,11 @@ public final class Connector implements AutoCloseable {
         servers.values().forEach(Server::close);
     }
 
-    private Server server(String name, Consumer<ClusterSettings.Builder> target) {
+    private Server server(String name, BiConsumer<ClusterSettings.Builder, List<ServerAddress>> target) {
         return servers.computeIfAbsent(
                 name,
                 _ -> new Server(
-                        new RenewedClient(login, credential -> MongoClients.create(settings(target, credential))),
+                        new RenewedClient(login, (credential, known) -> MongoClients.create(settings(cluster -> target.accept(cluster, known), credential))),
                         gossip));
     }
 

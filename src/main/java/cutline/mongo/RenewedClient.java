@@ -3,6 +3,7 @@ package cutline.mongo;
 import com.google.common.base.Stopwatch;
 import com.mongodb.MongoCredential;
 import com.mongodb.MongoStalePrimaryException;
+import com.mongodb.ServerAddress;
 import com.mongodb.client.MongoClient;
 import com.mongodb.connection.ServerDescription;
 import java.time.Duration;
@@ -10,7 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,16 +25,17 @@ final class RenewedClient {
     private static final Duration PATIENCE = Duration.ofSeconds(15);
 
     private final Supplier<@Nullable MongoCredential> login;
-    private final Function<@Nullable MongoCredential, MongoClient> connect;
+    private final BiFunction<@Nullable MongoCredential, List<ServerAddress>, MongoClient> connect;
     private final Stopwatch rejecting = Stopwatch.createUnstarted();
     private @Nullable MongoCredential credential;
     private MongoClient client;
 
-    RenewedClient(Supplier<@Nullable MongoCredential> login, Function<@Nullable MongoCredential, MongoClient> connect) {
+    /** {@code connect} is also given the servers that the last client knew. */
+    RenewedClient(Supplier<@Nullable MongoCredential> login, BiFunction<@Nullable MongoCredential, List<ServerAddress>, MongoClient> connect) {
         this.login = login;
         this.connect = connect;
         this.credential = login.get();
-        this.client = connect.apply(credential);
+        this.client = connect.apply(credential, List.of());
     }
 
     synchronized MongoClient get() {
@@ -61,7 +63,11 @@ final class RenewedClient {
         // Calls that are under way end by their own time limits first.
         CompletableFuture.delayedExecutor(1, TimeUnit.MINUTES).execute(client::close);
         credential = login.get();
-        client = connect.apply(credential);
+        client = connect.apply(
+                credential,
+                client.getClusterDescription().getServerDescriptions().stream()
+                        .map(ServerDescription::getAddress)
+                        .toList());
         rejecting.reset();
     }
 }
