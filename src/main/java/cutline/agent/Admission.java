@@ -5,6 +5,7 @@ import cutline.agent.RequiredJobs.Duty;
 import cutline.archive.Archive;
 import cutline.archive.LogPosition;
 import cutline.base.Clock;
+import cutline.base.Failure;
 import cutline.base.Records;
 import cutline.base.Refused;
 import cutline.control.Control;
@@ -100,6 +101,11 @@ final class Admission {
                 .map(Verdict::reason);
     }
 
+    /** An undo that was copied with the disks can never go on, and would keep the lock from every way out. */
+    boolean onlyEnds(Operation operation) {
+        return refusing && operation.kind() == Operation.Kind.UNDO;
+    }
+
     /** A cluster that stands back still takes up a restore, to refuse it or because it names another store. */
     Map<Duty, Supplier<Job>> admit(Map<Duty, Supplier<Job>> requiredJobs, ControlSnapshot controlSnapshot) {
         OwnerCheck check =
@@ -122,6 +128,9 @@ final class Admission {
                                 operation,
                                 readsOtherStore(operation),
                                 () -> NoOp.write(place.primary())));
+            } else if (operation != null && onlyEnds(operation) && place.group().leads()) {
+                Failure reason = new Failure(problem(controlSnapshot).orElse("the cluster stood back from its store"));
+                admitted.put(duty, () -> heldLease -> job.get().fail(heldLease, reason));
             }
         });
         return admitted;
@@ -208,7 +217,7 @@ final class Admission {
         approved = address;
     }
 
-    private static boolean readsOtherStore(@Nullable Operation operation) {
+    static boolean readsOtherStore(@Nullable Operation operation) {
         return operation != null
                 && operation.kind() == Operation.Kind.RESTORE
                 && Records.fromDocument(operation.request(), Request.class).from() != null;

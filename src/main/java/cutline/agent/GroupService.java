@@ -1,5 +1,6 @@
 package cutline.agent;
 
+import com.google.common.collect.Maps;
 import com.mongodb.MongoException;
 import cutline.agent.RequiredJobs.Duty;
 import cutline.archive.Archive;
@@ -110,7 +111,9 @@ final class GroupService implements AgentLoop.Surroundings, AutoCloseable {
         return Optional.of(
                 shardMembership.isDisplaced()
                         ? Map.of()
-                        : admission.admit(requiredJobs.on(controlSnapshot), controlSnapshot));
+                        : Maps.transformEntries(
+                                admission.admit(requiredJobs.on(controlSnapshot), controlSnapshot),
+                                (duty, job) -> () -> readiness.blamingItself(duty, job.get())));
     }
 
     @Override

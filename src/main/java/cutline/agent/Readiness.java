@@ -5,16 +5,25 @@ import com.mongodb.MongoException;
 import com.mongodb.MongoSecurityException;
 import cutline.agent.RequiredJobs.Duty;
 import cutline.archive.Archive;
+import cutline.archive.Group;
+import cutline.base.Damaged;
+import cutline.base.Failure;
+import cutline.base.Refused;
 import cutline.base.TemporaryFolder;
 import cutline.control.ControlSnapshot;
+import cutline.control.FailedAttempts;
 import cutline.control.Operation;
 import cutline.job.AgentContext;
 import cutline.job.Faults;
+import cutline.job.HeldLease;
+import cutline.job.Job;
 import cutline.restore.plan.Request;
 import cutline.run.LocalFile;
 import cutline.store.StoreAddress;
+import cutline.store.StoreUnavailable;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,10 +77,56 @@ final class Readiness {
         if (last == null || (!restores && !last.store().equals(controlSnapshot.store()))) {
             return Optional.of("it has yet to try the store");
         }
+        if (operation != null && operation.id().equals(duty.job()) && admission.onlyEnds(operation)) {
+            return last.local();
+        }
         if (operation == null || !restores) {
             return last.fault();
         }
         return operation.requestAs(Request.class).from() == null ? last.local().or(last::reading) : last.local();
+    }
+
+    /** A refusal ends the whole operation, so one that comes from this agent's own key file only ends its attempt. */
+    Job blamingItself(Duty duty, Job job) {
+        return new Job() {
+            @Override
+            public void run(HeldLease heldLease) {
+                try {
+                    job.run(heldLease);
+                } catch (Refused refused) {
+                    requireKeyFor(duty);
+                    throw refused;
+                }
+            }
+
+            @Override
+            public Duration patienceWith(FailedAttempts attempts) {
+                return job.patienceWith(attempts);
+            }
+
+            @Override
+            public void fail(HeldLease heldLease, Failure failure) {
+                job.fail(heldLease, failure);
+            }
+        };
+    }
+
+    private void requireKeyFor(Duty duty) {
+        ControlSnapshot controlSnapshot = context.controlSnapshot().get();
+        Operation operation = controlSnapshot.operation();
+        if (operation == null
+                || !operation.id().equals(duty.job())
+                || admission.onlyEnds(operation)
+                || Admission.readsOtherStore(operation)) {
+            return;
+        }
+        try {
+            controlSnapshot.store().map(context::archive).ifPresent(this::read);
+        } catch (Refused ownFault) {
+            throw new StoreUnavailable(String.valueOf(ownFault.getMessage()), ownFault);
+        } catch (StoreUnavailable unknown) {
+            LOG.debug("could not try the key", unknown);
+        }
     }
 
     void doubt() {
@@ -100,8 +155,7 @@ final class Readiness {
         proof = last == null
                 ? new Proof(Optional.empty(), local, Optional.empty(), Optional.empty())
                 : new Proof(last.store(), local, last.reading(), last.writing());
-        Optional<String> reading = store.flatMap(
-                address -> faultOf("", () -> context.archive(address).ledger().read()));
+        Optional<String> reading = store.flatMap(address -> faultOf("", () -> read(context.archive(address))));
         Optional<String> writing = store.filter(_ -> reading.isEmpty() && local.isEmpty())
                 .flatMap(address -> faultOf("", () -> write(context.archive(address)))
                         .filter(_ -> !admission.isUndecided(address)));
@@ -111,6 +165,19 @@ final class Readiness {
             fault().ifPresentOrElse(fault -> LOG.warn("takes no work: {}", fault), () -> LOG.info("can work again"));
         }
         wake.run();
+    }
+
+    /** The ledger may stay under an old key for hours, so the key file must also open what peers wrote last. */
+    private void read(Archive archive) {
+        Optional<Group> leading = archive.ledger().read().leadingGroup();
+        try {
+            Stream.concat(leading.stream(), Stream.of(context.group()))
+                    .map(Group::id)
+                    .distinct()
+                    .forEach(group -> archive.log(group).tail());
+        } catch (Damaged noFaultOfThisAgent) {
+            LOG.debug("could not try the key", noFaultOfThisAgent);
+        }
     }
 
     private Optional<String> failedLogin() {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoException;
+import cutline.base.ClusterTime;
 import cutline.base.Refused;
 import cutline.kit.Lab;
 import cutline.kit.Reconfiguration;
@@ -78,9 +79,19 @@ class CopiedClusterIT {
         Path owners = sandbox.store().bucketFolder().resolve(LocalStore.PREFIX).resolve("owner");
         Await.until("the store to name its owner", () -> Files.exists(owners));
 
+        ClusterTime since = ClusterTime.of(shop.remember().time());
+        shop.order("bad");
+        shop.remember();
+        sandbox.agent(shop.leader()).pause();
+        String undo = shop.cli()
+                .json("undo", "shop.orders", "--since", since.toString(), "--yes", "--no-wait")
+                .getString("id");
+
         // Nothing on the disks, and nothing in the oplog, differs.
-        sandbox.agent(shop.leader()).stop();
         sandbox.startAgent(shop.leader(), named(shop.leader(), "staging"));
+        assertThat(shop.cli().run("wait", undo).toString())
+                .as("an undo that came with the disks ends")
+                .contains(COPY);
         assertRefused(shop.cli().run("backup"), COPY, "'production'", "'staging'");
 
         sandbox.startAgent(shop.leader(), named(shop.leader(), "production"));
