@@ -2,6 +2,7 @@ package cutline.log;
 
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
+import cutline.base.Units;
 import cutline.bson.RawDocument;
 import cutline.job.AgentContext;
 import cutline.job.HeldLease;
@@ -24,8 +25,11 @@ final class Oplog {
     private static final String LOCAL = "local";
     private static final Duration RETRY = Duration.ofMillis(200);
 
-    /** How long a member that cannot be asked may hold up the finding that an entry is gone. */
-    private static final Duration WAIT_FOR_ABSENT_MEMBERS = Duration.ofSeconds(20);
+    /**
+     * How long a member that cannot be asked may hold up the finding that an entry is gone. A gap is for good, so this
+     * outlasts a host's reboot. But nothing is logged meanwhile, and the member may never return.
+     */
+    private static final Duration WAIT_FOR_ABSENT_MEMBERS = Duration.ofMinutes(10);
 
     private final AgentContext context;
     private final HeldLease heldLease;
@@ -56,6 +60,7 @@ final class Oplog {
      */
     Tail tailFrom(ClusterTime time) {
         Duration began = context.clock().uptime();
+        boolean announced = false;
         while (true) {
             Optional<RawCursor> local = open(context.member().server(), time);
             if (local.isEmpty()) {
@@ -74,6 +79,11 @@ final class Oplog {
             Optional<Tail> peer = heldLease.waiting(() -> tailPeer(time, lastTry));
             if (peer.isPresent()) {
                 return peer.get();
+            }
+            if (!announced) {
+                announced = true;
+                heldLease.post("no member that answers has the entry at " + time.describe() + ", so the log waits up to "
+                        + Units.span(WAIT_FOR_ABSENT_MEMBERS) + " for the others; remove one that is gone for good");
             }
             heldLease.pause(RETRY);
         }

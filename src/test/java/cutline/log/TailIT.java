@@ -1,6 +1,7 @@
 package cutline.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoCredential;
@@ -25,8 +26,11 @@ import cutline.mongo.Connector;
 import cutline.mongo.Member;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import org.bson.BsonString;
 import org.bson.BsonTimestamp;
@@ -163,6 +167,24 @@ class TailIT {
     }
 
     @Test
+    void itFindsNoGapUntilAMemberThatIsRebootingHasAnswered() {
+        tailOwnMember();
+        Node rebooting = group.secondaries().stream().filter(member -> !member.equals(own)).findAny().orElseThrow();
+        rebooting.stop();
+        Deque<Runnable> meanwhile =
+                new ArrayDeque<>(List.of(() -> clock.skip(Duration.ofMinutes(5)), rebooting::start));
+        clock.atEachSleep = () -> Optional.ofNullable(meanwhile.poll()).ifPresent(Runnable::run);
+        try {
+            assertThatThrownBy(() -> oplog.tailFrom(ClusterTime.of(1, 1))).isInstanceOf(Gap.class);
+
+            assertThat(meanwhile).as("the member was back by then").isEmpty();
+        } finally {
+            meanwhile.forEach(Runnable::run);
+            group.awaitHealthy();
+        }
+    }
+
+    @Test
     void itLeavesADeposedPrimaryThatTrails() {
         Tail tail = tailOwnMember();
         Node deposed = group.primary();
@@ -253,6 +275,7 @@ class TailIT {
     private static final class SkippingClock implements Clock {
         private final Clock real = new SystemClock();
         private Duration skipped = Duration.ZERO;
+        private Runnable atEachSleep = () -> {};
 
         void skip(Duration duration) {
             skipped = skipped.plus(duration);
@@ -270,6 +293,7 @@ class TailIT {
 
         @Override
         public void sleep(Duration duration) {
+            atEachSleep.run();
             real.sleep(duration);
         }
     }

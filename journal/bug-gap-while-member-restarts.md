@@ -1,0 +1,9 @@
+# The log took a gap while the one member that had the entries restarted
+
+Found by a model that wrote none of the code, by letting two oplogs wrap in a store outage, and keeping the third member down for 50 s as the store returned.
+
+**Cause.** The holder waited 20 s for a member that it could not ask. A gap cannot be taken back.
+
+**Fix.** It waits 10 minutes, and says so in an event. Removing the member from the group ends the wait. There has to be a limit, as nothing is logged meanwhile.
+
+**Test.** `TailIT.itFindsNoGapUntilAMemberThatIsRebootingHasAnswered`.
