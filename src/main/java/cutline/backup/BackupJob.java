@@ -82,6 +82,7 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
         Epoch epoch = awaitLog(heldLease);
         LedgerState ledger = archive.contents();
         GroupView stored = new GroupView(archive, source.group(), ledger.backups());
+        long exclusions = source.exclusionsVersion();
         source.requireRestorable(heldLease);
         ClusterTime fresh = source.freshTime();
         List<Base> bases = stored.coverage().basesIn(epoch);
@@ -114,11 +115,11 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
             source.requireRestorable(heldLease); // A copy can take hours.
             check(heldLease, () -> missingSince(base));
             heldLease.note("copied");
-            heldLease.save(new Part(base, fresh.max(base.time()), source.omissions()));
+            heldLease.save(new Part(base, fresh.max(base.time()), source.omissions(), exclusions));
         } else {
             heldLease.activate();
             heldLease.note("nothing to copy");
-            heldLease.save(new Part(null, fresh, source.omissions()));
+            heldLease.save(new Part(null, fresh, source.omissions(), exclusions));
         }
     }
 

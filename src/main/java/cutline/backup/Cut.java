@@ -24,6 +24,7 @@ import cutline.control.Row;
 import cutline.job.HeldLease;
 import cutline.job.PollBackoff;
 import cutline.job.SharedProgress;
+import cutline.oplog.ExcludedNames;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -56,7 +57,7 @@ final class Cut {
         this.heldLease = heldLease;
     }
 
-    /** The outcome to propose. Empty if a log broke or a shard came or went, so that a later cut is needed. */
+    /** The outcome to propose. Empty if a log broke, a shard came or went, or the excluded names changed, so that a later cut is needed. */
     Optional<Outcome> attempt() {
         List<Row<Lease>> shardParts = awaitParts();
         List<Lease> parts = Stream.concat(
@@ -80,7 +81,12 @@ final class Cut {
         Window window = window(view, bases);
         if (window.contains(time)) {
             heldLease.renew();
-            return Optional.of(done(time, parts, bases, view.ledger()));
+            ExcludedNames excluded = archive.exclusions().read();
+            if (parts.stream().allMatch(part -> follows(part, excluded))) {
+                return Optional.of(done(time, parts, bases, view.ledger(), excluded));
+            }
+            reopenOutdated(shardParts, excluded);
+            return archive.outcome(id);
         }
         List<DirtySpan> dirty = view.ledger().dirty().stream()
                 .filter(span -> span.contains(time))
@@ -178,6 +184,22 @@ final class Cut {
                 job.control().leases().reopen(part);
             }
         }
+        withdrawCut();
+    }
+
+    private static boolean follows(Lease part, ExcludedNames excluded) {
+        Long version = partOf(part).exclusions();
+        return version == null || version == excluded.version();
+    }
+
+    /** A part that was done by an earlier list may lack a collection that the outcome would no longer name. */
+    private void reopenOutdated(List<Row<Lease>> shardParts, ExcludedNames excluded) {
+        heldLease.post("the excluded names have changed, so the groups that were done look again");
+        shardParts.stream().filter(part -> !follows(part.value(), excluded)).forEach(job.control().leases()::reopen);
+        withdrawCut();
+    }
+
+    private void withdrawCut() {
         // Nobody hurries for this time, and it still shows that there has been a cut.
         job.control().operations().publishCut(id, ClusterTime.MIN);
     }
@@ -204,7 +226,7 @@ final class Cut {
                 .anyMatch(has -> has.group().equals(group) && has.baseFor(time).isPresent());
     }
 
-    private Outcome done(ClusterTime time, List<Lease> parts, List<Base> bases, LedgerState ledger) {
+    private Outcome done(ClusterTime time, List<Lease> parts, List<Base> bases, LedgerState ledger, ExcludedNames excluded) {
         long bytesRead =
                 parts.stream().mapToLong(part -> part.progress().bytesRead()).sum();
         long logBytes = logs.values().stream().mapToLong(LogState::storedBytes).sum();
@@ -213,7 +235,7 @@ final class Cut {
         long imageBytes = bases.stream().mapToLong(Base::storedBytes).sum();
         boolean full = bases.size() == parts.size();
         String omitted = Omissions.sentence(
-                archive.exclusions().read().names(),
+                excluded.names(),
                 parts.stream()
                         .flatMap(part ->
                                 Stream.ofNullable(partOf(part).omissions()).flatMap(List::stream))

@@ -86,6 +86,11 @@ public record MongoSource(AgentContext context, Archive archive) implements Sour
     }
 
     @Override
+    public long exclusionsVersion() {
+        return archive.exclusions().read().version();
+    }
+
+    @Override
     public boolean lacksIncludedCollection(ClusterTime time, HeldLease heldLease) {
         ExcludedNames excluded = archive.exclusions().read();
         if (excluded.version() == 0) {

@@ -25,6 +25,11 @@ public interface Source {
         return false;
     }
 
+    /** Rises with each change of the excluded names. */
+    default long exclusionsVersion() {
+        return 0;
+    }
+
     /** See {@link Omissions}. */
     default List<String> omissions() {
         return List.of();
