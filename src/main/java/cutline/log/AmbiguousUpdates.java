@@ -1,8 +1,10 @@
 package cutline.log;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import com.google.common.collect.PeekingIterator;
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
@@ -21,6 +23,7 @@ import cutline.run.Version;
 import cutline.run.Version.Kind;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -37,15 +40,18 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Stores the primary's document in place of a diff that {@linkplain cutline.bson.Diff#isAmbiguous does not say} what it left.
- * Finding those takes a look at each updated document, so it is done only while a slice has few updates that could be such. No
+ * Finding those takes a look at each updated document, so a slice gets only so much time for it, or the log would fall behind. No
  * answer rests on it: where it has not been done, the fold refuses the document.
  */
 final class AmbiguousUpdates implements DiffListener {
     private static final Logger LOG = LoggerFactory.getLogger(AmbiguousUpdates.class);
-    private static final int MOST_OF_A_KIND = 500;
-    private static final int MOST_COLLECTIONS = 32;
+    private static final int MOST_OF_A_KIND = 50_000;
+    private static final int IDS_IN_A_READ = 500;
     private static final int LONGEST_ID_BYTES = 1024;
     private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+    /** For finding the documents, and as much again for fetching them. */
+    private static final Duration TIME_FOR_A_SLICE = Duration.ofSeconds(2);
 
     private final Supplier<Server> member;
     private final Supplier<Server> primary;
@@ -70,9 +76,9 @@ final class AmbiguousUpdates implements DiffListener {
     @Override
     public void accept(Version diff, String namespace, RawDocument target) {
         RawDocument changes = RawDocument.of(diff.body());
-        if (deletingFields.size() <= MOST_OF_A_KIND && Irregularity.deletesField(changes)) {
+        if (deletingFields.size() < MOST_OF_A_KIND && Irregularity.deletesField(changes)) {
             note(deletingFields, diff, namespace, target);
-        } else if (others.size() <= MOST_OF_A_KIND
+        } else if (others.size() < MOST_OF_A_KIND
                 && (diff.ordinal() == Version.REPLAYABLE || Irregularity.changesArray(changes))) {
             note(others, diff, namespace, target);
         }
@@ -80,10 +86,7 @@ final class AmbiguousUpdates implements DiffListener {
 
     /** Ends a slice. The result is applied to its sorted versions, on any thread. */
     UnaryOperator<Cursor<Version>> endSlice() {
-        List<Update> updates = Stream.of(deletingFields, others)
-                .filter(kind -> kind.size() <= MOST_OF_A_KIND)
-                .flatMap(List::stream)
-                .toList();
+        List<Update> updates = Stream.concat(deletingFields.stream(), others.stream()).toList();
         deletingFields.clear();
         others.clear();
         if (updates.isEmpty()) {
@@ -105,8 +108,12 @@ final class AmbiguousUpdates implements DiffListener {
 
     private Set<Key> irregularBefore(List<Update> updates, Server source) {
         Set<Key> irregular = new HashSet<>();
+        Stopwatch spent = Stopwatch.createStarted();
+        // The smallest first, so that a flood in one collection costs no other its look.
         updates.stream().collect(Collectors.groupingBy(update -> update.key().collection())).values().stream()
-                .limit(MOST_COLLECTIONS)
+                .sorted(Comparator.comparingInt(List::size))
+                .flatMap(ofOne -> Lists.partition(ofOne, IDS_IN_A_READ).stream())
+                .takeWhile(_ -> hasTime(spent))
                 .forEach(some -> {
                     ClusterTime first = some.stream().map(Update::time).reduce(ClusterTime.MAX, ClusterTime::min);
                     read(source, some, first.previous()).forEach((key, document) -> {
@@ -121,6 +128,7 @@ final class AmbiguousUpdates implements DiffListener {
     private Cursor<Version> resolve(Cursor<Version> sorted, List<Update> updates, Set<Key> irregular) {
         Map<Key, Update> byKey = new HashMap<>();
         updates.forEach(update -> byKey.put(update.key(), update));
+        Stopwatch spent = Stopwatch.createUnstarted();
         PeekingIterator<Version> versions = Iterators.peekingIterator(sorted);
         return Cursor.until(
                 () -> {
@@ -138,7 +146,7 @@ final class AmbiguousUpdates implements DiffListener {
                     if (Irregularity.isIn(RawDocument.of(version.body()))) {
                         irregular.add(version.key());
                     }
-                    return resolvable ? asStored(version, update) : version;
+                    return resolvable && hasTime(spent) ? asStored(version, update, spent) : version;
                 },
                 sorted::close);
     }
@@ -150,8 +158,14 @@ final class AmbiguousUpdates implements DiffListener {
                 || !later.peek().time().equals(version.time());
     }
 
-    private Version asStored(Version diff, Update update) {
+    private static boolean hasTime(Stopwatch spent) {
+        return spent.elapsed().compareTo(TIME_FOR_A_SLICE) < 0;
+    }
+
+    private Version asStored(Version diff, Update update, Stopwatch spent) {
+        spent.start();
         RawDocument stored = read(primary.get(), List.of(update), diff.time()).get(diff.key());
+        spent.stop();
         return stored == null
                 ? diff
                 : new Version(diff.key(), diff.time(), diff.ordinal(), Kind.REPLACE, stored.copy());

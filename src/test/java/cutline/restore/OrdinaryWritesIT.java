@@ -109,15 +109,36 @@ class OrdinaryWritesIT {
         assertComesBack(twice, "fields", "{}");
     }
 
-    /** A slice with this many updates is stored without a look at their documents. */
+    @Test
+    void oneSuchUpdateAmongHundreds() {
+        Rewinding crowd = Rewinding.in(sandbox, "crowd");
+        crowd.collection("fields")
+                .withDocumentClass(RawBsonDocument.class)
+                .insertMany(IntStream.range(0, 600)
+                        .mapToObj(id -> (id == 599 ? "{_id: %d, a: 1, a: 2}" : "{_id: %d, a: 1}").formatted(id))
+                        .map(RawBsonDocument::parse)
+                        .toList());
+        crowd.remember();
+        try (ClientSession session = crowd.restoring().client().startSession()) {
+            session.withTransaction(
+                    () -> crowd.collection("fields").updateMany(session, new BsonDocument(), Updates.unset("a")));
+        }
+
+        Snapshot good = crowd.remember();
+        crowd.delete("fields", "{}");
+        crowd.rewindTo(good);
+    }
+
+    /** An update of a document with so long an id is stored without a look at it. */
     @Test
     @Tag("soak")
-    void amongManyOthersSuchAnUpdateIsRefusedByNameAndTheGroupIsCopiedAgain() {
+    void oneThatWasNotLookedAtIsRefusedByNameAndTheGroupIsCopiedAgain() {
         Rewinding many = Rewinding.in(sandbox, "many");
         many.collection("fields")
                 .withDocumentClass(RawBsonDocument.class)
                 .insertMany(IntStream.range(0, 600)
-                        .mapToObj(id -> RawBsonDocument.parse("{_id: %d, a: 1, a: 2}".formatted(id)))
+                        .mapToObj(id -> id == 0 ? "'" + "x".repeat(2000) + "'" : id)
+                        .map(id -> RawBsonDocument.parse("{_id: %s, a: 1, a: 2}".formatted(id)))
                         .toList());
         Snapshot before = many.remember();
         try (ClientSession session = many.restoring().client().startSession()) {
