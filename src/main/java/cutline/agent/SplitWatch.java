@@ -36,7 +36,10 @@ final class SplitWatch {
             BsonDocument config = member.run(Server.ADMIN, Server.command("replSetGetConfig"), PROBE)
                     .getDocument("config");
             return new Config(
-                    config.getDocument("settings").getObjectId("replicaSetId").getValue().toHexString(),
+                    config.getDocument("settings")
+                            .getObjectId("replicaSetId")
+                            .getValue()
+                            .toHexString(),
                     config.getArray("members").stream()
                             .map(each -> each.asDocument().getString("host").getValue())
                             .collect(Collectors.toSet()),

@@ -195,7 +195,9 @@ final class Cut {
     /** A part that was done by an earlier list may lack a collection that the outcome would no longer name. */
     private void reopenOutdated(List<Row<Lease>> shardParts, ExcludedNames excluded) {
         heldLease.post("the excluded names have changed, so the groups that were done look again");
-        shardParts.stream().filter(part -> !follows(part.value(), excluded)).forEach(job.control().leases()::reopen);
+        shardParts.stream()
+                .filter(part -> !follows(part.value(), excluded))
+                .forEach(job.control().leases()::reopen);
         withdrawCut();
     }
 
@@ -226,7 +228,8 @@ final class Cut {
                 .anyMatch(has -> has.group().equals(group) && has.baseFor(time).isPresent());
     }
 
-    private Outcome done(ClusterTime time, List<Lease> parts, List<Base> bases, LedgerState ledger, ExcludedNames excluded) {
+    private Outcome done(
+            ClusterTime time, List<Lease> parts, List<Base> bases, LedgerState ledger, ExcludedNames excluded) {
         long bytesRead =
                 parts.stream().mapToLong(part -> part.progress().bytesRead()).sum();
         long logBytes = logs.values().stream().mapToLong(LogState::storedBytes).sum();

@@ -14,4 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param exclusions the version of the excluded names when the part began; null from an older agent
  */
 public record Part(
-        @Nullable Base base, ClusterTime readyAt, @Nullable List<String> omissions, @Nullable Long exclusions) {}
+        @Nullable Base base,
+        ClusterTime readyAt,
+        @Nullable List<String> omissions,
+        @Nullable Long exclusions) {}

@@ -86,7 +86,8 @@ final class AmbiguousUpdates implements DiffListener {
 
     /** Ends a slice. The result is applied to its sorted versions, on any thread. */
     UnaryOperator<Cursor<Version>> endSlice() {
-        List<Update> updates = Stream.concat(deletingFields.stream(), others.stream()).toList();
+        List<Update> updates =
+                Stream.concat(deletingFields.stream(), others.stream()).toList();
         deletingFields.clear();
         others.clear();
         if (updates.isEmpty()) {

@@ -82,8 +82,9 @@ final class Oplog {
             }
             if (!announced) {
                 announced = true;
-                heldLease.post("no member that answers has the entry at " + time.describe() + ", so the log waits up to "
-                        + Units.span(WAIT_FOR_ABSENT_MEMBERS) + " for the others; remove one that is gone for good");
+                heldLease.post("no member that answers has the entry at " + time.describe()
+                        + ", so the log waits up to " + Units.span(WAIT_FOR_ABSENT_MEMBERS)
+                        + " for the others; remove one that is gone for good");
             }
             heldLease.pause(RETRY);
         }

@@ -111,7 +111,10 @@ public final class Connector implements AutoCloseable {
         return servers.computeIfAbsent(
                 name,
                 _ -> new Server(
-                        new RenewedClient(login, (credential, known) -> MongoClients.create(settings(cluster -> target.accept(cluster, known), credential))),
+                        new RenewedClient(
+                                login,
+                                (credential, known) -> MongoClients.create(
+                                        settings(cluster -> target.accept(cluster, known), credential))),
                         gossip));
     }
 

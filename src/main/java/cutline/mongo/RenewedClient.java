@@ -31,7 +31,9 @@ final class RenewedClient {
     private MongoClient client;
 
     /** {@code connect} is also given the servers that the last client knew. */
-    RenewedClient(Supplier<@Nullable MongoCredential> login, BiFunction<@Nullable MongoCredential, List<ServerAddress>, MongoClient> connect) {
+    RenewedClient(
+            Supplier<@Nullable MongoCredential> login,
+            BiFunction<@Nullable MongoCredential, List<ServerAddress>, MongoClient> connect) {
         this.login = login;
         this.connect = connect;
         this.credential = login.get();

@@ -32,7 +32,14 @@ class StaleKeyIT {
         Cli cli = sandbox.cli().with(KeyFile.VARIABLE, current.toString());
         Node primary = sandbox.cluster().config().primary();
         sandbox.startAgent(primary, AgentSpec.beside(primary).with(KeyFile.VARIABLE, current.toString()));
-        cli.json("init", "--store", sandbox.store().url(), "--endpoint", sandbox.store().endpoint(), "--schedule", "off");
+        cli.json(
+                "init",
+                "--store",
+                sandbox.store().url(),
+                "--endpoint",
+                sandbox.store().endpoint(),
+                "--schedule",
+                "off");
         cli.json("backup");
         // An idle secondary's agent is the first to claim a backup.
         Node secondary = sandbox.cluster().config().secondaries().getFirst();
@@ -42,7 +49,8 @@ class StaleKeyIT {
                 () -> cli.json("status").getList("agents", Document.class).size() == 2);
 
         new KeyFile(current).rotate();
-        sandbox.awaitRestorable(ClusterTime.of(new Judge(sandbox.cluster().client()).now().time()), cli);
+        sandbox.awaitRestorable(
+                ClusterTime.of(new Judge(sandbox.cluster().client()).now().time()), cli);
 
         assertThat(cli.json("backup").getString("state")).isEqualTo("done");
         Await.until("status to name it", () -> cli.run("status").out().contains("wrong key"));

@@ -35,13 +35,17 @@ class BackupJobTest {
     @Test
     void aCollectionThatIsIncludedAfterItsGroupWasDoneIsCopiedByThatBackup() {
         control.settings()
-                .put(Rows.ONLY, new Settings(new StoreAddress("bucket", "", null), null, Duration.ofDays(7), true, null));
+                .put(
+                        Rows.ONLY,
+                        new Settings(new StoreAddress("bucket", "", null), null, Duration.ofDays(7), true, null));
         archive.exclusions().set(List.of("shop.orders"));
         model.done("first", model.copy("first", 1));
         Operation backup = Backups.operation(ID, "ann", clock.now(), new BackupRequest(false, 0));
         Backups.start(control, backup);
         HeldLease lease = new HeldLease(
-                control, clock, control.leases().claim(ID, ModelGroup.PLAIN, "host", "run").orElseThrow());
+                control,
+                clock,
+                control.leases().claim(ID, ModelGroup.PLAIN, "host", "run").orElseThrow());
 
         new BackupJob(backup, new IncludingLate(), control, archive, clock).run(lease);
 
@@ -90,7 +94,7 @@ class BackupJobTest {
 
         @Override
         public Base copy(ImageRequest request, HeldLease heldLease) {
-            return model.copy(ID, 1);
+            return model.copy("model", 1);
         }
     }
 }

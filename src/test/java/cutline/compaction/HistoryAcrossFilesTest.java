@@ -267,7 +267,8 @@ class HistoryAcrossFilesTest {
     }
 
     @Test
-    @ExpectedFailure("The seconds after 'restore --from' by files stay withdrawn when the other store's objects are back")
+    @ExpectedFailure(
+            "The seconds after 'restore --from' by files stay withdrawn when the other store's objects are back")
     void anOtherStoreWhoseObjectsComeBackLeavesNoHole() {
         ClusterTime clean = restoreFromOther(true);
         List<Runnable> putBack = new ArrayList<>();

@@ -89,14 +89,16 @@ class ResumeIT {
     @Test
     @ExpectedFailure("A takeover starts the copy of a capped collection over")
     void aCappedCollectionContinuesOnAnotherMember() {
-        db.createCollection("parcels", new CreateCollectionOptions().capped(true).sizeInBytes(1L << 30));
+        db.createCollection(
+                "parcels", new CreateCollectionOptions().capped(true).sizeInBytes(1L << 30));
         Data.load(parcels, COUNT, Data::orderedId, 1);
         stopAtUpload(secondaries.getFirst(), 8);
 
         Base base = rig.copy(primary, store, backup, 0);
 
         Truth.assertExact(primary, store, base);
-        assertThat(new Manifest(store, base.manifest()).runs().stream().mapToLong(RunRef::versions).sum())
+        assertThat(new Manifest(store, base.manifest())
+                        .runs().stream().mapToLong(RunRef::versions).sum())
                 .as("documents stored")
                 .isLessThan(COUNT + COUNT / 100);
     }

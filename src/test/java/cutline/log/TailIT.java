@@ -169,7 +169,10 @@ class TailIT {
     @Test
     void itFindsNoGapUntilAMemberThatIsRebootingHasAnswered() {
         tailOwnMember();
-        Node rebooting = group.secondaries().stream().filter(member -> !member.equals(own)).findAny().orElseThrow();
+        Node rebooting = group.secondaries().stream()
+                .filter(member -> !member.equals(own))
+                .findAny()
+                .orElseThrow();
         rebooting.stop();
         Deque<Runnable> meanwhile =
                 new ArrayDeque<>(List.of(() -> clock.skip(Duration.ofMinutes(5)), rebooting::start));

@@ -32,11 +32,13 @@ class ConnectorIT {
         seed.kill();
         login.set(MongoCredential.createCredential("new", "admin", "secret".toCharArray()));
 
-        assertThat(Await.value("the primary again", () -> Optional.of(loginsOn(primary)))).contains("new");
+        assertThat(Await.value("the primary again", () -> Optional.of(loginsOn(primary))))
+                .contains("new");
     }
 
     private static String loginsOn(Server server) {
-        return server.run(Server.ADMIN, Server.command("connectionStatus"))
+        return server
+                .run(Server.ADMIN, Server.command("connectionStatus"))
                 .getDocument("authInfo")
                 .getArray("authenticatedUsers")
                 .stream()

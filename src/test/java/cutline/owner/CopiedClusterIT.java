@@ -104,7 +104,9 @@ class CopiedClusterIT {
         Sandbox sandbox = LAB.sandboxWithoutAgents(ClusterSpec.replicaSet().withoutLogins());
         ReplicaSet group = sandbox.cluster().config();
         Node leaving = group.secondaries().getFirst();
-        List<Node> staying = group.members().stream().filter(member -> !member.equals(leaving)).toList();
+        List<Node> staying = group.members().stream()
+                .filter(member -> !member.equals(leaving))
+                .toList();
         Child agent = sandbox.startAgent(leaving, AgentSpec.beside(leaving));
         Shop shop = Shop.open(sandbox);
 
@@ -116,9 +118,13 @@ class CopiedClusterIT {
         Await.until(
                 "the removal",
                 () -> staying.stream()
-                        .allMatch(member -> configOf(member).getList("members", Document.class).size() == 2));
+                        .allMatch(member -> configOf(member)
+                                        .getList("members", Document.class)
+                                        .size()
+                                == 2));
         Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(10));
-        config.getList("members", Document.class).removeIf(member -> !member.get("host").equals(leaving.address()));
+        config.getList("members", Document.class)
+                .removeIf(member -> !member.get("host").equals(leaving.address()));
         leaving.admin(new Document("replSetReconfig", config).append("force", true));
         Await.until("the copy to lead", leaving::isPrimary);
         Shop.order(leaving.client(), "in the copy");
