@@ -2,6 +2,7 @@ package cutline.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.mongodb.ConnectionString;
 import cutline.base.ClusterTime;
 import cutline.kit.Lab;
 import cutline.lab.judge.Judge;
@@ -11,11 +12,11 @@ import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.Sandbox;
+import cutline.mongo.Cluster;
 import cutline.store.KeyFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.bson.Document;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -44,9 +45,10 @@ class StaleKeyIT {
         // An idle secondary's agent is the first to claim a backup.
         Node secondary = sandbox.cluster().config().secondaries().getFirst();
         sandbox.startAgent(secondary, AgentSpec.beside(secondary).with(KeyFile.VARIABLE, stale.toString()));
-        Await.until(
-                "its heartbeat",
-                () -> cli.json("status").getList("agents", Document.class).size() == 2);
+        try (Cluster cluster =
+                Cluster.connect(new ConnectionString(sandbox.cluster().uri()))) {
+            Await.until("its heartbeat", () -> cluster.control().agents().list().size() == 2);
+        }
 
         new KeyFile(current).rotate();
         sandbox.awaitRestorable(
