@@ -4,6 +4,7 @@ import com.mongodb.MongoCommandException;
 import com.mongodb.MongoException;
 import com.mongodb.MongoSecurityException;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
@@ -24,6 +25,9 @@ public final class ServerErrors {
     /** The server's own word that an error passes, which also covers codes that are newer than the lists above. */
     private static final Set<String> PASSING_LABELS =
             Set.of("RetryableError", "RetryableWriteError", "SystemOverloadedError", "TransientTransactionError");
+
+    /** Reasons go to the events, whose readers may not read documents. They may know ids. */
+    private static final Pattern QUOTED_KEY = Pattern.compile("(?<!index: _id_) dup key: .*", Pattern.DOTALL);
 
     private ServerErrors() {}
 
@@ -80,6 +84,8 @@ public final class ServerErrors {
     }
 
     private static String message(BsonDocument error) {
-        return error.getString("errmsg", new BsonString("")).getValue();
+        return QUOTED_KEY
+                .matcher(error.getString("errmsg", new BsonString("")).getValue())
+                .replaceFirst("");
     }
 }

@@ -14,6 +14,7 @@ import com.mongodb.client.model.Indexes;
 import com.mongodb.client.model.Updates;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
+import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.ClusterSpec;
@@ -144,6 +145,25 @@ class MemberFolderIT {
         restart();
 
         assertThat(collection("staged").estimatedDocumentCount()).isEqualTo(100);
+    }
+
+    @Test
+    @ExpectedFailure("A built file that the disk damages before the restart is taken")
+    void aTableThatHasRottedSinceItWasBuiltIsRefused() throws IOException {
+        start(ClusterSpec.DEFAULT_VERSION, "snappy", false);
+        fill("staged", 100);
+        checkpoint();
+        node.stop();
+
+        try (LockedFolder folder = lock(new MemberFolder(data))) {
+            Replacement built = copy(folder.read(), "shop.staged", "shop.staged", "snappy");
+            byte[] bytes = Files.readAllBytes(built.records().file());
+            bytes[bytes.length / 2] ^= 1;
+            Files.write(built.records().file(), bytes);
+
+            assertThatThrownBy(() -> folder.beginSwap(side.resolve("swap"), List.of(built)))
+                    .isInstanceOf(Refused.class);
+        }
     }
 
     @Test
