@@ -39,7 +39,7 @@ public record AgentInfo(
     /**
      * What the agent can do, and why it takes no work if it does not.
      *
-     * @param supports such as {@code backup} and {@code restore/load}
+     * @param supports such as {@code backup} and {@code restore/load/2}
      * @param fault what it lacks itself: its login, the store, the key, a temporary folder or a library
      * @param memberTrouble what ails its member for now
      * @param memberSetting the setting for which its member is never read, such as being delayed

@@ -12,6 +12,9 @@ import java.util.function.Predicate;
 
 /** The agents whose heartbeat is recent. */
 public record LiveAgents(List<AgentInfo> all) {
+    /** Raise it when agents of two releases must not share a restore, as when a route gets a new task. */
+    private static final int RESTORE_PROTOCOL = 2;
+
     public static LiveAgents of(Control control) {
         return new LiveAgents(control.agents().list().stream()
                 .filter(row -> row.age().compareTo(AgentInfo.MISSING_AFTER) <= 0)
@@ -21,7 +24,7 @@ public record LiveAgents(List<AgentInfo> all) {
 
     /** The feature under which agents advertise a restore method. */
     public static String restoreBy(String method) {
-        return "restore/" + Ascii.toLowerCase(method);
+        return "restore/" + Ascii.toLowerCase(method) + "/" + RESTORE_PROTOCOL;
     }
 
     public LiveAgents in(Predicate<Group> group) {

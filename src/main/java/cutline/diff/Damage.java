@@ -18,10 +18,6 @@ public record Damage(long documents, List<UUID> collections, List<UUID> unfit) {
         return total(List.of(this, new Damage(0, List.of(), List.copyOf(more))));
     }
 
-    public Damage withDocuments(long count) {
-        return new Damage(count, collections, unfit);
-    }
-
     /** The count stays, so it may be too high. */
     public Damage in(Predicate<UUID> wanted) {
         return new Damage(

@@ -58,7 +58,6 @@ public final class ShardDiff implements AutoCloseable {
     private final Repairs repairs = new Repairs();
     private final Multiset<UUID> wrong = ConcurrentHashMultiset.create();
     private final LongAdder wrongBytes = new LongAdder();
-    private final LongAdder wrongDocuments = new LongAdder();
     private final Set<UUID> unfit = ConcurrentHashMap.newKeySet();
     private volatile boolean foundLargeDocuments;
 
@@ -118,54 +117,9 @@ public final class ShardDiff implements AutoCloseable {
         return damage(uuid -> wrong.contains(uuid) || !share(uuid).donors().isEmpty());
     }
 
-    /** Whether {@link #runAsRead} can be used, which holds too many documents at once for them to be large. */
+    /** Whether {@link #estimate} can be used, which does not wait for a turn at large documents. */
     public boolean hasOnlySmallDocuments() {
-        return !LargeDocuments.areIn(present.logRuns(shard, past.time()).all())
-                && shares.entrySet().stream()
-                        .noneMatch(share -> Stream.concat(
-                                        Stream.of(shard),
-                                        share.getValue().donors().stream().map(Part::shard))
-                                .anyMatch(source -> past.group(source).hasLargeDocuments(KeyRange.of(share.getKey()))));
-    }
-
-    /**
-     * In place of {@link #run} with no earlier survey: yields what is wrong in key order, and looks further keys up meanwhile.
-     * The survey is whole once the cursor has ended.
-     */
-    public Cursor<Repair> runAsRead() {
-        KeyChanges changes = new KeyChanges();
-        Cursor<KeyChange> sorted;
-        try (changes) {
-            readAllLogs(shares.keySet(), changes);
-            sorted = changes.take();
-        }
-        Queue<SpilledRepair> ready = new ArrayDeque<>();
-        InFlight<List<SpilledRepair>> lookups = new InFlight<>(
-                LOOKUPS_AT_ONCE,
-                found -> found.stream()
-                        .filter(SpilledRepair::wrong)
-                        .sorted(Comparator.comparing(SpilledRepair::key))
-                        .forEach(ready::add));
-        Batcher<KeyChange> batches = new Batcher<>(LOOKUP_KEYS, LOOKUP_BYTES, batch -> {
-            List<SpilledRepair> found = new ArrayList<>();
-            lookups.add(() -> lookUp(batch, found::add), found);
-        });
-        return Cursor.until(
-                () -> {
-                    while (ready.isEmpty() && sorted.hasNext()) {
-                        KeyChange change = sorted.next();
-                        batches.add(change.key(), change, change.body().length);
-                    }
-                    if (ready.isEmpty()) {
-                        batches.flush();
-                        lookups.drain();
-                    }
-                    return ready.isEmpty() ? null : ready.remove().open(bodyFile);
-                },
-                () -> {
-                    lookups.close();
-                    sorted.close();
-                });
+        return !LargeDocuments.areIn(present.logRuns(shard, past.time()).all());
     }
 
     public ClusterTime horizon() {
@@ -186,11 +140,6 @@ public final class ShardDiff implements AutoCloseable {
 
     public long wrongBytes() {
         return wrongBytes.sum();
-    }
-
-    /** So far. */
-    public long wrongDocuments() {
-        return wrongDocuments.sum();
     }
 
     public boolean foundLargeDocuments() {
@@ -302,8 +251,8 @@ public final class ShardDiff implements AutoCloseable {
         try (InFlight<Boolean> lookups = new InFlight<>(LOOKUPS_AT_ONCE, _ -> {})) {
             // Another thread would wait for ever for the turn that this one has.
             Consumer<List<KeyChange>> lookUp = LargeDocuments.hasTurn()
-                    ? batch -> lookUp(batch, _ -> {})
-                    : batch -> lookups.add(() -> lookUp(batch, _ -> {}), true);
+                    ? this::lookUp
+                    : batch -> lookups.add(() -> lookUp(batch), true);
             Batcher<KeyChange> unknown = new Batcher<>(LOOKUP_KEYS, LOOKUP_BYTES, lookUp);
             changes.forEachRemaining(change -> {
                 while (known.hasNext() && known.peek().key().compareTo(change.key()) < 0) {
@@ -329,13 +278,10 @@ public final class ShardDiff implements AutoCloseable {
         return earlier.needing(now.action());
     }
 
-    private void lookUp(List<KeyChange> batch, Consumer<SpilledRepair> also) {
+    private void lookUp(List<KeyChange> batch) {
         UUID uuid = batch.getFirst().key().collection();
-        EarlierLookup earlierLookup = new EarlierLookup(past, share(uuid), batch, repair -> {
-            SpilledRepair spilled = SpilledRepair.of(repair, bodyFile);
-            note(spilled);
-            also.accept(spilled);
-        });
+        EarlierLookup earlierLookup =
+                new EarlierLookup(past, share(uuid), batch, repair -> note(SpilledRepair.of(repair, bodyFile)));
         inTurnIf(earlierLookup.meetsLargeDocuments(shard), () -> {
             if (!earlierLookup.run(shard)) {
                 unfit.add(uuid);
@@ -352,7 +298,6 @@ public final class ShardDiff implements AutoCloseable {
         repairs.add(repair);
         if (repair.wrong()) {
             wrong.add(repair.key().collection());
-            wrongDocuments.increment();
             wrongBytes.add(repair.body().length());
             if (repair.body().length() > LargeDocuments.BYTES) {
                 foundLargeDocuments = true;

@@ -38,6 +38,11 @@ public final class ServerErrors {
                 && !isUnauthorized(mongo);
     }
 
+    /** Whether a shard has turned down the {@link ShardVersion} that it was sent. */
+    public static boolean isStaleRouting(MongoException thrown) {
+        return STALE_ROUTING.contains(thrown.getCode());
+    }
+
     public static boolean isUnauthorized(MongoException thrown) {
         return thrown.getCode() == ErrorCodes.UNAUTHORIZED;
     }

@@ -28,8 +28,17 @@ public final class Sessions {
 
     /** The entries of {@code $currentOp} that match, those of idle transactions included. */
     public static List<BsonDocument> operations(Endpoint group, BsonDocument match) {
+        return currentOp(group, "idleSessions", match);
+    }
+
+    /** The operations of the server's own threads that have this name. They count as idle while they wait. */
+    public static List<BsonDocument> ofThreads(Endpoint group, String name) {
+        return currentOp(group, "idleConnections", Fields.of("desc", name, "opid", Fields.of("$exists", true)));
+    }
+
+    private static List<BsonDocument> currentOp(Endpoint group, String alsoListed, BsonDocument match) {
         List<BsonDocument> pipeline = List.of(
-                Fields.of("$currentOp", Fields.of("allUsers", true, "idleSessions", true)), Fields.of("$match", match));
+                Fields.of("$currentOp", Fields.of("allUsers", true, alsoListed, true)), Fields.of("$match", match));
         return group.all(Server.ADMIN, Fields.of("aggregate", 1, "pipeline", pipeline, "cursor", Fields.of()));
     }
 

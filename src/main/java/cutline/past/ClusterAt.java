@@ -215,6 +215,11 @@ public final class ClusterAt {
         return listing.views(db);
     }
 
+    /** Buckets can be left without theirs, as by a restore that failed. */
+    public List<ViewAt> viewsOfTimeSeries(String db) {
+        return listing.viewsOfTimeSeries(db);
+    }
+
     /** The documents of one group's {@code admin.system.users}. The cluster's own are the leading group's. */
     public List<BsonDocument> users(String shard) {
         return groups.catalog(shard).scan("admin.system.users").toList();

@@ -1,5 +1,6 @@
 package cutline.past;
 
+import java.util.stream.Stream;
 import cutline.base.Parallel;
 import cutline.oplog.Namespaces;
 import java.util.ArrayList;
@@ -65,14 +66,22 @@ record Listing(GroupsAt groups) {
     }
 
     List<ViewAt> views(String db) {
+        return definitions(db)
+                .filter(view -> !view.isOfTimeSeries() && !Namespaces.isStaging(view.name()))
+                .toList();
+    }
+
+    List<ViewAt> viewsOfTimeSeries(String db) {
+        return definitions(db).filter(ViewAt::isOfTimeSeries).toList();
+    }
+
+    private Stream<ViewAt> definitions(String db) {
         return groups
                 .primaryShard(db)
                 .filter(shard -> groups.home(shard).databases().contains(db))
                 .stream()
                 .flatMap(shard -> groups.catalog(shard).scan(db + ".system.views").toList().stream())
-                .map(definition -> ViewAt.of(db, definition))
-                .filter(view -> !view.isOfTimeSeries() && !Namespaces.isStaging(view.name()))
-                .toList();
+                .map(definition -> ViewAt.of(db, definition));
     }
 
     private Optional<PrimaryShardCatalog> homeOf(String db) {

@@ -3,6 +3,7 @@ package cutline.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import cutline.kit.StoredObjects;
 import com.mongodb.client.MongoDatabase;
 import cutline.base.ClusterTime;
 import cutline.control.Holder;
@@ -38,7 +39,6 @@ class FailedRestoreIT {
 
     private static final Duration LONGER_THAN_A_COMMAND = Duration.ofSeconds(10);
     private static final Duration MOMENT = Duration.ofSeconds(3);
-    private static final long LARGE_OBJECT_BYTES = 100_000;
     private static final int FAILED = 1;
     private static final int REFUSED = 3;
 
@@ -106,13 +106,13 @@ class FailedRestoreIT {
     @ParameterizedTest
     @ValueSource(strings = {RestoreDrill.LOAD, RestoreDrill.REWIND})
     void aDamagedObjectFailsItBeforeAnyLiveChange(String method) throws IOException {
-        List<Path> objects = largeObjects();
-        flipABitInEach(objects);
+        List<Path> objects = StoredObjects.large(drill.sandbox);
+        StoredObjects.flipABitInEach(objects);
         Result result;
         try {
             result = restores.awaitEnd(restores.start(method));
         } finally {
-            flipABitInEach(objects);
+            StoredObjects.flipABitInEach(objects);
         }
 
         assertThat(result.done()).isFalse();
@@ -184,26 +184,5 @@ class FailedRestoreIT {
                 .getDatabase(Tollmere.DATABASE)
                 .listCollectionNames()
                 .into(new ArrayList<>());
-    }
-
-    private static List<Path> largeObjects() throws IOException {
-        try (Stream<Path> files = Files.walk(drill.sandbox.store().bucketFolder())) {
-            return files.filter(file -> file.toString().contains("/slots/"))
-                    .filter(file -> file.toFile().length() > LARGE_OBJECT_BYTES)
-                    .toList();
-        }
-    }
-
-    private static void flipABitInEach(List<Path> objects) throws IOException {
-        for (Path object : objects) {
-            if (Files.exists(object)) {
-                try (RandomAccessFile file = new RandomAccessFile(object.toFile(), "rw")) {
-                    file.seek(file.length() / 2);
-                    int flipped = file.read() ^ 1;
-                    file.seek(file.length() / 2);
-                    file.write(flipped);
-                }
-            }
-        }
     }
 }

@@ -159,6 +159,21 @@ class OddDefinitionsIT {
                 .isZero();
     }
 
+    @Test
+    void aRewindTakesBackARollingIndexBuildThatTheStoreHasNotHeardOf() {
+        Rewinding db = backedUp(ClusterSpec.DEFAULT_VERSION);
+        db.insert("indexed", 2, i -> "{_id: %d, a: %d}".formatted(i, i));
+        db.run("{createIndexes: 'indexed', indexes: [{name: 'old', key: {a: 1}, unique: true}]}");
+        Snapshot good = db.remember();
+        standalone(
+                db.sandbox().cluster(),
+                "{createIndexes: 'indexed', indexes: [{name: 'rolling', key: {b: 1}}]}",
+                "{dropIndexes: 'indexed', index: 'old'}");
+        db.remember();
+
+        db.rewindTo(good);
+    }
+
     /** Runs commands on a member's files while it is out of its replica set. */
     private static void standalone(LocalCluster cluster, String... commands) {
         Node member = cluster.config().primary();

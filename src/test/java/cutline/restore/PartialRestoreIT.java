@@ -261,7 +261,9 @@ class PartialRestoreIT {
     void aRewindOutlastsTheExpiryOfWhatItPutsBack() {
         Snapshot good = rememberTheYearOneAndLetItExpire("fleeting", "sessions");
 
-        assertThat(restoreBy("rewind", good, "--only", "fleeting")).contains("Rewound 10 documents in place.");
+        assertThat(restoreBy("rewind", good, "--only", "fleeting"))
+                .contains("loaded 1 collection anew")
+                .doesNotContain("writes were blocked");
 
         Await.until("the documents to expire again", () -> count("fleeting", "sessions") == 0);
     }

@@ -1,5 +1,6 @@
 package cutline.restore;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
@@ -87,6 +88,36 @@ final class RewindCatalogIT {
 
         assertThat(shop.rewindTo(good)).contains("Rewound 3 documents in place, and loaded 7 collections anew.");
         assertThat(inPlace.stream().map(shop::uuid)).isEqualTo(uuids);
+    }
+
+    /** The server refuses the second time series for the view that reads its name, and leaves its buckets. The third loses its view. */
+    @Test
+    void sortsOutBucketsAndTheirNames() {
+        Rewinding plant = Rewinding.in(
+                Rewinding.backedUp(LAB.sandbox(ClusterSpec.sharded(1).members(1))), "plant");
+        List.of("converted", "refused").forEach(name -> plant.insert(name, 10, i -> "{_id: %d}".formatted(i)));
+        Snapshot good = plant.remember();
+        String timeSeries = "{create: '%s', timeseries: {timeField: 'at'}}";
+
+        plant.rename("converted", "converted_old");
+        plant.run(timeSeries.formatted("converted"));
+        plant.rewindTo(good);
+
+        plant.rename("refused", "aside");
+        plant.run("{create: 'sorted', viewOn: 'refused', pipeline: [], collation: {locale: 'fr'}}");
+        assertThatThrownBy(() -> plant.run(timeSeries.formatted("refused"))).hasMessageContaining("collation");
+        plant.rename("aside", "refused");
+        plant.rewindTo(good);
+
+        plant.run(timeSeries.formatted("viewless"));
+        plant.insert("viewless", 10, i -> "{at: {$date: %d}}".formatted(i));
+        Snapshot withView = plant.remember();
+        plant.sandbox()
+                .cluster()
+                .shard(0)
+                .primary()
+                .admin(Document.parse("{applyOps: [{op: 'd', ns: 'plant.system.views', o: {_id: 'plant.viewless'}}]}"));
+        plant.rewindTo(withView, "--only", "plant");
     }
 
     @Test

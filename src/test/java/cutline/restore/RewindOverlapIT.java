@@ -2,6 +2,14 @@ package cutline.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import cutline.kit.StoredObjects;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.MethodOrderer;
+import org.bson.BsonDocument;
+import java.util.List;
+import java.nio.file.Path;
+import java.io.IOException;
 import com.mongodb.ConnectionString;
 import cutline.control.Control;
 import cutline.kit.Lab;
@@ -18,7 +26,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** A rewind so large that it looks keys up while it rewrites. */
+/** A rewind so large that it looks keys up only once writes are blocked. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 final class RewindOverlapIT {
     @RegisterExtension
     static final Lab LAB = new Lab();
@@ -57,7 +66,7 @@ final class RewindOverlapIT {
 
         shop.restoring().assertHolds(good);
         assertThat(result.getString("reason")).contains("Rewound 250,309 documents in place.");
-        assertThat(events(result)).contains("while rewriting them").doesNotContain("going round again");
+        assertThat(events(result)).doesNotContain("going round again");
     }
 
     @Test
@@ -87,6 +96,27 @@ final class RewindOverlapIT {
 
         shop.restoring().assertHolds(seated);
         assertThat(events(result)).contains("from saved progress").doesNotContain("going round again");
+    }
+
+    /** It comes last, as the store stays damaged. */
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void itMeetsADamagedObjectBeforeItChangesAnything() throws IOException {
+        sandbox.cli().json("backup", "--full");
+        Snapshot good = shop.remember();
+        List<Path> objects = StoredObjects.large(sandbox);
+        shop.update("orders", "{k: 0}", "{$set: {bad: 3}}");
+        shop.remember();
+        StoredObjects.flipABitInEach(objects.stream()
+                .filter(object -> object.toString().contains("/images/"))
+                .toList());
+
+        Cli.Result failed = shop.start(good).await();
+
+        assertThat(failed.status()).isNotZero();
+        assertThat(shop.restoring().config("user_writes_critical_sections")).isEmpty();
+        assertThat(shop.collection("orders").countDocuments(BsonDocument.parse("{bad: 3}")))
+                .isEqualTo(shop.collection("orders").countDocuments(BsonDocument.parse("{k: 0}")));
     }
 
     private static String events(Document result) {

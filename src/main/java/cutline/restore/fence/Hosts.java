@@ -164,19 +164,25 @@ public final class Hosts {
 
     /** As {@link ChunkTable#version}, at the cost of reading one chunk. Zero if there is none. */
     public BsonTimestamp chunkVersion(UUID collection) {
-        BsonDocument newest = Fields.of(
-                "find",
-                "chunks",
-                "filter",
-                Fields.of("uuid", collection),
-                "sort",
-                Fields.of("lastmod", -1),
-                "limit",
-                1);
+        return newestChunk(Fields.of("uuid", collection));
+    }
+
+    /** The same among the chunks that {@code shard} owns. */
+    public BsonTimestamp chunkVersion(UUID collection, String shard) {
+        return newestChunk(Fields.of("uuid", collection, "shard", shard));
+    }
+
+    private BsonTimestamp newestChunk(BsonDocument filter) {
+        BsonDocument newest = Fields.of("find", "chunks", "filter", filter, "sort", Fields.of("lastmod", -1), "limit", 1);
         return leading.all(Server.CONFIG, newest).stream()
                 .map(chunk -> chunk.getTimestamp("lastmod"))
                 .findAny()
                 .orElse(new BsonTimestamp());
+    }
+
+    /** Those that are running, {@code moveCollection} included. A finished one stays listed if its client gave it an id. */
+    public List<BsonDocument> reshardings() {
+        return config("reshardingOperations", Fields.of("state", Fields.of("$ne", "quiesced")));
     }
 
     /** Empty for a plain replica set. */

@@ -33,6 +33,9 @@ final class Privileges {
     private static final String RESOURCE = "resource";
     private static final String ACTIONS = "actions";
 
+    /** Without it a rewind waits for a migration that it would abort. */
+    private static final String ONLY_SAVES_TIME = "killop";
+
     private final Access level;
     private final List<BsonDocument> needed;
 
@@ -85,6 +88,7 @@ final class Privileges {
                     .flatMap(Privileges::actions)
                     .collect(Collectors.toSet());
             actions(privilege)
+                    .filter(action -> !action.equals(ONLY_SAVES_TIME))
                     .filter(action -> !granted.contains(action) && !granted.contains("anyAction"))
                     .forEach(action -> lacking.add(action + " on " + resource.toJson()));
         }

@@ -88,9 +88,7 @@ record RunningOperations(Hosts hosts, List<Endpoint> servers, Scope scope, boole
     }
 
     private List<Running> reshardings() {
-        return hosts.config("reshardingOperations", new BsonDocument()).stream()
-                // A finished one stays listed for a while if its client gave it an id.
-                .filter(operation -> !Fields.text(operation, "state").equals("quiesced"))
+        return hosts.reshardings().stream()
                 .map(operation -> new Running(RESHARD, Fields.text(operation, "ns"), true))
                 .toList();
     }

@@ -92,7 +92,7 @@ final class Workload {
     void placeLookups(boolean wholeCluster) {
         secondsLookingUp.forEach((shard, seconds) -> {
             if (wholeCluster && rewrittenDocuments.getOrDefault(shard, 0L) >= RewindPlanner.MANY_KEYS) {
-                secondsLive.merge(shard, seconds, Math::max);
+                secondsLive.merge(shard, seconds, Double::sum);
             } else {
                 secondsBeside.merge(shard, seconds, Double::sum);
             }

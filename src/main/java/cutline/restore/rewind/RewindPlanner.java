@@ -1,5 +1,8 @@
 package cutline.restore.rewind;
 
+import com.google.common.collect.Sets;
+import cutline.past.ClusterAt;
+import cutline.restore.schema.Balancing;
 import com.google.common.collect.Maps;
 import cutline.bson.Fields;
 import cutline.diff.ClusterAtHorizon;
@@ -23,13 +26,15 @@ import org.bson.BsonDocument;
 
 /** Tells from the two catalogs which collections can be rewound where they are, and why the others are loaded anew. */
 public final class RewindPlanner {
-    /** From here on a shard of a whole rewind looks keys up while it rewrites. Doing it first would take 20 s or more. */
+    /** From here on a shard of a whole rewind looks keys up only once writes are blocked, as that takes 20 s or more. */
     public static final int MANY_KEYS = 250_000;
 
     private final DesiredState desired;
     private final boolean keepTtlPaused;
     private final boolean shardsChanged;
     private final Set<Name> wantedNames;
+    private final Set<Name> seriesNames;
+    private final Set<Name> missingViews;
     private final List<CollectionPair> kept = new ArrayList<>();
     private final Map<Name, String> reloaded = new TreeMap<>();
 
@@ -42,6 +47,11 @@ public final class RewindPlanner {
                 .collect(Collectors.toSet());
         Map<UUID, CollectionAt> live = new HashMap<>();
         present.cluster().soundCollections().forEach(collection -> live.put(collection.uuid(), collection));
+        this.seriesNames = present.cluster().collections().stream()
+                .filter(CollectionAt::isTimeSeries)
+                .map(series -> new Name(series.db(), series.visibleName()))
+                .collect(Collectors.toSet());
+        this.missingViews = missingViews(desired, present.cluster());
         for (Planned wanted : desired.collections()) {
             CollectionAt now = live.get(wanted.source().uuid());
             if (now == null) {
@@ -64,6 +74,13 @@ public final class RewindPlanner {
     private Optional<String> obstacle(CollectionPair collection) {
         if (collection.isRenamed() && !canTakeItsNameBack(collection)) {
             return Optional.of("it was renamed to " + collection.name());
+        }
+        if (collection.now().isTimeSeries() && missingViews.contains(collection.wantedName().visible())) {
+            return Optional.of("it is a time series that has lost its view");
+        }
+        // Only the shards that the restore began with survey and rewrite.
+        if (!desired.placement().targets().containsAll(collection.shards())) {
+            return Optional.of("a part of it is on a shard that has just joined");
         }
         if (!lastingOptions(collection.then()).equals(lastingOptions(collection.now()))) {
             return Optional.of("its options changed");
@@ -103,21 +120,37 @@ public final class RewindPlanner {
         return collection.hasCollation() ? Optional.of("its ranges moved, and it has a collation") : Optional.empty();
     }
 
+    /** Only the server makes a time series' view, along with new buckets. */
+    private static Set<Name> missingViews(DesiredState desired, ClusterAt present) {
+        Set<Name> wanted = desired.timeSeriesViews().keySet();
+        Set<Name> there = wanted.stream()
+                .map(Name::db)
+                .distinct()
+                .flatMap(db -> present.viewsOfTimeSeries(db).stream())
+                .map(view -> new Name(view.db(), view.name()))
+                .collect(Collectors.toSet());
+        return Sets.difference(wanted, there);
+    }
+
     private static boolean mayBeMoved(CollectionPair collection) {
         Sharding sharding = collection.now().sharding();
         return sharding != null
-                && Fields.flag(sharding.config(), "permitMigrations", true)
+                && !Balancing.isPinned(sharding.config())
                 && !Fields.flag(sharding.config(), "noBalance", false)
                 && collection.present().isBalancing();
     }
 
-    /** Renames run side by side, so none may wait for a name that another frees. */
+    /**
+     * Renames run side by side, so none may wait for a name that another frees. No {@link Placeholders placeholder} can take
+     * the name of a time series.
+     */
     private boolean canTakeItsNameBack(CollectionPair collection) {
         Name name = collection.name();
         return desired.scope().covers(name)
                 && name.db().equals(collection.wantedName().db())
                 && !name.holdsBuckets()
-                && !wantedNames.contains(name);
+                && !wantedNames.contains(name)
+                && !seriesNames.contains(collection.wantedName());
     }
 
     private static Map<String, ?> lastingOptions(CollectionAt collection) {

@@ -1,5 +1,11 @@
 package cutline.restore.rewind;
 
+import cutline.restore.ttl.TtlChanges;
+import cutline.restore.schema.Balancing;
+import cutline.past.CollectionAt.Sharding;
+import cutline.past.CollectionAt;
+import com.google.common.collect.HashBiMap;
+import com.google.common.collect.Sets;
 import com.google.common.collect.Maps;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
@@ -131,6 +137,7 @@ public final class RewindRoute implements Route {
 
     @Override
     public void finish(TaskDispatcher dispatcher, ClusterTime blockedAt) {
+        releaseStrays(dispatcher);
         metadata.restore(dispatcher);
         long documents = rounds(dispatcher).documentsRewound();
         int loaded = job.desired().collections().size() - kept(dispatcher).size();
@@ -174,6 +181,35 @@ public final class RewindRoute implements Route {
     @Override
     public void close() {
         work.close();
+    }
+
+    /** A collection that a client has renamed out of the scope is loaded anew, and the renamed one must not stay held. */
+    private void releaseStrays(TaskDispatcher dispatcher) {
+        Set<UUID> givenUp =
+                Sets.difference(Set.copyOf(stagings.keptAfter(Task.FIRST_BLOCKED_ROUND)), Set.copyOf(kept(dispatcher)));
+        if (givenUp.isEmpty()) {
+            return;
+        }
+        Map<Name, UUID> strays = Maps.filterValues(job.target().collections(scope::touches), givenUp::contains);
+        if (strays.isEmpty()) {
+            return;
+        }
+        Map<UUID, Name> names = HashBiMap.create(strays).inverse();
+        Order beforeTheHold = new Order(rounds(dispatcher).horizon(Task.FIRST_BLOCKED_ROUND), List.copyOf(givenUp));
+        for (CollectionPair collection : horizons.kept(beforeTheHold)) {
+            Name name = names.get(collection.uuid());
+            if (name != null) {
+                release(name, collection.now());
+            }
+        }
+    }
+
+    private void release(Name name, CollectionAt before) {
+        new TtlChanges(job.hosts(), job.hosts().fence()).release(name, before);
+        Sharding sharding = before.sharding();
+        if (sharding != null) {
+            new Balancing(job.hosts()).unpin(name, before.uuid(), sharding.config());
+        }
     }
 
     private void rehearseIndexes(TaskDispatcher dispatcher, int round) {

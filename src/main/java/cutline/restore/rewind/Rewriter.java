@@ -1,5 +1,10 @@
 package cutline.restore.rewind;
 
+import org.bson.BsonDocument;
+import cutline.restore.ttl.DueDocuments;
+import cutline.restore.schema.TtlRules;
+import cutline.past.CollectionAt.Sharding;
+import java.util.ArrayList;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import cutline.base.Clock;
@@ -58,12 +63,13 @@ final class Rewriter {
     private final Map<UUID, CollectionPair> damaged;
     private final Set<UUID> hasRivals;
     private Duration lastSaved;
-    private final long visitsNeeded;
+    private final List<Pass> passes = new ArrayList<>();
     private long visits;
-    private boolean surveyed;
 
     /** In this order. A unique value may have changed hands between any two batches, so its holders are all replaced or deleted first. */
     public enum Pass {
+        /** It is a task of its own; see {@link #removesFirst}. */
+        REMOVE,
         CLEAR,
         PUT
     }
@@ -75,23 +81,15 @@ final class Rewriter {
         }
     }
 
-    /** @param estimate if there is one, {@code survey} has not run yet, and the first pass runs it */
-    Rewriter(
-            RestoreContext job,
-            TaskRun taskRun,
-            ShardDiff survey,
-            @Nullable Damage estimate,
-            TransactionFence fence,
-            List<UUID> collections) {
-        Damage damage = Objects.requireNonNullElseGet(estimate, survey::damage);
-        this.surveyed = estimate == null;
+    Rewriter(RestoreContext job, TaskRun taskRun, ShardDiff survey, TransactionFence fence, List<UUID> collections) {
+        Damage damage = survey.damage();
         this.documents = damage.documents();
         this.job = job;
         this.taskRun = taskRun;
         this.survey = survey;
         this.group = fence.group();
         this.clock = job.context().clock();
-        this.transactions = new Transactions(fence, job.hosts().fence(), job.heldLease());
+        this.transactions = new Transactions(job, fence, new Contention(job, taskRun));
         this.replacements = new Replacements(transactions);
         this.throttle = new Throttle(job, group, "rewriting documents");
         this.reloads = new Reloads(taskRun);
@@ -103,10 +101,37 @@ final class Rewriter {
         this.hasRivals = Set.copyOf(
                 Maps.filterValues(damaged, CollectionPair::hasRivalValues).keySet());
         this.lastSaved = clock.uptime();
-        this.visitsNeeded = documents * (hasRivals.isEmpty() ? 1 : 2);
+        if (damaged.values().stream().anyMatch(Rewriter::removesFirst)) {
+            passes.add(Pass.REMOVE);
+        }
+        if (!hasRivals.isEmpty()) {
+            passes.add(Pass.CLEAR);
+        }
+        passes.add(Pass.PUT);
     }
 
-    void run() {
+    /**
+     * Whether a changed shard key may have taken a document to another shard. Every shard then deletes what it must not hold
+     * before any inserts, or a change stream's last word on that {@code _id} could be its deletion.
+     */
+    static boolean removesFirst(CollectionPair collection) {
+        Sharding sharding = collection.now().sharding();
+        return sharding != null
+                && collection.shards().size() > 1
+                && !sharding.key().keySet().equals(Set.of("_id"));
+    }
+
+    void remove() {
+        Position from = taskRun.saved(Position.class).orElse(new Position(Pass.REMOVE, null));
+        shutOutEarlierCommands();
+        if (passes.contains(Pass.REMOVE)) {
+            job.heldLease().note("deleting documents");
+            LargeDocuments.runInTurnIf(
+                    survey.foundLargeDocuments(), job.heldLease()::progressed, () -> run(Pass.REMOVE, from));
+        }
+    }
+
+    void rewrite() {
         Optional<Position> saved = taskRun.saved(Position.class);
         saved.ifPresent(_ -> job.heldLease().post("continuing the rewind of " + job.shard() + " from saved progress"));
         Position from = saved.orElse(new Position(Pass.CLEAR, null));
@@ -127,17 +152,17 @@ final class Rewriter {
             // Clearing again, once documents are back, would remove them.
             taskRun.save(new Position(Pass.PUT, null));
         }
-        visits = visitsNeeded - documents;
         run(Pass.PUT, from);
     }
 
     private void run(Pass pass, Position from) {
+        visits = passes.indexOf(pass) * documents;
         try (InFlight<Key> inFlight = new InFlight<>(TransactionFence.LANES, key -> reached(pass, key))) {
             Batcher<Repair> batches = new Batcher<>(
                     BATCH_DOCUMENTS,
                     BATCH_BYTES,
                     batch -> inFlight.add(admit(pass, batch), batch.getLast().key()));
-            visitWrong(repair -> {
+            survey.visitWrong(repair -> {
                 reportProgress();
                 Repair due = from.covers(pass, repair.key()) ? null : dueIn(pass, repair);
                 if (due != null) {
@@ -149,24 +174,10 @@ final class Rewriter {
         }
     }
 
-    private void visitWrong(Consumer<Repair> visitor) {
-        if (surveyed) {
-            survey.visitWrong(visitor);
-            return;
-        }
-        try (Cursor<Repair> found = job.heldLease().waiting(survey::runAsRead)) {
-            while (job.heldLease().waiting(found::hasNext)) {
-                visitor.accept(found.next());
-            }
-        }
-        surveyed = true;
-    }
-
     /** By documents and not by their bytes: deleting one takes about as long as replacing one. */
     private void reportProgress() {
-        double done = Math.min(1, (double) ++visits / visitsNeeded);
-        long bytes = Math.round((double) survey.wrongBytes() * documents / survey.wrongDocuments());
-        job.heldLease().report((long) (done * bytes), bytes);
+        double done = Math.min(1, (double) ++visits / (documents * passes.size()));
+        job.heldLease().report((long) (done * survey.wrongBytes()), survey.wrongBytes());
     }
 
     /** Under a collation, deleting an unwanted id in the second pass could remove a wanted one that equals it. */
@@ -174,6 +185,10 @@ final class Rewriter {
         CollectionPair collection = damaged.get(repair.key().collection());
         if (collection == null) {
             return null;
+        }
+        boolean removed = !repair.wanted() && removesFirst(collection);
+        if (removed || pass == Pass.REMOVE) {
+            return removed && pass == Pass.REMOVE ? repair : null;
         }
         // A replacement carries its id twice, which the largest documents leave no room for.
         boolean replaceable = repair.action() == Action.REPLACE

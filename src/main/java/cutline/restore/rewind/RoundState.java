@@ -14,7 +14,7 @@ package cutline.restore.rewind;
  *            -> QUIETING    otherwise
  * QUIETING   -> REWRITING   expiry and migrations have stopped
  *            -> SURVEYING   a range moved first, or the server refused, which orders a load
- * REWRITING  -> SURVEYING   every shard has finished
+ * REWRITING  -> SURVEYING   every shard has finished, and the migrations that ran meanwhile have ended
  * CONFIRMING -> PROVED      no client has begun an index build
  *            -> SURVEYING   one has, and writes are blocked to abort it; in the last round the rewind fails instead
  * WATCHING   -> OUTRUN      a client is still writing past the block

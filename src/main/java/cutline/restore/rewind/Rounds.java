@@ -1,5 +1,7 @@
 package cutline.restore.rewind;
 
+import cutline.restore.schema.Balancing;
+import cutline.past.CollectionAt.Sharding;
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
 import cutline.base.Units;
@@ -60,8 +62,7 @@ record Rounds(
             case JUDGING -> facts(round).verdict();
             case QUIETING -> stopWritersOrLoad(round) ? RoundState.REWRITING : RoundState.SURVEYING;
             case REWRITING -> {
-                taskArguments.fix(Task.rewrite(round).name(), () -> rewriteOrder(round));
-                dispatcher.run(Task.rewrite(round).name());
+                rewrite(round);
                 yield RoundState.SURVEYING;
             }
             case CONFIRMING -> {
@@ -82,7 +83,51 @@ record Rounds(
                 taskArguments.find(loadAfter(round)).isPresent(),
                 firstRewrittenBefore(round).isPresent(),
                 !damage(round).collections().isEmpty(),
-                dispatcher.hasStarted(Task.rewrite(round).name()));
+                hasBegunRewriting(round));
+    }
+
+    private boolean hasBegunRewriting(int round) {
+        return dispatcher.hasStarted(Task.remove(round).name())
+                || dispatcher.hasStarted(Task.rewrite(round).name());
+    }
+
+    private void rewrite(int round) {
+        Order order = rewriteOrder(round);
+        Set<UUID> uuids = Set.copyOf(damage(round).collections());
+        List<CollectionPair> kept = horizons.kept(order);
+        List<CollectionPair> damaged =
+                kept.stream().filter(one -> uuids.contains(one.uuid())).toList();
+        if (damaged.stream().noneMatch(Rewriter::removesFirst) || isDoneInFull(Task.remove(round), order)) {
+            dispatch(Task.rewrite(round), order);
+        }
+        // An earlier round, or a restore that failed, may have rewritten one that is pinned.
+        endMigrations(kept.stream()
+                .filter(one -> uuids.contains(one.uuid()) || isPinned(one))
+                .toList());
+    }
+
+    private boolean isDoneInFull(Task task, Order order) {
+        dispatch(task, order);
+        return !Contention.hasLeftAny(dispatcher, task);
+    }
+
+    private void dispatch(Task task, Order order) {
+        taskArguments.fix(task.name(), () -> order);
+        dispatcher.run(task.name());
+    }
+
+    private static boolean isPinned(CollectionPair collection) {
+        Sharding sharding = collection.now().sharding();
+        return sharding != null && Balancing.isPinned(sharding.config());
+    }
+
+    /** The next survey sees a resharding that has committed instead. */
+    private void endMigrations(List<CollectionPair> rewritten) {
+        new Migrations(job.hosts()).end(rewritten, () -> {
+            job.heldLease().note("waiting for a migration or resharding to end");
+            job.heldLease().pause(LOOK_EVERY);
+            dispatcher.check();
+        });
     }
 
     private Order rewriteOrder(int round) {
@@ -160,7 +205,7 @@ record Rounds(
 
     private OptionalInt firstRewrittenBefore(int round) {
         return IntStream.range(0, round)
-                .filter(earlier -> dispatcher.hasStarted(Task.rewrite(earlier).name()))
+                .filter(this::hasBegunRewriting)
                 .findFirst();
     }
 

@@ -1,5 +1,13 @@
 package cutline.restore.rewind;
 
+import org.bson.BsonDocument;
+import cutline.restore.ttl.DueDocuments;
+import cutline.restore.schema.Indexes;
+import cutline.restore.schema.TtlRules;
+import cutline.past.CollectionAt;
+import java.util.HashMap;
+import java.util.Map;
+import cutline.diff.CollectionPair;
 import com.google.common.collect.Sets;
 import cutline.base.ClusterTime;
 import cutline.base.Units;
@@ -46,11 +54,14 @@ final class ShardWork implements AutoCloseable {
         Order order = taskArguments.require(taskRun.task());
         switch (task.kind()) {
             case FILL -> new Staging(job, taskRun.task(), horizons.planned(order)).fill(taskRun);
-            case SURVEY ->
-                taskRun.save(estimateIfLarge(task, order)
-                        .orElseGet(() -> survey(order).damage())
-                        .withUnfit(givenUp(taskRun, order)));
-            case REWRITE -> rewrite(taskRun, task, order);
+            case SURVEY -> {
+                Damage damage =
+                        estimateIfLarge(task, order).orElseGet(() -> damageOf(taskRun, survey(order)));
+                findUnloggedChanges(taskRun, task, order);
+                taskRun.save(damage.withUnfit(givenUp(taskRun, order)));
+            }
+            case REMOVE -> rewriter(taskRun, order).remove();
+            case REWRITE -> rewriter(taskRun, order).rewrite();
         }
     }
 
@@ -66,37 +77,68 @@ final class ShardWork implements AutoCloseable {
         return Sets.intersection(Set.copyOf(new Reloads(taskRun).all()), Set.copyOf(order.collections()));
     }
 
-    /** The seal is set even if nothing is wrong here, to shut out the workers of a restore that failed. */
-    private void rewrite(TaskRun taskRun, Task task, Order order) {
-        Endpoint group = new Endpoint(job.context().place().primary(), job.heldLease()::progressed);
-        TransactionFence fence =
-                new TransactionFence(group, order.horizon(), job.heldLease().token());
-        fence.seal();
-        Optional<Damage> estimate = estimateIfLarge(task, order);
-        if (estimate.isEmpty()) {
-            ShardDiff survey = latest != null && latest.horizon().equals(order.horizon()) ? latest : survey(order);
-            new Rewriter(job, taskRun, survey, null, fence, order.collections()).run();
+    private Damage damageOf(TaskRun taskRun, ShardDiff survey) {
+        if (!job.request().scope().whole()) {
+            job.heldLease().waiting(() -> {
+                loadWhatWouldExpire(new Reloads(taskRun), survey);
+                return survey;
+            });
+        }
+        return survey.damage();
+    }
+
+    /** Only the write block stops expiry altogether. A held index would delete such a document as soon as it is back. */
+    private void loadWhatWouldExpire(Reloads reloads, ShardDiff survey) {
+        Map<UUID, DueDocuments> held = new HashMap<>();
+        for (UUID uuid : survey.damage().collections()) {
+            CollectionAt then = survey.collection(uuid).then();
+            if (TtlRules.hasTtlIndex(then)) {
+                held.put(uuid, new DueDocuments(primary(), new BsonDocument(), Indexes.specsOf(then)));
+            }
+        }
+        if (held.isEmpty()) {
             return;
         }
-        job.heldLease()
-                .post("looking up " + Units.count(estimate.get().documents(), "document") + " of " + job.shard()
-                        + " while rewriting them");
-        ShardDiff survey = diff(order);
-        latest = survey;
-        new Rewriter(job, taskRun, survey, estimate.get(), fence, order.collections()).run();
-        TaskRun reported = taskRun.forTask(Task.survey(task.round()).name());
-        reported.saved(Damage.class)
-                .ifPresent(damage ->
-                        reported.save(damage.withDocuments(survey.damage().documents())));
+        survey.visitWrong(repair -> {
+            UUID uuid = repair.key().collection();
+            DueDocuments due = held.get(uuid);
+            if (due != null && repair.wanted() && due.count(List.of(repair.body())) > 0) {
+                held.remove(uuid);
+                reloads.add(survey.collection(uuid), "a document's date is so old that it would expire at once");
+            }
+        });
+    }
+
+    private void findUnloggedChanges(TaskRun taskRun, Task task, Order order) {
+        UnloggedChanges unlogged = new UnloggedChanges(job.hosts(), primary(), job.shard(), new Reloads(taskRun));
+        List<CollectionPair> kept = horizons.kept(order);
+        job.heldLease().waiting(() -> {
+            unlogged.findDefinitions(kept, order.horizon(), task.round() == 1);
+            unlogged.findStrandedDocuments(kept);
+            return kept;
+        });
+    }
+
+    /** The seal is set even if nothing is wrong here, to shut out the workers of a restore that failed. */
+    private Rewriter rewriter(TaskRun taskRun, Order order) {
+        TransactionFence fence =
+                new TransactionFence(primary(), order.horizon(), job.heldLease().token());
+        fence.seal();
+        ShardDiff survey = latest != null && latest.horizon().equals(order.horizon()) ? latest : survey(order);
+        return new Rewriter(job, taskRun, survey, fence, order.collections());
+    }
+
+    private Endpoint primary() {
+        return new Endpoint(job.context().place().primary(), job.heldLease()::progressed);
     }
 
     /**
      * Clients would add to a large rewind nearly as fast as it looks keys up, and their writes are thrown away. So it only counts
-     * until they are blocked, and looks up while it rewrites. The next round's survey finds whatever the count has missed.
+     * until they are blocked. It then looks every key up before the first change, as an object may turn out to be unreadable.
      */
     private Optional<Damage> estimateIfLarge(Task task, Order order) {
         if (latest != null
-                || task.round() > Task.FIRST_BLOCKED_ROUND
+                || task.round() >= Task.FIRST_BLOCKED_ROUND
                 || !job.request().scope().whole()) {
             return Optional.empty();
         }

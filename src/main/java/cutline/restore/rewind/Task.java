@@ -16,6 +16,7 @@ record Task(Kind kind, int round) {
     enum Kind {
         SURVEY,
         FILL,
+        REMOVE,
         REWRITE
     }
 
@@ -25,6 +26,10 @@ record Task(Kind kind, int round) {
 
     static Task fill(int round) {
         return new Task(Kind.FILL, round);
+    }
+
+    static Task remove(int round) {
+        return new Task(Kind.REMOVE, round);
     }
 
     static Task rewrite(int round) {

@@ -2,6 +2,8 @@ package cutline.restore.rewind;
 
 import static java.util.Objects.requireNonNull;
 
+import cutline.restore.route.RestoreContext;
+import cutline.mongo.ServerErrors;
 import com.google.common.collect.Lists;
 import com.mongodb.MongoException;
 import com.mongodb.client.ClientSession;
@@ -46,25 +48,31 @@ final class Transactions {
     private final TransactionFence fence;
     private final Endpoint group;
     private final VerbatimInserts verbatim;
+    private final ShardVersions versions;
+    private final Contention contention;
     private final HeldLease heldLease;
     private final Queue<Integer> freeLanes = new ConcurrentLinkedQueue<>(
             IntStream.range(0, TransactionFence.LANES).boxed().toList());
 
-    Transactions(TransactionFence fence, CommandFence commands, HeldLease heldLease) {
-        this.verbatim = new VerbatimInserts(commands, fence.group());
+    Transactions(RestoreContext job, TransactionFence fence, Contention contention) {
+        this.verbatim = new VerbatimInserts(job.hosts().fence(), fence.group());
+        this.versions = new ShardVersions(job.hosts(), job.shard());
         this.fence = fence;
         this.group = fence.group();
-        this.heldLease = heldLease;
+        this.contention = contention;
+        this.heldLease = job.heldLease();
     }
 
     /** Deletes the batch's ids, and inserts the wanted documents. */
     void renew(CollectionPair collection, List<Repair> batch) {
         try {
-            commit(session -> {
+            boolean committed = commit(collection, session -> {
                 renew(session, collection, batch);
                 return true;
             });
-            insertVerbatim(collection, batch);
+            if (committed) {
+                insertVerbatim(collection, batch);
+            }
         } catch (Rejected rejected) {
             if (rejected.code() == ErrorCodes.TOO_LARGE_FOR_CACHE && batch.size() > 1) {
                 Lists.partition(batch, Math.ceilDiv(batch.size(), 2)).forEach(half -> renew(collection, half));
@@ -79,14 +87,14 @@ final class Transactions {
 
     /**
      * Gives each finding its own action, or changes nothing and returns false. The server refuses a replacement that has
-     * a top-level {@code $} field, changes a shard key or takes a unique value too soon. One that changes nothing will
-     * not do either: it is not logged, so the next survey would still see the edits that it was to undo.
+     * a top-level {@code $} field, changes a shard key or takes a unique value too soon, and passes over an orphan. One
+     * that changes nothing will not do either: it is not logged, so the next survey would still see the edits that it was to undo.
      */
     boolean tryReplacing(CollectionPair collection, List<Repair> batch) {
         Map<Boolean, List<Repair>> replaceable =
                 batch.stream().collect(Collectors.partitioningBy(repair -> repair.action() == Action.REPLACE));
         try {
-            boolean replaced = commit(session -> {
+            boolean replaced = commit(collection, session -> {
                 renew(session, collection, requireNonNull(replaceable.get(false)));
                 return replace(session, collection, requireNonNull(replaceable.get(true)));
             });
@@ -114,13 +122,25 @@ final class Transactions {
         });
     }
 
-    /** Commits if {@code writes} returns true. At most {@link TransactionFence#LANES} threads may be in here. */
-    private boolean commit(Predicate<ClientSession> writes) {
+    /**
+     * Commits if {@code writes} returns true, unless it gives way to clients. At most {@link TransactionFence#LANES} threads
+     * may be in here.
+     */
+    private boolean commit(CollectionPair collection, Predicate<ClientSession> writes) {
         int lane = freeLanes.remove();
         try {
-            return Failsafe.with(RETRY)
-                    .get(() -> heldLease.waiting(
-                            () -> group.server().inSession(session -> commit(session, lane, writes))));
+            return Failsafe.with(RETRY).get(tries -> {
+                try {
+                    return heldLease.waiting(() -> group.server().inSession(session -> commit(session, lane, writes)));
+                } catch (MongoException e) {
+                    if (ServerErrors.isStaleRouting(e)) {
+                        versions.forget(collection);
+                    } else if (e.getCode() == ErrorCodes.WRITE_CONFLICT && contention.givesWayAfter(tries.getElapsedTime())) {
+                        return false;
+                    }
+                    throw e;
+                }
+            });
         } finally {
             freeLanes.add(lane);
         }
@@ -142,7 +162,12 @@ final class Transactions {
     private void renew(ClientSession session, CollectionPair collection, List<Repair> batch) {
         String db = collection.name().db();
         if (!batch.isEmpty()) {
-            group.writeIn(session, db, command("delete", collection, "deletes", deletes(collection, batch)));
+            BsonDocument delete = command("delete", collection, "deletes", deletes(collection, batch));
+            int owned = group.writeIn(session, db, versioned(collection, delete));
+            if (owned < batch.size() && collection.now().sharding() != null) {
+                // Only a command with no version reaches orphans. No change stream shows that.
+                group.writeIn(session, db, delete);
+            }
         }
         List<RawBsonDocument> documents = batch.stream()
                 .filter(repair -> repair.wanted() && !VerbatimInserts.isNeededFor(repair.body()))
@@ -168,9 +193,16 @@ final class Transactions {
 
     private BsonDocument storing(
             String verb, CollectionPair collection, String field, List<? extends BsonDocument> items) {
-        BsonDocument command = command(verb, collection, field, items);
+        BsonDocument command = versioned(collection, command(verb, collection, field, items));
         command.putAll(InsertOptions.asTheyWere(collection.then()));
         return command;
+    }
+
+    private BsonDocument versioned(CollectionPair collection, BsonDocument command) {
+        BsonDocument versioned = new BsonDocument();
+        versioned.putAll(command);
+        versioned.putAll(versions.of(collection));
+        return versioned;
     }
 
     /** A clustered collection answers {@code $in} by scanning from the lowest id to the highest. */

@@ -35,8 +35,18 @@ public record Balancing(Hosts hosts) {
         set(Fields.of("_id", staging), List.of("unique"), Fields.of("unique", true));
     }
 
+    /** {@code before} is the entry that the collection had before it was pinned. */
+    public void unpin(Name name, UUID uuid, BsonDocument before) {
+        set(Fields.of("_id", name, "uuid", uuid), List.of(PERMIT), before);
+    }
+
     public boolean isPinned(Name staging) {
         return !hosts.config(TABLE, Fields.of("_id", staging, PERMIT, false)).isEmpty();
+    }
+
+    /** {@code entry} is from {@code config.collections}. */
+    public static boolean isPinned(BsonDocument entry) {
+        return !Fields.flag(entry, PERMIT, true);
     }
 
     /** {@code wanted} is the entry that the collection had at the time. */

@@ -50,6 +50,14 @@ public record TtlChanges(Hosts hosts, CommandFence fence) {
                 .toList());
     }
 
+    /** Takes {@link #hold} back for a collection that is now called {@code name}. A time that a client has set stays. */
+    public void release(Name name, CollectionAt beforeTheHold) {
+        if (!resume(List.of(new Change(name, beforeTheHold.uuid(), TtlRules.rulesOf(beforeTheHold), "")))
+                .isEmpty()) {
+            throw new MongoException("an index is being built on " + name.visible());
+        }
+    }
+
     public void holdRules(List<Change> changes) {
         apply(changes, Action.HOLD);
     }

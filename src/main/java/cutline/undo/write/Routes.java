@@ -1,5 +1,6 @@
 package cutline.undo.write;
 
+import cutline.mongo.ShardVersion;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
 import cutline.bson.ShardKey;
@@ -57,11 +58,7 @@ sealed interface Routes {
 
         @Override
         public BsonDocument versionFor(String shard) {
-            BsonDocument unsharded = Fields.of(
-                    "e", new BsonObjectId(new ObjectId(new byte[12])),
-                    "t", new BsonTimestamp(),
-                    "v", new BsonTimestamp());
-            return Fields.of("databaseVersion", database.getDocument("version"), "shardVersion", unsharded);
+            return ShardVersion.ofUntracked(database);
         }
     }
 
@@ -114,12 +111,7 @@ sealed interface Routes {
 
         @Override
         public BsonDocument versionFor(String shard) {
-            return Fields.of(
-                    "shardVersion",
-                    Fields.of(
-                            "e", collection.getObjectId("lastmodEpoch"),
-                            "t", collection.getTimestamp("timestamp"),
-                            "v", Objects.requireNonNull(versions.get(shard))));
+            return ShardVersion.of(collection, Objects.requireNonNull(versions.get(shard)));
         }
 
         @Override
