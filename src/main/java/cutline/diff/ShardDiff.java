@@ -13,20 +13,15 @@ import cutline.base.ClusterTime;
 import cutline.base.InFlight;
 import cutline.fold.CatalogEdit;
 import cutline.past.ClusterAt;
-import cutline.past.CollectionAt.Part;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
 import cutline.run.LargeDocuments;
 import cutline.run.Version;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -34,7 +29,6 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -250,9 +244,8 @@ public final class ShardDiff implements AutoCloseable {
         PeekingIterator<SpilledRepair> known = Iterators.peekingIterator(earlier);
         try (InFlight<Boolean> lookups = new InFlight<>(LOOKUPS_AT_ONCE, _ -> {})) {
             // Another thread would wait for ever for the turn that this one has.
-            Consumer<List<KeyChange>> lookUp = LargeDocuments.hasTurn()
-                    ? this::lookUp
-                    : batch -> lookups.add(() -> lookUp(batch), true);
+            Consumer<List<KeyChange>> lookUp =
+                    LargeDocuments.hasTurn() ? this::lookUp : batch -> lookups.add(() -> lookUp(batch), true);
             Batcher<KeyChange> unknown = new Batcher<>(LOOKUP_KEYS, LOOKUP_BYTES, lookUp);
             changes.forEachRemaining(change -> {
                 while (known.hasNext() && known.peek().key().compareTo(change.key()) < 0) {

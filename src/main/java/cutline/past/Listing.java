@@ -1,6 +1,5 @@
 package cutline.past;
 
-import java.util.stream.Stream;
 import cutline.base.Parallel;
 import cutline.oplog.Namespaces;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import org.bson.BsonValue;
 
 /** Finds the databases, collections and views that users saw, from the catalogs of the databases' primary shards. */

@@ -109,8 +109,10 @@ final class RewindAmidOthersIT {
             rewind = shop.start(good, ONLY);
             rewriting.awaitHits(1);
             resharding = CompletableFuture.runAsync(() -> shop.admin(command.replace("%s", shop.shard(1))));
-            Await.until("the resharding to copy", () -> reshardings().stream()
-                    .anyMatch(state -> state.equals("cloning") || state.equals("applying")));
+            Await.until(
+                    "the resharding to copy",
+                    () -> reshardings().stream()
+                            .anyMatch(state -> state.equals("cloning") || state.equals("applying")));
         }
 
         rewind.await().succeeded();
@@ -145,7 +147,8 @@ final class RewindAmidOthersIT {
             List<BsonDocument> restored = shop.collection("orders").find().into(new ArrayList<>());
             shop.insert("orders", 1, _ -> "{_id: 'end', k: 0}");
 
-            for (BsonDocument event = events.next(); !event.getDocument("documentKey").isString("_id"); ) {
+            for (BsonDocument event = events.next();
+                    !event.getDocument("documentKey").isString("_id"); ) {
                 BsonDocument key = event.getDocument("documentKey");
                 assertThat(key).containsOnlyKeys("k", "_id");
                 if (event.containsKey("fullDocument")) {

@@ -2,17 +2,10 @@ package cutline.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import cutline.kit.StoredObjects;
-import org.junit.jupiter.api.TestMethodOrder;
-import org.junit.jupiter.api.Order;
-import org.junit.jupiter.api.MethodOrderer;
-import org.bson.BsonDocument;
-import java.util.List;
-import java.nio.file.Path;
-import java.io.IOException;
 import com.mongodb.ConnectionString;
 import cutline.control.Control;
 import cutline.kit.Lab;
+import cutline.kit.StoredObjects;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Cli;
@@ -21,9 +14,16 @@ import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.Sandbox;
 import cutline.mongo.Cluster;
 import cutline.restore.rewind.RewindPlanner;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.bson.BsonDocument;
 import org.bson.Document;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** A rewind so large that it looks keys up only once writes are blocked. */

@@ -173,7 +173,8 @@ public final class Hosts {
     }
 
     private BsonTimestamp newestChunk(BsonDocument filter) {
-        BsonDocument newest = Fields.of("find", "chunks", "filter", filter, "sort", Fields.of("lastmod", -1), "limit", 1);
+        BsonDocument newest =
+                Fields.of("find", "chunks", "filter", filter, "sort", Fields.of("lastmod", -1), "limit", 1);
         return leading.all(Server.CONFIG, newest).stream()
                 .map(chunk -> chunk.getTimestamp("lastmod"))
                 .findAny()

@@ -1,13 +1,7 @@
 package cutline.restore.rewind;
 
-import cutline.past.Name;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
-import org.bson.BsonValue;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
-import java.util.Map;
-import java.util.Objects;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
 import cutline.diff.CollectionPair;
@@ -16,10 +10,16 @@ import cutline.mongo.Rejected;
 import cutline.mongo.Server;
 import cutline.mongo.Sessions;
 import cutline.past.CollectionAt.Sharding;
+import cutline.past.Name;
 import cutline.restore.fence.Hosts;
 import cutline.restore.schema.Balancing;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.bson.BsonDocument;
+import org.bson.BsonValue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,17 +1,17 @@
 package cutline.restore.rewind;
 
-import com.google.common.collect.Sets;
-import cutline.past.ClusterAt;
-import cutline.restore.schema.Balancing;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import cutline.bson.Fields;
 import cutline.diff.ClusterAtHorizon;
 import cutline.diff.CollectionPair;
+import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Sharding;
 import cutline.past.Name;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Planned;
+import cutline.restore.schema.Balancing;
 import cutline.restore.schema.TtlRules;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -75,7 +75,8 @@ public final class RewindPlanner {
         if (collection.isRenamed() && !canTakeItsNameBack(collection)) {
             return Optional.of("it was renamed to " + collection.name());
         }
-        if (collection.now().isTimeSeries() && missingViews.contains(collection.wantedName().visible())) {
+        if (collection.now().isTimeSeries()
+                && missingViews.contains(collection.wantedName().visible())) {
             return Optional.of("it is a time series that has lost its view");
         }
         // Only the shards that the restore began with survey and rewrite.

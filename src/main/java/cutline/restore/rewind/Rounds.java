@@ -1,7 +1,5 @@
 package cutline.restore.rewind;
 
-import cutline.restore.schema.Balancing;
-import cutline.past.CollectionAt.Sharding;
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
 import cutline.base.Units;
@@ -9,12 +7,14 @@ import cutline.diff.CollectionPair;
 import cutline.diff.Damage;
 import cutline.mongo.Rejected;
 import cutline.past.CollectionAt;
+import cutline.past.CollectionAt.Sharding;
 import cutline.restore.fence.Hosts;
 import cutline.restore.protocol.PastTheBlock;
 import cutline.restore.protocol.TaskArguments;
 import cutline.restore.protocol.TaskArguments.Order;
 import cutline.restore.protocol.TaskDispatcher;
 import cutline.restore.route.RestoreContext;
+import cutline.restore.schema.Balancing;
 import cutline.restore.schema.IndexBuilds;
 import cutline.restore.schema.TtlRules;
 import cutline.restore.ttl.TtlChanges;
@@ -204,9 +204,7 @@ record Rounds(
     }
 
     private OptionalInt firstRewrittenBefore(int round) {
-        return IntStream.range(0, round)
-                .filter(this::hasBegunRewriting)
-                .findFirst();
+        return IntStream.range(0, round).filter(this::hasBegunRewriting).findFirst();
     }
 
     /** The rewind itself writes nothing after the last horizon. A client that spoiled every round comes back soon. */

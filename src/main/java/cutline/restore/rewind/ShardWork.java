@@ -1,31 +1,30 @@
 package cutline.restore.rewind;
 
-import org.bson.BsonDocument;
-import cutline.restore.ttl.DueDocuments;
-import cutline.restore.schema.Indexes;
-import cutline.restore.schema.TtlRules;
-import cutline.past.CollectionAt;
-import java.util.HashMap;
-import java.util.Map;
-import cutline.diff.CollectionPair;
 import com.google.common.collect.Sets;
 import cutline.base.ClusterTime;
-import cutline.base.Units;
 import cutline.diff.BodyFile;
+import cutline.diff.CollectionPair;
 import cutline.diff.Damage;
 import cutline.diff.ShardDiff;
 import cutline.mongo.Endpoint;
+import cutline.past.CollectionAt;
 import cutline.restore.fence.TransactionFence;
 import cutline.restore.protocol.TaskArguments;
 import cutline.restore.protocol.TaskArguments.Order;
 import cutline.restore.protocol.TaskRun;
 import cutline.restore.route.RestoreContext;
+import cutline.restore.schema.Indexes;
+import cutline.restore.schema.TtlRules;
 import cutline.restore.staging.Staging;
+import cutline.restore.ttl.DueDocuments;
 import cutline.run.RunRef;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
 
 /** One holder's part of a rewind's tasks. It keeps its last survey, which only saves time: a successor makes its own. */
@@ -55,8 +54,7 @@ final class ShardWork implements AutoCloseable {
         switch (task.kind()) {
             case FILL -> new Staging(job, taskRun.task(), horizons.planned(order)).fill(taskRun);
             case SURVEY -> {
-                Damage damage =
-                        estimateIfLarge(task, order).orElseGet(() -> damageOf(taskRun, survey(order)));
+                Damage damage = estimateIfLarge(task, order).orElseGet(() -> damageOf(taskRun, survey(order)));
                 findUnloggedChanges(taskRun, task, order);
                 taskRun.save(damage.withUnfit(givenUp(taskRun, order)));
             }

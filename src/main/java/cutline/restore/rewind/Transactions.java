@@ -2,8 +2,6 @@ package cutline.restore.rewind;
 
 import static java.util.Objects.requireNonNull;
 
-import cutline.restore.route.RestoreContext;
-import cutline.mongo.ServerErrors;
 import com.google.common.collect.Lists;
 import com.mongodb.MongoException;
 import com.mongodb.client.ClientSession;
@@ -17,8 +15,9 @@ import cutline.mongo.Endpoint;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Rejected;
 import cutline.mongo.Server;
-import cutline.restore.fence.CommandFence;
+import cutline.mongo.ServerErrors;
 import cutline.restore.fence.TransactionFence;
+import cutline.restore.route.RestoreContext;
 import cutline.restore.schema.InsertOptions;
 import cutline.restore.schema.VerbatimInserts;
 import dev.failsafe.Failsafe;
@@ -135,7 +134,8 @@ final class Transactions {
                 } catch (MongoException e) {
                     if (ServerErrors.isStaleRouting(e)) {
                         versions.forget(collection);
-                    } else if (e.getCode() == ErrorCodes.WRITE_CONFLICT && contention.givesWayAfter(tries.getElapsedTime())) {
+                    } else if (e.getCode() == ErrorCodes.WRITE_CONFLICT
+                            && contention.givesWayAfter(tries.getElapsedTime())) {
                         return false;
                     }
                     throw e;

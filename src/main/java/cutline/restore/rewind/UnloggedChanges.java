@@ -128,9 +128,12 @@ record UnloggedChanges(Hosts hosts, Endpoint primary, String shard, Reloads relo
         BsonDocument list = BsonDocument.parse("{aggregate: 1, pipeline: [{$listCatalog: {}}], cursor: {}}");
         list.putAll(options);
         CatalogComparison comparison = new CatalogComparison(stored);
-        member.scan(Server.ADMIN, list, bytes -> Optional.of(new RawBsonDocument(bytes))
-                .filter(CatalogEntry::isCollection)
-                .ifPresent(comparison::add));
+        member.scan(
+                Server.ADMIN,
+                list,
+                bytes -> Optional.of(new RawBsonDocument(bytes))
+                        .filter(CatalogEntry::isCollection)
+                        .ifPresent(comparison::add));
         return Maps.transformValues(comparison.differences(), CatalogComparison.Difference::sentence);
     }
 }

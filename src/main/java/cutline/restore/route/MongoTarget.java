@@ -158,9 +158,11 @@ public record MongoTarget(Hosts hosts) implements Target {
             dropIfPresent(name, drop);
             return;
         }
-        // If a collection has the name of the buckets' view, 7.0 and 8.0 drop that instead, whatever UUID they are given.
-        boolean answered = (byView || LiveCatalog.uuid(hosts.router(), name.visible()).isEmpty())
-                && Rejected.unless(() -> dropIfPresent(name, drop), ErrorCodes.INVALID_OPTIONS);
+        // If a collection has the name of the buckets' view, 7.0 and 8.0 drop that instead, whatever UUID they are
+        // given.
+        boolean answered =
+                (byView || LiveCatalog.uuid(hosts.router(), name.visible()).isEmpty())
+                        && Rejected.unless(() -> dropIfPresent(name, drop), ErrorCodes.INVALID_OPTIONS);
         if (!answered && uuid.equals(collections(name.db()::equals).get(name))) {
             // A 7.0 member takes a time series' UUID only in this form. Its view is removed with the others.
             // The UUID is fence enough, and tidying up has no lease.

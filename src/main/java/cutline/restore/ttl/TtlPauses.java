@@ -50,6 +50,11 @@ public final class TtlPauses {
             return until == null || until == Until.ASKED;
         }
 
+        /** For the copy that has taken the collection's place. */
+        Pause of(UUID copy, @Nullable Name nameOfCopy) {
+            return new Pause(copy, rules, nameOfCopy, operation, since, until);
+        }
+
         Pause resumed() {
             return new Pause(collection, rules, name, operation, since, Until.NOW);
         }

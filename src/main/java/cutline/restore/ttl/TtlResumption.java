@@ -1,11 +1,14 @@
 package cutline.restore.ttl;
 
+import com.google.common.collect.BiMap;
+import com.google.common.collect.HashBiMap;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Fenced;
 import cutline.base.Parallel;
 import cutline.base.Units;
+import cutline.bson.Fields;
 import cutline.control.Control;
 import cutline.control.Result;
 import cutline.control.Row;
@@ -24,6 +27,7 @@ import cutline.restore.ttl.TtlPauses.Pause;
 import cutline.restore.ttl.TtlPauses.Until;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -50,11 +54,13 @@ public final class TtlResumption {
 
     /** Ends the pauses of the {@code chosen} collections, and names them. A user who may only give commands waits for an agent. */
     public List<Name> askAndAwait(Predicate<Name> chosen, Clock clock) {
+        boolean mayResume = Login.on(hosts.leading().server()).may("applyOps");
+        awaitNoOrphans(mayResume, clock);
         List<Row<Pause>> rows = pauses.running();
         Map<UUID, Name> names = namesOf(rows);
         names.values().removeIf(chosen.negate());
         rows.stream().filter(row -> names.containsKey(row.value().collection())).forEach(pauses::askToResume);
-        if (Login.on(hosts.leading().server()).may("applyOps")) {
+        if (mayResume) {
             Rejected.unless(this::resumeDue, ErrorCodes.TIME_LIMIT);
         }
         Duration start = clock.uptime();
@@ -69,7 +75,22 @@ public final class TtlResumption {
             }
             if (clock.since(start).compareTo(AGENT_PATIENCE) > 0) {
                 throw new Failure("expiry has not resumed yet on " + Units.some(left) + ". The agents keep trying, and"
-                        + " wait for index builds and long transactions; see 'cutline status'");
+                        + " wait for index builds, reshardings and long transactions; see 'cutline status'");
+            }
+            clock.sleep(POLL);
+        }
+    }
+
+    /** A pause has to reach its collection's new UUID before it can be chosen. */
+    private void awaitNoOrphans(boolean maySettle, Clock clock) {
+        Duration start = clock.uptime();
+        while (!orphans().isEmpty()) {
+            if (clock.since(start).compareTo(AGENT_PATIENCE) > 0) {
+                throw new Failure("a collection whose expiry is paused has just been dropped or moved, and the agents"
+                        + " have yet to find out which; see 'cutline status', and try again");
+            }
+            if (maySettle) {
+                endOrphans();
             }
             clock.sleep(POLL);
         }
@@ -97,15 +118,42 @@ public final class TtlResumption {
         }
     }
 
-    /** Ends the pauses of collections that have been dropped or replaced. */
+    /** Passes the pause of a collection that has got a new UUID on to that, and ends those of the dropped and replaced. */
     public void endOrphans() {
-        List<Row<Pause>> rows = pauses.running();
-        if (!rows.isEmpty() && !isRestoring()) {
-            Set<UUID> present = namesOf(rows).keySet();
-            end(rows.stream()
-                    .filter(row -> !present.contains(row.value().collection()))
-                    .toList());
+        List<Row<Pause>> orphans = orphans();
+        if (orphans.isEmpty() || isRestoring()) {
+            return;
         }
+        // The old primary shard drops its collection only after routers have stopped listing it.
+        Set<UUID> onShards = new HashSet<>();
+        hosts.dataGroups()
+                .forEach(group -> onShards.addAll(LiveCatalog.read(group, databasesOf(orphans))
+                        .collections()
+                        .values()));
+        List<Row<Pause>> gone = orphans.stream()
+                .filter(row -> !onShards.contains(row.value().collection()))
+                .toList();
+        if (gone.isEmpty()) {
+            return;
+        }
+        BiMap<Name, UUID> live =
+                HashBiMap.create(LiveCatalog.read(hosts, _ -> true).collections());
+        Successors successors = new Successors(hosts, new MongoTarget(hosts).now());
+        for (Row<Pause> row : gone) {
+            successors
+                    .of(row.value().collection(), live)
+                    .ifPresent(copy ->
+                            pauses.begin(row.value().of(copy, live.inverse().get(copy))));
+        }
+        end(gone);
+    }
+
+    private List<Row<Pause>> orphans() {
+        List<Row<Pause>> rows = pauses.running();
+        Set<UUID> listed = rows.isEmpty() ? Set.of() : namesOf(rows).keySet();
+        return rows.stream()
+                .filter(row -> !listed.contains(row.value().collection()))
+                .toList();
     }
 
     private void resume(List<Row<Pause>> due) {
@@ -125,8 +173,14 @@ public final class TtlResumption {
             }
         });
         Set<Change> left = new TtlChanges(hosts, fence).resume(List.copyOf(changes.values()));
-        List<Row<Pause>> done = due.stream()
-                .filter(row -> !changes.containsKey(row) || !left.contains(changes.get(row)))
+        // A resharding may have copied the indexes as they were, so the pause has to last until it can follow.
+        Set<Name> resharding = hosts.reshardings().stream()
+                .map(running -> Name.parse(Fields.text(running, "ns")))
+                .collect(Collectors.toSet());
+        List<Row<Pause>> done = changes.entrySet().stream()
+                .filter(change -> !left.contains(change.getValue())
+                        && !resharding.contains(change.getValue().name()))
+                .map(Map.Entry::getKey)
                 .toList();
         if (!done.isEmpty()) {
             // Before, for a sender that froze earlier, should this one die. After, for one that took a token in
@@ -134,6 +188,9 @@ public final class TtlResumption {
             revoke();
             end(done);
             revoke();
+        }
+        if (changes.size() < due.size()) {
+            endOrphans();
         }
     }
 
@@ -148,21 +205,19 @@ public final class TtlResumption {
         new MongoTarget(hosts).revokeCommands();
     }
 
-    /** A collection keeps its UUID only within its database. */
     private Map<UUID, Name> namesOf(List<Row<Pause>> rows) {
         Set<UUID> wanted = rows.stream().map(row -> row.value().collection()).collect(Collectors.toSet());
-        List<Optional<String>> databases = rows.stream()
-                .map(row -> Optional.ofNullable(row.value().name()).map(Name::db))
-                .distinct()
-                .toList();
         Map<UUID, Name> names = new HashMap<>();
-        LiveCatalog.read(
-                        hosts,
-                        db -> databases.contains(Optional.of(db)) || databases.contains(Optional.<String>empty()))
-                .collections()
-                .forEach((name, uuid) -> names.put(uuid, name));
+        LiveCatalog.read(hosts, databasesOf(rows)).collections().forEach((name, uuid) -> names.put(uuid, name));
         names.keySet().retainAll(wanted);
         return names;
+    }
+
+    /** A collection keeps its UUID only within its database. */
+    private static Predicate<String> databasesOf(List<Row<Pause>> rows) {
+        return db -> rows.stream()
+                .map(row -> row.value().name())
+                .anyMatch(name -> name == null || name.db().equals(db));
     }
 
     private boolean hasSucceeded(String operation) {

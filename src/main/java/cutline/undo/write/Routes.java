@@ -1,9 +1,9 @@
 package cutline.undo.write;
 
-import cutline.mongo.ShardVersion;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
 import cutline.bson.ShardKey;
+import cutline.mongo.ShardVersion;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -13,9 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.bson.BsonDocument;
-import org.bson.BsonObjectId;
 import org.bson.BsonTimestamp;
-import org.bson.types.ObjectId;
 
 /**
  * Where one collection's documents lived at one moment. A shard that is sent this moment's version refuses the command

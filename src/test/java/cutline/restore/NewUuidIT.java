@@ -1,0 +1,95 @@
+package cutline.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import cutline.kit.ExpectedFailure;
+import cutline.kit.Lab;
+import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.Cli;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.Sandbox;
+import java.util.List;
+import org.bson.Document;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A client's command copies a restored collection under a new UUID. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+final class NewUuidIT {
+    @RegisterExtension
+    static final Lab LAB = new Lab();
+
+    private static final String INDEX = "{createIndexes: '%s', indexes: [{key: {at: 1}, name: 'at'%s}]}";
+    private static final String EXPIRY = "\"expireAfterSeconds\": 86400";
+
+    private static Sandbox sandbox;
+
+    @BeforeAll
+    static void start() {
+        sandbox =
+                Rewinding.backedUp(LAB.sandbox(ClusterSpec.sharded(2).members(1).testCommands()));
+        sandbox.cluster()
+                .config()
+                .primary()
+                .admin(new Document("setParameter", 1).append("reshardingMinimumOperationDurationMillis", 0));
+    }
+
+    @Test
+    void aPausedExpiryFollowsACopyAndNoMereNamesake() {
+        Rewinding app = Rewinding.in(sandbox, "app");
+        Rewinding other = Rewinding.in(sandbox, "other");
+        app.shardByK("resharded");
+        for (String name : List.of("moved", "resharded", "renamed", "recreated", "replaced")) {
+            app.insert(name, 3, i -> "{_id: %d, k: %d}".formatted(i, i));
+            app.run(INDEX.formatted(name, ", expireAfterSeconds: 86400"));
+        }
+        app.restoring().restore(app.remember(), "--only", "app", "--keep-ttl-paused");
+
+        app.admin("{reshardCollection: 'app.resharded', key: {_id: 1}, numInitialChunks: 1}");
+        app.admin("{renameCollection: 'app.renamed', to: 'other.renamed'}");
+        app.collection("recreated").drop();
+        List.of("recreated", "newcomer").forEach(name -> app.run(INDEX.formatted(name, "")));
+        app.admin("{renameCollection: 'app.newcomer', to: 'app.replaced', dropTarget: true}");
+        app.admin("{movePrimary: 'app', to: '%s'}".formatted(app.shard(1)));
+
+        assertThat(sandbox.cli().json("resume-ttl").getList("resumed", String.class))
+                .containsExactly("app.moved", "app.resharded", "other.renamed");
+        assertThat(List.of(indexes(app, "moved"), indexes(app, "resharded"), indexes(other, "renamed")))
+                .allMatch(listed -> listed.contains(EXPIRY));
+        assertThat(indexes(app, "recreated") + indexes(app, "replaced")).doesNotContain(EXPIRY);
+    }
+
+    /** It comes last, as it leaves the cluster dirty. */
+    @Test
+    @Order(Integer.MAX_VALUE)
+    @ExpectedFailure("a movePrimary during the switch of a whole restore leaves the cluster dirty, with writes blocked")
+    void aMovePrimaryDuringTheSwitchLeavesNoWritesBlocked() {
+        Rewinding shop = Rewinding.in(sandbox, "shop");
+        shop.insert("orders", 2, i -> "{_id: %d}".formatted(i));
+        Rewinding slow = Rewinding.in(sandbox, "slow");
+        slow.shardByK("orders");
+        Snapshot good = shop.remember();
+        shop.delete("orders", "{_id: 1}");
+        Cli.Running restore;
+        // Only a sharded collection is renamed through a router.
+        try (Trap renaming = Trap.on(sandbox.cluster().routers().getFirst().client(), "renameCollection")) {
+            restore = shop.restoring().start(good);
+            renaming.awaitHits(1);
+            Await.until("the other rename", () -> shop.collection("orders").countDocuments() == 2);
+            shop.admin("{movePrimary: 'shop', to: '%s'}".formatted(shop.shard(1)));
+        }
+
+        restore.await();
+
+        assertThat(shop.restoring().config("user_writes_critical_sections")).isEmpty();
+    }
+
+    private static String indexes(Rewinding db, String collection) {
+        return db.run("{listIndexes: '%s'}".formatted(collection)).toJson();
+    }
+}
