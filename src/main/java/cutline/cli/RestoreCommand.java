@@ -216,7 +216,11 @@ final class RestoreCommand implements Callable<Integer> {
                             .add(erased.describe()));
         }
         return new RestorePlan(
-                request, RestorePlan.describe(restores.cluster()), Counts.addTo(forecast, desired, newest), effects);
+                request,
+                RestorePlan.describe(restores.cluster()),
+                Counts.addTo(forecast, desired, newest),
+                effects,
+                newest.map(ClusterAt::time));
     }
 
     /** The target as its own store last saw it. That store may be the very thing that was lost, so it is only tried. */

@@ -2,6 +2,7 @@ package cutline.cli;
 
 import com.google.common.base.CaseFormat;
 import com.google.common.collect.Lists;
+import cutline.base.ClusterTime;
 import cutline.base.Units;
 import cutline.bson.Fields;
 import cutline.cli.output.Columns;
@@ -18,11 +19,13 @@ import cutline.restore.preview.Forecast.Action;
 import cutline.restore.preview.Forecast.Line;
 import cutline.restore.preview.SideEffects;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.bson.BsonDocument;
@@ -32,8 +35,15 @@ import org.bson.BsonDocument;
  *
  * @param cluster the one that would be changed, as {@link #describe} has it
  * @param effects see {@link SideEffects}
+ * @param stored the newest time that the cluster's own store can restore, if it has one that answers
  */
-record RestorePlan(Request request, String cluster, Forecast forecast, Map<String, List<String>> effects) {
+record RestorePlan(
+        Request request,
+        String cluster,
+        Forecast forecast,
+        Map<String, List<String>> effects,
+        Optional<ClusterTime> stored) {
+    private static final Duration USUAL_LAG = Duration.ofSeconds(8);
     /** By more than the address that was typed, which a tunnel or a copied variable can make the same for two clusters. */
     static String describe(Cluster cluster) {
         String address = String.join(",", cluster.connector().hosts());
@@ -76,7 +86,7 @@ record RestorePlan(Request request, String cluster, Forecast forecast, Map<Strin
                         .map(effect -> CaseFormat.LOWER_CAMEL.to(CaseFormat.UPPER_CAMEL, effect.getKey()) + ": "
                                 + String.join(", ", effect.getValue()) + ".\n")
                         .collect(Collectors.joining())
-                + discarded()
+                + discarded() + wayBack()
                 + restarts()
                 + changeStreams()
                 + "Disk: " + Units.bytes(forecast.diskBytes()) + " for staging on each member of the fullest shard,"
@@ -91,6 +101,21 @@ record RestorePlan(Request request, String cluster, Forecast forecast, Map<Strin
         }
         return "Discarded: every write since that time to " + (request.ids().isEmpty() ? "" : "those documents of ")
                 + request.scope() + (request.scope().except().isEmpty() ? "" : ", but for what is left alone") + ".\n";
+    }
+
+    /** Empty if the cluster's own store is keeping up. */
+    private String wayBack() {
+        if (request.scope().as() != null) {
+            return "";
+        }
+        if (stored.isEmpty()) {
+            return "No undo: this cluster has no store of its own that can give back what is discarded.\n";
+        }
+        return stored.get().instant().isAfter(Instant.now().minus(USUAL_LAG))
+                ? ""
+                : "Undo in doubt: this cluster's own store reaches only to "
+                        + stored.get().describe()
+                        + ". Unless it catches up, nothing can give back what was written since; see 'cutline status'.\n";
     }
 
     private String restarts() {

@@ -3,9 +3,13 @@ package cutline.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
+import com.mongodb.MongoException;
+import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
+import com.mongodb.client.model.IndexOptions;
 import cutline.base.ClusterTime;
+import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Await;
@@ -19,6 +23,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
+import org.bson.Document;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -147,6 +152,82 @@ class PartialRestoreIT {
         cluster.restore(good, "--only", "over");
 
         assertThat(count("over", "lowered", "grown")).isEqualTo(10);
+    }
+
+    @Test
+    void restoresAnIndexWhoseBoundsAreDecimals() {
+        insert("decimal", "places", 1, _ -> "{at: [-400, 400]}");
+        run(
+                "decimal",
+                "{createIndexes: 'places', indexes: [{key: {at: '2d'}, name: 'at', min: {$numberDecimal: '-500'}, max: {$numberDecimal: '500'}}]}");
+
+        cluster.restore(cluster.remember(), "--only", "decimal");
+
+        assertThat(collection("decimal", "places").find(BsonDocument.parse("{at: {$near: [0, 0]}}")))
+                .hasSize(1);
+    }
+
+    @Test
+    void restoresWithoutAValidatorThatTheServerNoLongerAccepts() {
+        run("admin", "{enableSharding: 'invalid', primaryShard: 'shard0'}");
+        insert("invalid", "orders", 3, _ -> "{}");
+        MongoClient shard = cluster.sandbox().cluster().shard(0).primary().client();
+        String allow = "{configureFailPoint: 'allowSettingMalformedCollectionValidators', mode: '%s'}";
+        Menagerie.run(shard, "admin", allow.formatted("alwaysOn"));
+        run("invalid", "{collMod: 'orders', validator: {code: {$regex: '(?P<x'}}}");
+        Menagerie.run(shard, "admin", allow.formatted("off"));
+        Snapshot good = cluster.remember();
+        run("invalid", "{drop: 'orders'}");
+
+        assertThat(cluster.restore(good, "--only", "invalid").getString("reason"))
+                .contains("the validator of invalid.orders");
+        assertThat(count("invalid", "orders")).isEqualTo(3);
+    }
+
+    @Test
+    @ExpectedFailure("a unique index that only some shards had is lost by a load")
+    void restoresAUniqueIndexThatOnlyOneShardHad() {
+        Rewinding db = Rewinding.in(cluster.sandbox(), "uneven");
+        db.shardByK("users");
+        db.move("users", 10, 20, 1, true);
+        db.insert("users", 3, i -> "{k: %d}".formatted(i == 0 ? 1 : 11));
+        MongoClient first = cluster.sandbox().cluster().shard(0).primary().client();
+        IndexOptions unique = new IndexOptions().unique(true).name("mail");
+        try {
+            db.collection("users").createIndex(BsonDocument.parse("{k: 1, mail: 1}"), unique);
+        } catch (MongoException duplicates) {
+            // It stays on the shard that has none.
+        }
+        Snapshot good = cluster.remember();
+
+        Cli.Result result = cluster.attempt(good, "--only", "uneven");
+        List<Document> indexes =
+                Menagerie.collection(first, "uneven", "users").listIndexes().into(new ArrayList<>());
+        db.run("{dropDatabase: 1}");
+
+        result.succeeded();
+        assertThat(indexes).extracting(index -> index.getString("name")).contains("mail");
+    }
+
+    @Test
+    void aTimeSeriesThatIsShardedByTimeWaitsOutOtherMigrations() {
+        Rewinding db = Rewinding.in(cluster.sandbox(), "fleet");
+        db.admin("{shardCollection: 'fleet.positions', key: {at: 1}, timeseries: {timeField: 'at'}}");
+        db.admin("{split: 'fleet.system.buckets.positions', middle: {'control.min.at': {$date: 0}}}");
+        db.admin(
+                "{moveRange: 'fleet.system.buckets.positions', min: {'control.min.at': {$date: 0}}, toShard: 'shard1'}");
+        db.insert("positions", 1, _ -> "{at: {$date: 86400000}}");
+        Snapshot good = cluster.remember();
+        Cli.Running restore;
+        try (Trap busy = Trap.on(cluster.client(), "moveRange")) {
+            restore = cluster.start(good, "--only", "fleet");
+            busy.awaitHits(15); // More than one command's own retries.
+        }
+
+        restore.await().succeeded();
+
+        assertThat(count("fleet", "positions")).isOne();
+        assertThat(cluster.sandbox().cli().run("events").out()).doesNotContain("moveRange");
     }
 
     @Test

@@ -55,6 +55,23 @@ public record OplogActivity(UUID collection, String op, ClusterTime last) {
         return whole ? Optional.of(found.stream().map(OplogActivity::parse).toList()) : Optional.empty();
     }
 
+    /** Whether the oplog has an entry at each of {@code times}. A forced reconfiguration can lose even what a majority held. */
+    public static boolean isLogged(Endpoint primary, Set<ClusterTime> times) {
+        return times.stream()
+                .allMatch(time -> !primary.all(
+                                OplogSince.LOCAL,
+                                Fields.of(
+                                        "find",
+                                        OplogSince.OPLOG,
+                                        "filter",
+                                        Fields.of("ts", time.bson()),
+                                        "projection",
+                                        Fields.of("ts", 1),
+                                        "limit",
+                                        1))
+                        .isEmpty());
+    }
+
     public boolean isCommand() {
         return op.equals(ClientWrites.COMMAND);
     }

@@ -1,10 +1,12 @@
 package cutline.restore.route;
 
 import cutline.base.Parallel;
+import cutline.base.Units;
 import cutline.bson.Fields;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Rejected;
 import cutline.mongo.Server;
+import cutline.mongo.Validators;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Sharding;
 import cutline.past.Name;
@@ -15,13 +17,16 @@ import cutline.restore.plan.Planned;
 import cutline.restore.protocol.TaskDispatcher;
 import cutline.restore.schema.Accounts;
 import cutline.restore.schema.Balancing;
+import cutline.restore.schema.LiveCatalog;
 import cutline.restore.schema.Scripts;
 import cutline.restore.schema.Views;
 import cutline.restore.schema.ZoneLayout;
 import cutline.restore.schema.Zones;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -81,7 +86,28 @@ public final class MetadataRestorer {
     }
 
     public List<String> remarks() {
-        return new TtlSettlement(job).remarks();
+        List<String> remarks = new ArrayList<>(new TtlSettlement(job).remarks());
+        List<String> unvalidated =
+                Parallel.map(Hosts.SIDE_BY_SIDE, desired.collections(), this::ifValidatorIsLeftOut).stream()
+                        .flatMap(Optional::stream)
+                        .toList();
+        if (!unvalidated.isEmpty()) {
+            remarks.add(
+                    "Left out, as the server no longer accepts it: the validator of " + Units.some(unvalidated) + ".");
+        }
+        return remarks;
+    }
+
+    /** A collection that was rewound in place still has its own. */
+    private Optional<String> ifValidatorIsLeftOut(Planned collection) {
+        Name name = collection.name();
+        return !Validators.isBrokenIn(
+                        collection.source().options(), hosts.leadingPrimary().server())
+                ? Optional.empty()
+                : LiveCatalog.uuid(hosts.router(), name)
+                        .flatMap(uuid -> LiveCatalog.options(hosts.router(), name, uuid))
+                        .filter(options -> !options.containsKey(Validators.OPTION))
+                        .map(_ -> name.toString());
     }
 
     private Views views() {

@@ -6,6 +6,7 @@ import cutline.mongo.Endpoint;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Rejected;
 import cutline.mongo.Server;
+import cutline.mongo.Validators;
 import cutline.past.Name;
 import cutline.restore.fence.Hosts;
 import java.util.List;
@@ -21,10 +22,24 @@ public record Creation(Hosts hosts) {
         if (!options.containsKey(SERIES)) {
             // The cluster keeps no record of a new unsharded collection, so there is nothing for a router to
             // coordinate.
-            send(hosts.homeOf(visible.db()), visible, options);
+            createPlain(hosts.homeOf(visible.db()), visible, options);
         } else if (!Rejected.unless(
                 () -> send(hosts.router(), visible, options), ErrorCodes.INVALID_OPTIONS, ErrorCodes.BAD_VALUE)) {
             replaySeries(visible, options, stored);
+        }
+    }
+
+    /** The documents matter more than a validator that the server can no longer apply. */
+    private static void createPlain(Endpoint home, Name name, BsonDocument options) {
+        try {
+            send(home, name, options);
+        } catch (Rejected rejected) {
+            if (!Validators.isBrokenIn(options, home.server())) {
+                throw rejected;
+            }
+            BsonDocument without = options.clone();
+            without.remove(Validators.OPTION);
+            send(home, name, without);
         }
     }
 

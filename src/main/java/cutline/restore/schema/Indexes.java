@@ -1,5 +1,6 @@
 package cutline.restore.schema;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import cutline.base.Failure;
 import cutline.bson.Fields;
@@ -16,6 +17,8 @@ import cutline.restore.fence.CommandFence;
 import cutline.restore.fence.FencedEdit;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -146,6 +149,17 @@ public record Indexes(Endpoint group, Name name, UUID uuid) {
                 throw new Failure(name + " has the indexes " + left + " instead of " + wanted);
             }
         }
+    }
+
+    /** Names an index that is missing, surplus, or defined otherwise than in {@code specs}. */
+    public Optional<String> firstOtherThan(List<BsonDocument> specs) {
+        Map<String, BsonDocument> listed = Maps.uniqueIndex(list(), CatalogEntry::indexName);
+        // The server keeps a decimal bound as it was given, but lists a negative one as the smallest positive double.
+        specs.forEach(spec -> Optional.ofNullable(listed.get(CatalogEntry.indexName(spec)))
+                .ifPresent(namesake -> Stream.of("min", "max")
+                        .filter(spec::isDecimal128)
+                        .forEach(bound -> namesake.replace(bound, spec.get(bound)))));
+        return Definitions.differentIndex(specs, List.copyOf(listed.values()));
     }
 
     public List<BsonDocument> list() {

@@ -54,7 +54,8 @@ public record Scripts(Hosts hosts, DesiredState desired, Name name) {
     }
 
     private boolean hasIndexes(UUID uuid, CollectionAt source) {
-        return Definitions.differentIndex(indexesOf(source), new Indexes(table().group(), name, uuid).list())
+        return new Indexes(table().group(), name, uuid)
+                .firstOtherThan(indexesOf(source))
                 .isEmpty();
     }
 

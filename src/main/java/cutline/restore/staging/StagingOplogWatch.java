@@ -15,6 +15,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +44,7 @@ final class StagingOplogWatch {
         }
     }
 
-    /** Null once the oplog has lost a stretch that was not searched. Only {@link #verifyAgain} helps then. */
+    /** Null once the oplog has lost a stretch that was not searched, or one that was. Only {@link #verifyAgain} helps then. */
     synchronized @Nullable ClusterTime sweptTo() {
         return sweptTo;
     }
@@ -93,6 +95,11 @@ final class StagingOplogWatch {
                 toCompare.add(activity.collection());
             }
         }
-        return found.isPresent() ? now : null;
+        // Each of these times is a no-op's. If one is gone, so may be the inserts before it.
+        Set<ClusterTime> witnesses = Stream.concat(
+                        Stream.of(after.max(firstFull)),
+                        watched.values().stream().map(Full::since).filter(after::isBefore))
+                .collect(Collectors.toSet());
+        return found.isPresent() && OplogActivity.isLogged(group, witnesses) ? now : null;
     }
 }
