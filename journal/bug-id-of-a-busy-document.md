@@ -6,6 +6,6 @@ Found by a model that wrote none of the code.
 
 **Cause.** Each write conflict ended the leader's whole attempt.
 
-**Fix.** The transaction is repeated at once, for up to 30 s, and deletes all its documents in one command.
+**Fix.** The transaction is repeated at once, for up to 2 minutes, and deletes all its documents in one command.
 
 **Test.** `OnlyWhatIsNamedIT.aWriteConflictDoesNotEndTheLeadersAttempt`.

@@ -2,7 +2,6 @@ package cutline.backup;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
-import com.mongodb.MongoCommandException;
 import cutline.archive.LedgerState;
 import cutline.archive.Outcome;
 import cutline.base.ClusterTime;
@@ -11,6 +10,7 @@ import cutline.bson.Fields;
 import cutline.fold.CatalogEntry;
 import cutline.mongo.RawCursor;
 import cutline.mongo.Server;
+import cutline.mongo.Validators;
 import cutline.oplog.LeftOut;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -52,9 +52,6 @@ public final class Omissions {
     private static final BsonDocument NAMES = BsonDocument.parse("""
             {aggregate: 1, cursor: {}, pipeline: [{$listCatalog: {}},
               {$match: {'md.options.temp': {$ne: true}}}, {$project: {db: 1, name: 1}}]}""");
-
-    /** A bad value, a failed parse, a wrong type, an unknown expression, and a bad regular expression. */
-    private static final Set<Integer> SYNTAX_ERRORS = Set.of(2, 9, 14, 168, 51091);
 
     /** The ledger holds a week of these. */
     private static final int MOST_CHARS_EACH = 200;
@@ -159,30 +156,17 @@ public final class Omissions {
                 "more collections of that kind"));
     }
 
-    /** A server keeps a validator that an upgrade has made invalid, but creates no collection with it. */
     private static void brokenValidators(Server primary, List<String> found) {
         Map<BsonDocument, Boolean> parsed = new HashMap<>();
         try (RawCursor validated = primary.open(Server.ADMIN, VALIDATED)) {
             validated.forEach(listed -> {
                 CatalogEntry entry = CatalogEntry.fromListCatalog(new RawBsonDocument(listed));
                 if (!parsed.computeIfAbsent(
-                        entry.options().getDocument("validator"), filter -> parses(primary, filter))) {
+                        entry.options().getDocument("validator"), filter -> Validators.parses(primary, filter))) {
                     found.add("the validator of " + entry.namespace()
-                            + ", which the server no longer accepts and which stops a load");
+                            + ", which the server no longer accepts and which a load leaves out");
                 }
             });
-        }
-    }
-
-    /** A query goes on to work out constants, which a validator does not, so an error in that step says nothing. */
-    private static boolean parses(Server primary, BsonDocument filter) {
-        try {
-            primary.open(Server.ADMIN, Fields.of("find", "cutline.nothing", "filter", filter))
-                    .close();
-            return true;
-        } catch (MongoCommandException e) {
-            return !SYNTAX_ERRORS.contains(e.getErrorCode())
-                    || e.getErrorMessage().contains("optimize");
         }
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.mongodb.MongoException;
 import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoClients;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Await;
@@ -87,6 +88,22 @@ final class PreflightIT {
         db.run("{drop: 'orders'}");
 
         restore(good, "--only", "hashed").succeeded();
+
+        db.restoring().assertHolds(good);
+    }
+
+    @Test
+    void aViewComesBackThoughTheAgentsMayNotRunItsPipeline() {
+        Rewinding db = Rewinding.in(sandbox, "statistics");
+        db.insert("orders", 3, _ -> "{}");
+        try (MongoClient administrator = MongoClients.create(sandbox.cluster().administratorUri())) {
+            Menagerie.run(
+                    administrator, "statistics", "{create: 'usage', viewOn: 'orders', pipeline: [{$indexStats: {}}]}");
+        }
+        Snapshot good = db.remember();
+        db.run("{drop: 'usage'}");
+
+        restore(good, "--only", "statistics").succeeded();
 
         db.restoring().assertHolds(good);
     }

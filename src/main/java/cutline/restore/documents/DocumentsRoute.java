@@ -43,8 +43,10 @@ import org.jspecify.annotations.Nullable;
  * a ticket, so however many leaders try it, it commits at most once, and never after the restore has failed.
  */
 public final class DocumentsRoute implements Route {
-    /** For how long clients' writes to the documents may go on spoiling the transaction. */
-    private static final Duration PATIENCE = Duration.ofSeconds(30);
+    /** For conflicting writes. It outlasts an abandoned transaction, such as a frozen leader's. */
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+    private static final Duration BETWEEN_TRIES = Duration.ofMillis(5);
 
     private final RestoreContext job;
     private final Planned collection;
@@ -163,6 +165,7 @@ public final class DocumentsRoute implements Route {
                 return;
             }
             exchange = outcome == ExchangeTransaction.Outcome.OUTDATED ? null : due;
+            job.heldLease().pause(BETWEEN_TRIES);
         }
         // If the ticket was used, the leader makes a success of this.
         throw new Failure("an earlier leader could not put the documents back");

@@ -95,6 +95,11 @@ final class CatalogRehearsal {
             new Creation(hosts).create(scratch, options, options);
             then.accept(scratch);
         } catch (Rejected rejected) {
+            // Creating a view takes the privileges of its pipeline. The restore itself writes the definition, and needs
+            // none.
+            if (options.containsKey("viewOn") && rejected.code() == ErrorCodes.UNAUTHORIZED) {
+                return;
+            }
             throw new Refused(real + " cannot be defined as it was, for in a trial " + rejected.getMessage());
         }
         Rejected.unless(
