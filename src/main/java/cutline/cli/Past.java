@@ -28,14 +28,14 @@ final class Past {
     }
 
     /** A second that has only just passed will be in the store in a moment, so it is waited for rather than refused. */
-    static void awaitIfRecent(Archive source, ClusterTime time) {
+    static void awaitIfRecent(Archive source, List<String> names, ClusterTime time) {
         Clock clock = new SystemClock();
         if (Duration.between(time.instant(), clock.now()).compareTo(LOG_LAG) > 0
                 || time.instant().isAfter(clock.now())) {
             return;
         }
         Duration start = clock.uptime();
-        while (endsBefore(source.view().ignoringWithdrawals().window().spans(), time)
+        while (endsBefore(source.view().about(names).window().spans(), time)
                 && clock.since(start).compareTo(LOG_LAG) < 0) {
             clock.sleep(POLL);
         }

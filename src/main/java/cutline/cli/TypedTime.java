@@ -18,7 +18,7 @@ final class TypedTime {
     /** The same for a reader of only {@code names}; see {@link cutline.archive.ArchiveView#about}. */
     static ClusterTime settle(Archive archive, List<String> names, ClusterTime time, Output output) {
         if (!time.equals(Times.LATEST)) {
-            Past.awaitIfRecent(archive, time);
+            Past.awaitIfRecent(archive, names, time);
             return time;
         }
         ClusterTime newest = Past.newest(archive.view().about(names));

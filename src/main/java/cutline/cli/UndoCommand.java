@@ -171,7 +171,7 @@ final class UndoCommand implements Callable<Integer> {
         if (reversal != null && !reversal.namespace().equals(name)) {
             throw new Refused("undo " + reversal.reverses() + " was of " + reversal.namespace() + ", not of " + name);
         }
-        Past.awaitIfRecent(archive, times.to());
+        Past.awaitIfRecent(archive, List.of(name), times.to());
         return new UndoRequest(
                 name,
                 times.from(),

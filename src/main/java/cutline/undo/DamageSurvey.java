@@ -1,12 +1,12 @@
 package cutline.undo;
 
-import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
+import cutline.control.Control;
 import cutline.control.Row;
 import cutline.diff.ClusterLog;
 import cutline.diff.CollectionHistory;
@@ -64,8 +64,7 @@ public final class DamageSurvey {
         this.request = request;
         this.view = view.about(List.of(request.namespace()));
         this.reader = new RunReader(view.store());
-        List<UndoState> undos =
-                Lists.transform(UndoState.rows(cluster.control()).list(), Row::value);
+        List<UndoState> undos = otherUndos(cluster.control());
         this.writes = widened(writesAfter(request.since(), horizon), undos);
         requireUndoable(writes.collection());
         EarlierUndos earlier = new EarlierUndos(undos, collection().uuid(), writes.span());
@@ -82,6 +81,15 @@ public final class DamageSurvey {
                 new Archive(view.store()).contents().dirty(),
                 erased::contains);
         requireEarlierUndosKnown();
+    }
+
+    /** What this one has written itself is in its receipts, and is not looked at again. */
+    private List<UndoState> otherUndos(Control control) {
+        return UndoState.rows(control).list().stream()
+                .map(Row::value)
+                .filter(undo ->
+                        !(undo.request().equals(request) && control.operations().isRunning(undo.id())))
+                .toList();
     }
 
     private DocumentWrites writesAfter(ClusterTime start, ClusterTime horizon) {

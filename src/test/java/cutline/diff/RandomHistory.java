@@ -9,6 +9,7 @@ import com.mongodb.client.model.Filters;
 import cutline.base.ClusterTime;
 import cutline.bson.Fields;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
@@ -97,7 +98,7 @@ public final class RandomHistory {
         collection.updateOne(key, BsonDocument.parse(change.formatted(random.nextInt(bound))));
     }
 
-    /** Part of a chunk goes to the other shard. */
+    /** Part of a chunk goes to another shard. */
     private void move() {
         int depot = random.nextInt(DEPOTS);
         MongoDatabase config = client.getDatabase("config");
@@ -108,7 +109,13 @@ public final class RandomHistory {
         if (entry.getDocument("key").size() > 1) {
             min.put("_id", new BsonMinKey());
         }
-        for (String shard : List.of("shard0", "shard1")) {
+        List<String> shards =
+                config.getCollection("shards").distinct("_id", String.class).into(new ArrayList<>());
+        Collections.sort(shards);
+        if (shards.size() > 2) {
+            Collections.rotate(shards, depot);
+        }
+        for (String shard : shards) {
             long version = chunkVersion(entry);
             client.getDatabase("admin")
                     .runCommand(Fields.of(

@@ -1,5 +1,6 @@
 package cutline.undo.write;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.mongodb.MongoException;
@@ -30,6 +31,10 @@ public final class BatchWriter {
     private static final Duration PATIENCE = Duration.ofSeconds(20);
 
     private static final Duration LONGEST_PAUSE = Duration.ofMillis(200);
+
+    /** A transaction cannot queue for a document, so it must try often to meet a gap between clients. */
+    private static final Duration LONGEST_PAUSE_FOR_CLIENTS = Duration.ofMillis(10);
+
     private static final int PAUSES_IN_TIME_WAITED = 4;
 
     /** A write conflict; a transaction that was ended, or took too long. A smaller one has a better chance. */
@@ -151,7 +156,8 @@ public final class BatchWriter {
             collection.refresh(routes);
         }
         Duration share = waited.dividedBy(PAUSES_IN_TIME_WAITED);
-        lease.pause(share.compareTo(LONGEST_PAUSE) < 0 ? share : LONGEST_PAUSE);
+        lease.pause(Comparators.min(
+                share, error.getCode() == ErrorCodes.WRITE_CONFLICT ? LONGEST_PAUSE_FOR_CLIENTS : LONGEST_PAUSE));
         return !tooLong;
     }
 

@@ -11,6 +11,7 @@ import cutline.bson.Fields;
 import cutline.bson.Ids;
 import cutline.bson.RawDocument;
 import cutline.mongo.Endpoint;
+import cutline.mongo.ErrorCodes;
 import cutline.mongo.Rejected;
 import cutline.mongo.ServerErrors;
 import cutline.restore.ttl.DueDocuments;
@@ -65,7 +66,7 @@ record UndoTransaction(
     /** As good as a write conflict: a client wrote, and the next try will know. */
     private static final class Outdated extends MongoException {
         Outdated() {
-            super(112, "a client wrote one of the documents meanwhile");
+            super(ErrorCodes.WRITE_CONFLICT, "a client wrote one of the documents meanwhile");
         }
     }
 

@@ -29,7 +29,6 @@ record OrderRecord(
         @Nullable String conflict,
         boolean counter) {
     private static final String TOO_BUSY = "clients never left it alone";
-    private static final String ORPHAN = "an orphan on its shard";
 
     /** Whether an acknowledged good write is missing, or any is there twice. */
     boolean lostAWrite() {
@@ -73,8 +72,7 @@ record OrderRecord(
             return same ? Optional.empty() : Optional.of("is not listed, and should be " + good);
         }
         boolean busy = conflict.startsWith(TOO_BUSY);
-        boolean orphaned = conflict.startsWith(ORPHAN);
-        if (orphaned ? damage().filter(OrderRecord::displaces).isEmpty() : (busy ? later() : rivals).isEmpty()) {
+        if ((busy ? later() : rivals).isEmpty()) {
             return Optional.of("is listed for a reason that its writes do not give");
         }
         boolean wasInserted = damage().orElseThrow().kind() == Kind.BAD_INSERT;
@@ -83,7 +81,7 @@ record OrderRecord(
         boolean stockMayStay = !counter && rivals.stream().anyMatch(write -> write.adds() != 0);
         return Sets.union(good.keySet(), found.keySet()).stream()
                 .filter(path -> !Objects.equals(found.get(path), good.get(path)))
-                .filter(path -> !((busy || orphaned || (stockMayStay && path.equals(Order.STOCK)))
+                .filter(path -> !((busy || (stockMayStay && path.equals(Order.STOCK)))
                         && Objects.equals(found.get(path), spoiled.get(path))))
                 .findFirst()
                 .map(path -> "should have " + path + " " + good.get(path));
@@ -92,11 +90,6 @@ record OrderRecord(
     @Override
     public String toString() {
         return "found " + found + ", listed as " + conflict + ", after " + sent;
-    }
-
-    /** Whether taking it back can bring the order to a shard that does not own it now. */
-    private static boolean displaces(OrderWrite bad) {
-        return bad.kind() == Kind.BAD_DELETE || bad.sets().containsKey(Order.ZONE);
     }
 
     private List<?> trail() {
