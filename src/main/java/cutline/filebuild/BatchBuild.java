@@ -85,6 +85,7 @@ final class BatchBuild implements AutoCloseable {
             read(shards.get(shardsRead));
         }
         sources.stream().filter(source -> !begun.containsKey(source.number())).forEach(this::beginWithGivenDocuments);
+        begun.values().forEach(CollectionBuild::giveUpUnproven);
         finishTables();
         return sources.stream()
                 .map(source -> requireNonNull(begun.get(source.number())).describe())

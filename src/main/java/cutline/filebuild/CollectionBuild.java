@@ -62,6 +62,7 @@ final class CollectionBuild implements AutoCloseable {
         }
         build.nextRecordId.set(saved.nextRecordId());
         saved.witnesses().forEach(witness -> build.witnesses.add(witness.getData()));
+        build.witnesses.addArraysInLarge(Objects.requireNonNullElse(saved.arraysInLarge(), List.of()));
         return build;
     }
 
@@ -117,6 +118,7 @@ final class CollectionBuild implements AutoCloseable {
                 source.number(),
                 nextRecordId.get(),
                 witnesses.fewest(),
+                witnesses.arraysInLarge(),
                 tables.stream().map(TableBuild::save).toList());
     }
 
@@ -130,6 +132,15 @@ final class CollectionBuild implements AutoCloseable {
             throw index < 0
                     ? duplicates.inRecords(duplicate)
                     : duplicates.inIndex(duplicate, specs.get(index), records());
+        }
+    }
+
+    /** Once every document has been added. */
+    void giveUpUnproven() {
+        for (int number : witnesses.unproven()) {
+            if (index(number).givenUp().isEmpty()) {
+                giveUpIndex(number, "an array that only documents of over 64 KB have");
+            }
         }
     }
 

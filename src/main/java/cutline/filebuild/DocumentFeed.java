@@ -19,7 +19,10 @@ final class DocumentFeed implements DocumentSink {
 
     private final BuildContext context;
     private final CollectionBuild collection;
-    private final IndexEntries entries;
+    private final IndexEntries ofSmall;
+    /** Apart, so that a small document is a witness even if a large one had the same arrays first. */
+    private final IndexEntries ofLarge;
+
     private final NumberedRecords numbered;
     private final RecordKey recordKey;
     private final BsonOutput clusteredRecord = new BsonOutput(0);
@@ -42,7 +45,8 @@ final class DocumentFeed implements DocumentSink {
     DocumentFeed(BuildContext context, CollectionBuild collection, Writers writers, long sortBytes) {
         this.context = context;
         this.collection = collection;
-        this.entries = new IndexEntries(collection.request().indexes(), this::addEntry);
+        this.ofSmall = new IndexEntries(collection.request().indexes(), this::addEntry);
+        this.ofLarge = new IndexEntries(collection.request().indexes(), this::addEntry);
         this.recordKey = new RecordKey(collection.request().options());
         this.numbered = new NumberedRecords(collection, writers.records());
         long sorts = collection.tables().stream()
@@ -66,10 +70,12 @@ final class DocumentFeed implements DocumentSink {
     @Override
     public void accept(byte[] bytes, int offset, int length) {
         if (!isGivenUp) {
+            boolean isSmall = length <= MultikeyWitnesses.LARGEST_BYTES;
+            IndexEntries entries = isSmall ? ofSmall : ofLarge;
             boolean isWitness = keyed == null
                     ? entries.add(bytes, offset, numbered.add(bytes, offset, length))
-                    : addClustered(keyed, bytes, offset, length);
-            if (isWitness) {
+                    : addClustered(keyed, entries, bytes, offset, length);
+            if (isWitness && isSmall) {
                 collection.witnesses().add(Arrays.copyOfRange(bytes, offset, offset + length));
             }
         }
@@ -84,7 +90,9 @@ final class DocumentFeed implements DocumentSink {
         feeds().forEach(TableFeed::endPiece);
         for (int index = 0; index < indexes.length; index++) {
             int number = index;
-            entries.givenUp(index).ifPresent(reason -> collection.giveUpIndex(number, reason));
+            ofSmall.givenUp(index)
+                    .or(() -> ofLarge.givenUp(number))
+                    .ifPresent(reason -> collection.giveUpIndex(number, reason));
         }
         isGivenUp = !collection.records().isOpen();
         context.step();
@@ -92,6 +100,7 @@ final class DocumentFeed implements DocumentSink {
 
     /** Its last call, after the end of a piece. */
     void finish() {
+        collection.witnesses().addArraysOf(ofLarge);
         numbered.flush();
         feeds().forEach(TableFeed::flush);
         for (int index = 0; index < indexes.length; index++) {
@@ -99,7 +108,7 @@ final class DocumentFeed implements DocumentSink {
         }
     }
 
-    private boolean addClustered(TableFeed records, byte[] bytes, int offset, int length) {
+    private boolean addClustered(TableFeed records, IndexEntries entries, byte[] bytes, int offset, int length) {
         try {
             recordKey.of(bytes, offset);
         } catch (NotWritable doubt) {

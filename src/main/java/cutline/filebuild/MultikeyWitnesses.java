@@ -4,12 +4,21 @@ import cutline.index.IndexEntries;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.bson.BsonBinary;
 import org.bson.BsonDocument;
 
-/** The documents of one collection in which some thread first met a multikey path. The paths follow from them alone. */
+/**
+ * The documents of one collection in which some thread first met a multikey path. The paths follow from them alone. Of large
+ * documents it keeps only the paths, so an index with one that no small document shows is left to the server.
+ */
 final class MultikeyWitnesses {
+    /** The witnesses of all collections are in memory at once, and travel through the control tables. */
+    static final int LARGEST_BYTES = 64 << 10;
+
+    private final Set<String> arraysInLarge = new TreeSet<>();
     private final List<BsonDocument> specs;
     private List<byte[]> documents = new ArrayList<>();
 
@@ -33,6 +42,32 @@ final class MultikeyWitnesses {
         return documents.stream().map(BsonBinary::new).toList();
     }
 
+    /** {@code large} has been given documents that are too large to be witnesses. */
+    synchronized void addArraysOf(IndexEntries large) {
+        IntStream.range(0, specs.size()).forEach(index -> arraysInLarge.addAll(arrays(large, index)));
+    }
+
+    synchronized void addArraysInLarge(List<String> saved) {
+        arraysInLarge.addAll(saved);
+    }
+
+    synchronized List<String> arraysInLarge() {
+        return List.copyOf(arraysInLarge);
+    }
+
+    /** The indexes that have an array for which there is no witness. */
+    synchronized List<Integer> unproven() {
+        IndexEntries witnessed = entriesOf(specs);
+        needed(witnessed);
+        return IntStream.range(0, specs.size())
+                .filter(index -> !arrays(witnessed, index)
+                        .containsAll(arraysInLarge.stream()
+                                .filter(array -> array.startsWith(index + " "))
+                                .toList()))
+                .boxed()
+                .toList();
+    }
+
     /** For those indexes alone. */
     synchronized Proof prove(List<Integer> indexes) {
         IndexEntries entries = entriesOf(indexes.stream().map(specs::get).toList());
@@ -51,6 +86,18 @@ final class MultikeyWitnesses {
             }
         }
         return needed;
+    }
+
+    /** Each as the index's number, the path, and the step of the path at which there was an array. */
+    private static List<String> arrays(IndexEntries entries, int index) {
+        List<String> arrays = new ArrayList<>();
+        entries.multikeyPaths(index).forEach((path, steps) -> {
+            byte[] flags = steps.asBinary().getData();
+            IntStream.range(0, flags.length)
+                    .filter(step -> flags[step] != 0)
+                    .forEach(step -> arrays.add(index + " " + path + " " + step));
+        });
+        return arrays;
     }
 
     private static IndexEntries entriesOf(List<BsonDocument> specs) {

@@ -33,7 +33,12 @@ public record SavedBuild(
     public record Batch(List<Integer> numbers, int shardsRead, byte[] from, long bytesDone, List<Collection> begun) {}
 
     /** @param tables the records, then each index */
-    public record Collection(int number, long nextRecordId, List<BsonBinary> witnesses, List<Table> tables) {}
+    public record Collection(
+            int number,
+            long nextRecordId,
+            List<BsonBinary> witnesses,
+            @Nullable List<String> arraysInLarge,
+            List<Table> tables) {}
 
     /**
      * Exactly one of {@code open}, {@code built} and {@code givenUp} is set.

@@ -16,7 +16,6 @@ import cutline.filebuild.BuiltCollection.BuiltIndex;
 import cutline.filebuild.BuiltCollection.GivenUp;
 import cutline.filebuild.CollectionRequest.OwnedRanges;
 import cutline.filebuild.FileBuild.Means;
-import cutline.kit.ExpectedFailure;
 import cutline.lab.generated.GeneratedRequest;
 import cutline.lab.generated.GeneratedStore;
 import cutline.lab.generated.StoreShape;
@@ -212,20 +211,25 @@ class FileBuildTest {
         assertHolds(RESTLESS, request("parcels", LEFT, INDEXES), all);
     }
 
-    /** A build holds every collection's witnesses at once, and encodes them as one record. */
     @Test
-    @ExpectedFailure(
-            "a restore by files runs out of memory where many collections have only large documents with an indexed array")
     void keepsNoLargeDocumentAsAWitness() {
-        List<BsonDocument> all = List.of(Fields.of("_id", 1, "tags", List.of("a", "b"), "note", "n".repeat(3_000_000)));
+        List<BsonDocument> all =
+                new ArrayList<>(documents(3000, i -> Fields.of("_id", i, "code", i, "note", "n".repeat(200))));
+        all.getFirst()
+                .putAll(Fields.of(
+                        "tags", List.of("a"), "box", List.of(Fields.of("size", 1)), "note", "n".repeat(3_000_000)));
+        all.getLast().putAll(Fields.of("tags", List.of("b")));
         new StoredImages().unsharded("parcels", all).writeTo(store);
 
-        BuiltCollection built = assertHolds(USUAL, request("parcels", LEFT, INDEXES), all);
+        for (Means means : List.of(USUAL, RESTLESS)) {
+            BuiltCollection built = assertHolds(means, request("parcels", LEFT, INDEXES), all);
 
-        assertThat(built.witnesses().stream()
-                        .mapToInt(witness -> witness.getData().length)
-                        .sum())
-                .isLessThan(100_000);
+            assertThat(built.witnesses())
+                    .map(witness -> witness.getData().length)
+                    .allMatch(bytes -> bytes < 1000);
+            assertThat(built.indexes()).map(BuiltIndex::name).containsExactly("_id_", "code", "tags");
+            assertThat(built.givenUp()).map(GivenUp::name).containsExactly("size");
+        }
     }
 
     @Test
