@@ -37,8 +37,7 @@ public record CatalogEntry(String db, String name, UUID uuid, BsonDocument optio
     public CatalogEntry {
         BsonDocument sorted = new BsonDocument();
         sorted.putAll(new TreeMap<>(options));
-        sorted.computeIfPresent("validator", (_, validator) -> Validators.compact(validator));
-        options = sorted;
+        options = Validators.compactIn(sorted);
         indexes = indexes.stream()
                 .sorted(Comparator.comparing(CatalogEntry::indexName, ID_FIRST))
                 .toList();

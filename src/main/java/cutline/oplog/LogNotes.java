@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 public final class LogNotes {
     private final Consumer<Version> out;
     private final Map<Key, SummaryWriter> summaries = new HashMap<>();
+    private long heldBytes;
 
     public LogNotes(Consumer<Version> out) {
         this.out = out;
@@ -28,6 +29,12 @@ public final class LogNotes {
                 .values()
                 .forEach(summary -> summary.versions(lastEntry.value()).forEach(out));
         summaries.clear();
+        heldBytes = 0;
+    }
+
+    /** What it holds until the slice ends. */
+    public long heldBytes() {
+        return heldBytes;
     }
 
     /** {@code whole} says that the entry is no part of a transaction that has others, on this group or another. */
@@ -38,11 +45,12 @@ public final class LogNotes {
         for (Version write : effects.clientWrites()) {
             UUID collection = write.key().collection();
             long second = write.time().seconds();
-            summaries
-                    .computeIfAbsent(
-                            WriteSummary.key(WriteSummary.TOTALS, second, collection),
-                            _ -> new SummaryWriter(second, collection))
-                    .add(write, mayHideUpdates);
+            Key key = WriteSummary.key(WriteSummary.TOTALS, second, collection);
+            SummaryWriter known = summaries.get(key);
+            long before = known == null ? 0 : known.heapBytes();
+            SummaryWriter summary = summaries.computeIfAbsent(key, _ -> new SummaryWriter(second, collection));
+            summary.add(write, mayHideUpdates);
+            heldBytes += summary.heapBytes() - before;
         }
     }
 

@@ -24,6 +24,8 @@ final class SummaryWriter {
 
     private static final int LONGEST_PATH = 120;
     private static final int USUAL_BYTES = 64;
+    private static final int OWN_BYTES = 500;
+    private static final int LABEL_BYTES = 200;
 
     private final long second;
     private final UUID collection;
@@ -75,6 +77,11 @@ final class SummaryWriter {
             details.put(label.number);
         }
         lastIncrement = write.time().increment();
+    }
+
+    /** An estimate. A label takes far more than the field that it counts. */
+    long heapBytes() {
+        return OWN_BYTES + (long) LABEL_BYTES * labels.size() + details.size();
     }
 
     List<Version> versions(long ordinal) {

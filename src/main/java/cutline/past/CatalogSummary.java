@@ -2,6 +2,8 @@ package cutline.past;
 
 import cutline.archive.Group;
 import cutline.base.ClusterTime;
+import cutline.bson.RawDocument;
+import cutline.fold.Validators;
 import cutline.past.CollectionAt.Part;
 import cutline.past.CollectionAt.Sharding;
 import java.util.List;
@@ -28,6 +30,10 @@ public record CatalogSummary(
             @Nullable List<String> unevenIndexes,
             @Nullable BsonDocument config,
             Part first) {
+        public Entry {
+            options = Validators.compactIn(options);
+        }
+
         static Entry of(CollectionAt collection) {
             Sharding sharding = collection.sharding();
             return new Entry(
@@ -51,6 +57,13 @@ public record CatalogSummary(
                     .toList();
             return new CollectionAt(db, name, options, indexes, uneven, sharding, parts);
         }
+    }
+
+    /** What the collections' options take when each is written out, as they may share a validator in memory. */
+    public long optionBytes() {
+        return collections.stream()
+                .mapToLong(entry -> RawDocument.of(entry.options()).length())
+                .sum();
     }
 
     public static CatalogSummary of(ClusterAt cluster) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.base.Lossless;
 import cutline.bson.Fields;
+import cutline.past.CatalogSummary;
+import cutline.past.CollectionAt;
 import java.util.List;
 import java.util.UUID;
 import org.bson.BsonDocument;
@@ -25,6 +27,11 @@ class CatalogEntryTest {
         assertThat(one.options().getDocument("validator") instanceof RawBsonDocument)
                 .isTrue();
         assertThat(one.options().get("validator")).isSameAs(other.options().get("validator"));
+        CollectionAt.Part part = new CollectionAt.Part("rs", one.uuid());
+        assertThat(new CatalogSummary.Entry("shop", "t", options, List.of(), null, null, part)
+                        .options()
+                        .get("validator"))
+                .isSameAs(one.options().get("validator"));
         assertThat(Lossless.encode(one.options())).isEqualTo(Lossless.encode(options));
         assertThat(Definitions.differentOption(one.options(), options)).isEmpty();
     }

@@ -53,6 +53,9 @@ public final class SharedCatalogSummary {
     }
 
     private void save(String name, Saved saved) {
+        if (saved.outline().optionBytes() > MOST_BYTES) {
+            return; // It would be encoded whole in memory before it is compressed.
+        }
         FORM.encodeWithin(MOST_BYTES, saved).ifPresent(bytes -> rows.insert(name, new Packed(new BsonBinary(bytes))));
     }
 
