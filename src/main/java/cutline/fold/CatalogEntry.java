@@ -37,7 +37,7 @@ public record CatalogEntry(String db, String name, UUID uuid, BsonDocument optio
     public CatalogEntry {
         BsonDocument sorted = new BsonDocument();
         sorted.putAll(new TreeMap<>(options));
-        options = Validators.compactIn(sorted);
+        options = LargeValidators.compactIn(sorted);
         indexes = indexes.stream()
                 .sorted(Comparator.comparing(CatalogEntry::indexName, ID_FIRST))
                 .toList();

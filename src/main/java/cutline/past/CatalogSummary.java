@@ -3,7 +3,7 @@ package cutline.past;
 import cutline.archive.Group;
 import cutline.base.ClusterTime;
 import cutline.bson.RawDocument;
-import cutline.fold.Validators;
+import cutline.fold.LargeValidators;
 import cutline.past.CollectionAt.Part;
 import cutline.past.CollectionAt.Sharding;
 import java.util.List;
@@ -31,7 +31,7 @@ public record CatalogSummary(
             @Nullable BsonDocument config,
             Part first) {
         public Entry {
-            options = Validators.compactIn(options);
+            options = LargeValidators.compactIn(options);
         }
 
         static Entry of(CollectionAt collection) {

@@ -10,13 +10,13 @@ import org.bson.BsonValue;
 import org.bson.RawBsonDocument;
 
 /** Keeps a large validator as bytes, once for the process. Decoded it is many times larger, and each job folds a catalog. */
-public final class Validators {
+public final class LargeValidators {
     private static final String OPTION = "validator";
     private static final int LARGE_BYTES = 1024;
     private static final Cache<HashCode, RawBsonDocument> SHARED =
             CacheBuilder.newBuilder().weakValues().build();
 
-    private Validators() {}
+    private LargeValidators() {}
 
     /** {@code options} itself, unless they have such a validator. */
     public static BsonDocument compactIn(BsonDocument options) {
