@@ -68,7 +68,7 @@ class GroupFileSwapTest {
             stopped.add(host);
         }
         Stage stage = stages.apply(host);
-        rows.report(new MemberReport(host, stage, 0, 0, 0, permit.round(), ""));
+        rows.report(new MemberReport(host, stage, 0, 0, 0, stage == Stage.VERIFIED ? permit.round() : 0, ""));
         boolean present = stage != Stage.RESTARTING;
         return new DataMember(host, true, false, host.equals("primary"), present, present, Duration.ZERO);
     }

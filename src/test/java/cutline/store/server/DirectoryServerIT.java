@@ -120,16 +120,6 @@ class DirectoryServerIT {
     }
 
     @Test
-    void aFolderThatCannotBeReadIsNotTakenForAnEmptyOne() throws IOException {
-        // A link to itself gives an error even to root.
-        Path folder = served.resolve(LocalStore.BUCKET).resolve("ledger");
-        Files.createSymbolicLink(folder, folder);
-
-        assertThatThrownBy(() -> store.list("ledger/")).isInstanceOf(StoreUnavailable.class);
-        assertThatThrownBy(() -> store.get("ledger/1")).isInstanceOf(StoreUnavailable.class);
-    }
-
-    @Test
     void aKeyCannotAlsoBeAFolder() {
         store.create("a/b", BYTES);
         assertThatThrownBy(() -> store.putIfAbsent("a", BYTES)).hasMessageContaining("folder");

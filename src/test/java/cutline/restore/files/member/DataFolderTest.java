@@ -1,5 +1,6 @@
 package cutline.restore.files.member;
 
+import cutline.kit.Unprivileged;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.security.auth.module.UnixSystem;
@@ -22,17 +23,8 @@ class DataFolderTest {
     @Test
     void aFolderThatTheAgentMayNotReadDoesNotStopItMeasuringTheRest() throws Exception {
         Files.createDirectory(data.resolve("lost+found"), PosixFilePermissions.asFileAttribute(Set.of()));
-        List<String> command = new ArrayList<>();
-        if (new UnixSystem().getUid() == 0) {
-            command.addAll(List.of("setpriv", "--bounding-set=-dac_override,-dac_read_search"));
-        }
-        String java = ProcessHandle.current().info().command().orElseThrow();
-        command.addAll(
-                List.of(java, "-cp", System.getProperty("java.class.path"), Measure.class.getName(), data.toString()));
 
-        Process agent = new ProcessBuilder(command).redirectErrorStream(true).start();
-
-        assertThat(agent.inputReader().readAllLines()).containsExactly("room: true");
+        assertThat(Unprivileged.run(Measure.class, data)).containsExactly("room: true");
     }
 
     @Test
