@@ -10,7 +10,7 @@ import cutline.bson.Fields;
 import cutline.fold.CatalogEntry;
 import cutline.mongo.RawCursor;
 import cutline.mongo.Server;
-import cutline.mongo.Validators;
+import cutline.mongo.ValidatorSyntax;
 import cutline.oplog.LeftOut;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -162,7 +162,7 @@ public final class Omissions {
             validated.forEach(listed -> {
                 CatalogEntry entry = CatalogEntry.fromListCatalog(new RawBsonDocument(listed));
                 if (!parsed.computeIfAbsent(
-                        entry.options().getDocument("validator"), filter -> Validators.parses(primary, filter))) {
+                        entry.options().getDocument("validator"), filter -> ValidatorSyntax.parses(primary, filter))) {
                     found.add("the validator of " + entry.namespace()
                             + ", which the server no longer accepts and which a load leaves out");
                 }

@@ -17,7 +17,12 @@ public final class Unprivileged {
             command.addAll(List.of("setpriv", "--bounding-set=-dac_override,-dac_read_search"));
         }
         String java = ProcessHandle.current().info().command().orElseThrow();
-        command.addAll(List.of(java, "-cp", System.getProperty("java.class.path"), main.getName(), argument.toString()));
-        return new ProcessBuilder(command).redirectErrorStream(true).start().inputReader().readAllLines();
+        command.addAll(
+                List.of(java, "-cp", System.getProperty("java.class.path"), main.getName(), argument.toString()));
+        return new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .start()
+                .inputReader()
+                .readAllLines();
     }
 }

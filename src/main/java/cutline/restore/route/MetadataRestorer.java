@@ -6,7 +6,7 @@ import cutline.bson.Fields;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Rejected;
 import cutline.mongo.Server;
-import cutline.mongo.Validators;
+import cutline.mongo.ValidatorSyntax;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Sharding;
 import cutline.past.Name;
@@ -101,12 +101,12 @@ public final class MetadataRestorer {
     /** A collection that was rewound in place still has its own. */
     private Optional<String> ifValidatorIsLeftOut(Planned collection) {
         Name name = collection.name();
-        return !Validators.isBrokenIn(
+        return !ValidatorSyntax.isBrokenIn(
                         collection.source().options(), hosts.leadingPrimary().server())
                 ? Optional.empty()
                 : LiveCatalog.uuid(hosts.router(), name)
                         .flatMap(uuid -> LiveCatalog.options(hosts.router(), name, uuid))
-                        .filter(options -> !options.containsKey(Validators.OPTION))
+                        .filter(options -> !options.containsKey(ValidatorSyntax.OPTION))
                         .map(_ -> name.toString());
     }
 

@@ -6,7 +6,7 @@ import cutline.mongo.Endpoint;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Rejected;
 import cutline.mongo.Server;
-import cutline.mongo.Validators;
+import cutline.mongo.ValidatorSyntax;
 import cutline.past.Name;
 import cutline.restore.fence.Hosts;
 import java.util.List;
@@ -34,11 +34,11 @@ public record Creation(Hosts hosts) {
         try {
             send(home, name, options);
         } catch (Rejected rejected) {
-            if (!Validators.isBrokenIn(options, home.server())) {
+            if (!ValidatorSyntax.isBrokenIn(options, home.server())) {
                 throw rejected;
             }
             BsonDocument without = options.clone();
-            without.remove(Validators.OPTION);
+            without.remove(ValidatorSyntax.OPTION);
             send(home, name, without);
         }
     }

@@ -12,7 +12,7 @@ import cutline.fold.Definitions;
 import cutline.mongo.Endpoint;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Rejected;
-import cutline.mongo.Validators;
+import cutline.mongo.ValidatorSyntax;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Part;
@@ -157,8 +157,8 @@ public record StagingCopy(RestoreContext job, String shard, Endpoint group, Plan
         wanted.remove(TtlRules.SECONDS);
         BsonDocument listed =
                 LiveCatalog.options(group, name(), uuid).orElseThrow(() -> changed("it was dropped or renamed"));
-        if (!listed.containsKey(Validators.OPTION) && Validators.isBrokenIn(wanted, group.server())) {
-            wanted.remove(Validators.OPTION);
+        if (!listed.containsKey(ValidatorSyntax.OPTION) && ValidatorSyntax.isBrokenIn(wanted, group.server())) {
+            wanted.remove(ValidatorSyntax.OPTION);
         }
         Definitions.differentOption(wanted, listed)
                 .map(option -> "its option " + option)

@@ -1,6 +1,7 @@
 package cutline.store.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import cutline.kit.Unprivileged;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;

@@ -6,13 +6,13 @@ import java.util.Set;
 import org.bson.BsonDocument;
 
 /** A server keeps a validator that an upgrade has made invalid, but creates no collection with it. */
-public final class Validators {
+public final class ValidatorSyntax {
     public static final String OPTION = "validator";
 
     /** A bad value, a failed parse, a wrong type, an unknown expression, and a bad regular expression. */
     private static final Set<Integer> SYNTAX_ERRORS = Set.of(2, 9, 14, 168, 51091);
 
-    private Validators() {}
+    private ValidatorSyntax() {}
 
     /** Whether a collection's {@code options} have such a validator. */
     public static boolean isBrokenIn(BsonDocument options, Server server) {
