@@ -1,11 +1,13 @@
 package cutline.cli;
 
+import com.google.common.collect.Sets;
 import com.mongodb.MongoNamespace;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.Erasure;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
+import cutline.base.Damaged;
 import cutline.base.Failure;
 import cutline.base.Refused;
 import cutline.base.SystemClock;
@@ -19,12 +21,15 @@ import cutline.control.ClusterErasures;
 import cutline.control.Control;
 import cutline.control.LiveAgents;
 import cutline.control.Operation;
+import cutline.control.Result;
+import cutline.control.Row;
 import cutline.control.Settings;
 import cutline.inspect.ErasureSubject;
 import cutline.mongo.Cluster;
 import cutline.mongo.Server;
 import cutline.past.ErasedDocuments;
 import cutline.past.Name;
+import cutline.store.MissingObject;
 import cutline.store.ObjectStore;
 import cutline.store.Stores;
 import cutline.undo.UndoList;
@@ -33,7 +38,11 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bson.BsonValue;
 import picocli.CommandLine.Command;
@@ -74,7 +83,7 @@ final class ForgetCommand implements Runnable {
     Output output;
 
     /** @param unseen how many of the typed ids have no document at any restorable time */
-    private record Chosen(Name name, ErasureSubject subject, List<BsonValue> ids, int unseen) {}
+    private record Chosen(Name name, List<UUID> collections, List<BsonValue> ids, int unseen) {}
 
     @Override
     public void run() {
@@ -90,14 +99,15 @@ final class ForgetCommand implements Runnable {
         try (Cluster cluster = store.cluster().connect();
                 ObjectStore opened = store.openToChange()) {
             LiveAgents.of(cluster.control()).requireSupport(ClusterErasures.FEATURE);
-            requireNoRestoreOrUndo(cluster.control());
             forget(cluster, new Archive(opened), documents);
         }
     }
 
     private void forget(Cluster cluster, Archive archive, List<DocumentOption> documents) {
+        Set<String> endedBefore = endedRestoresAndUndos(cluster.control());
+        requireNoRestoreOrUndo(cluster.control(), endedBefore);
         ClusterTime through = awaitPresent(cluster, archive);
-        Chosen chosen = Past.read(archive.store(), view -> choose(view, documents, through));
+        Chosen chosen = chooseDespiteDamage(archive, view -> choose(cluster, view, documents, through));
         Settings settings = cluster.control().requireSettings();
         Instant deleted = ErasureDeadline.after(
                 through, settings.retain(), archive.keptBackups().read());
@@ -118,10 +128,10 @@ final class ForgetCommand implements Runnable {
                             + " every restore will delete them again.\n" + when);
         }
         // One may have begun while the question was open, and would not see the record.
-        requireNoRestoreOrUndo(cluster.control());
+        requireNoRestoreOrUndo(cluster.control(), endedBefore);
         Erasure erasure = new Erasure(
                 List.of(chosen.name().toString()),
-                chosen.subject().collections(),
+                chosen.collections(),
                 chosen.ids().stream().map(id -> Fields.of("_id", id)).toList(),
                 ClusterTime.MIN,
                 through,
@@ -129,9 +139,14 @@ final class ForgetCommand implements Runnable {
         archive.erasures().add(erasure);
         BooleanSupplier isInCluster = cluster.erasures().request(erasure);
         store.post("forget", "Recorded " + what + " as erased");
+        Optional<String> rival = restoreOrUndoSince(cluster.control(), endedBefore);
         UndoList.erase(cluster.control(), erasure);
         awaitCopy(isInCluster);
-        requireStillAbsent(cluster, archive, chosen);
+        if (rival.isPresent()) {
+            throw new Failure(
+                    "they are recorded as erased, but " + rival.get() + " began at the same moment and may bring"
+                            + " them back; after it, delete any that are there and run this again");
+        }
         output.result(
                 Json.object(
                         "collection", chosen.name().toString(),
@@ -154,17 +169,17 @@ final class ForgetCommand implements Runnable {
         }
     }
 
-    /** A restore or an undo reads the records after it takes the lock. One that took it earlier may bring them back. */
-    private static void requireStillAbsent(Cluster cluster, Archive archive, Chosen chosen) {
-        requireNoRestoreOrUndo(cluster.control());
-        ClusterTime now = awaitPresent(cluster, archive);
-        Past.read(archive.store(), view -> {
-            new ErasureSubject(view, chosen.name()).requireAbsent(chosen.ids(), now);
-            return view;
-        });
+    /** Withdrawn times can be put back, so they count too, unless the store cannot give them. */
+    private static Chosen chooseDespiteDamage(Archive archive, Function<ArchiveView, Chosen> choose) {
+        try {
+            return Past.read(archive.store(), view -> choose.apply(view.ignoringWithdrawals()));
+        } catch (Damaged | MissingObject unreadable) {
+            return Past.read(archive.store(), choose);
+        }
     }
 
-    private static Chosen choose(ArchiveView view, List<DocumentOption> documents, ClusterTime through) {
+    private static Chosen choose(
+            Cluster cluster, ArchiveView view, List<DocumentOption> documents, ClusterTime through) {
         MongoNamespace typed = documents.getFirst().name(() -> TypedName.namesAt(view, List.of()));
         Name name = new Name(typed.getDatabaseName(), typed.getCollectionName());
         ErasureSubject subject = new ErasureSubject(view, name);
@@ -188,8 +203,8 @@ final class ForgetCommand implements Runnable {
             unseen += found.isEmpty() ? 1 : 0;
             chosen.addAll(found.isEmpty() ? readings : found);
         }
-        subject.requireAbsent(chosen, through);
-        return new Chosen(name, subject, chosen, unseen);
+        subject.requireAbsent(chosen, through, new LiveIds(cluster, chosen)::in);
+        return new Chosen(name, subject.collections(), chosen, unseen);
     }
 
     /** A restorable time that is after every write made before the call. */
@@ -214,12 +229,27 @@ final class ForgetCommand implements Runnable {
         }
     }
 
-    private static void requireNoRestoreOrUndo(Control control) {
-        control.operations()
+    private static void requireNoRestoreOrUndo(Control control, Set<String> endedBefore) {
+        restoreOrUndoSince(control, endedBefore).ifPresent(id -> {
+            throw new Refused(id + " is running or has just ended, and may bring them back; run this again after it");
+        });
+    }
+
+    /** One reads the records after it takes the lock, so one that takes it after this call will see them. */
+    private static Optional<String> restoreOrUndoSince(Control control, Set<String> endedBefore) {
+        return control.operations()
                 .running()
                 .filter(running -> running.kind() != Operation.Kind.BACKUP)
-                .ifPresent(running -> {
-                    throw new Refused(running.id() + " is running, and may bring them back; run this again after it");
-                });
+                .map(Operation::id)
+                .or(() -> Sets.difference(endedRestoresAndUndos(control), endedBefore).stream()
+                        .findAny());
+    }
+
+    private static Set<String> endedRestoresAndUndos(Control control) {
+        return control.operations().results().list().stream()
+                .map(Row::value)
+                .filter(result -> result.kind() != Operation.Kind.BACKUP)
+                .map(Result::id)
+                .collect(Collectors.toSet());
     }
 }

@@ -2,7 +2,6 @@ package cutline.cli;
 
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
-import cutline.archive.Erasure;
 import cutline.archive.LedgerState;
 import cutline.base.ClusterTime;
 import cutline.base.SystemClock;
@@ -15,7 +14,7 @@ import cutline.restore.RestoreMethod;
 import cutline.restore.Restores;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.DesiredState;
-import cutline.restore.plan.ErasedAgain;
+import cutline.restore.plan.ErasedLeftOut;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
 import cutline.restore.preflight.Preflight;
@@ -26,7 +25,6 @@ import cutline.restore.preview.SideEffects;
 import cutline.restore.protocol.UndoPoint;
 import cutline.store.StoreAddress;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -205,15 +203,9 @@ final class RestoreCommand implements Callable<Integer> {
         Archive source = restores.source(request.from());
         Map<String, List<String>> effects =
                 new LinkedHashMap<>(SideEffects.of(hosts(restores), request, desired, newest, source.contents()));
-        if (request.method() != Request.Method.DOCUMENTS) {
-            // An own store that has just answered will do so again.
-            List<Erasure> own = request.from() != null && newest.isPresent()
-                    ? restores.source(null).erasures().from(request.time())
-                    : List.of();
-            ErasedAgain.in(desired, source.erasures().from(request.time()), own)
-                    .forEach(erased -> effects.computeIfAbsent(
-                                    "erased, so deleted again afterwards", _ -> new ArrayList<>())
-                            .add(erased.describe()));
+        List<String> erased = ErasedLeftOut.in(desired);
+        if (request.method() != Request.Method.DOCUMENTS && !erased.isEmpty()) {
+            effects.put("erased, so left out", erased);
         }
         return new RestorePlan(
                 request,

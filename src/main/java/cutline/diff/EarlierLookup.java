@@ -62,7 +62,8 @@ final class EarlierLookup {
         byte[] bytes = document.bytes();
         boolean ownsNow = share.ownsNow().test(bytes);
         boolean untouched = change.left() == Left.UNTOUCHED;
-        if (ownsNow && share.ownedThen().test(bytes)) {
+        boolean erased = past.erasedFrom(share.collection().then()).contains(document.key());
+        if (ownsNow && !erased && share.ownedThen().test(bytes)) {
             answer(untouched ? new Repair(change.key(), true, bytes, Repair.Action.NONE) : change.wanting(bytes));
         } else if (untouched && ownsNow) {
             changes.put(change.key(), new KeyChange(change.key(), Left.EDITED, Ids.only(bytes)));

@@ -2,13 +2,14 @@ package cutline.inspect;
 
 import com.google.common.collect.Lists;
 import cutline.archive.ArchiveView;
-import cutline.archive.KeptBackup;
+import cutline.archive.Span;
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.bson.Fields;
 import cutline.diff.ClusterLog;
+import cutline.diff.GroupLog;
 import cutline.fold.CatalogEntry;
 import cutline.oplog.Namespaces;
 import cutline.past.ClusterAt;
@@ -18,7 +19,10 @@ import cutline.past.Name;
 import cutline.run.RunReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;
@@ -33,26 +37,26 @@ public final class ErasureSubject {
     private final Name name;
     private final List<UUID> collections;
 
-    /** Refuses a name that no collection has had, and a time series. */
+    /** Reads the times that {@code view} offers. Refuses a name that no collection has had, and a time series. */
     public ErasureSubject(ArchiveView view, Name name) {
-        this.view = view.ignoringWithdrawals();
+        this.view = view;
         this.reader = new RunReader(view.store());
         this.name = name;
-        List<CatalogEntry> entries = everyEntry()
-                .filter(entry -> entry.db().equals(name.db())
-                        && List.of(name.collection(), Namespaces.BUCKETS_PREFIX + name.collection())
-                                .contains(entry.name()))
-                .toList();
+        NameHolders holders = readNames();
+        List<CatalogEntry> entries =
+                holders.named(Set.of(name.toString(), name.db() + "." + Namespaces.BUCKETS_PREFIX + name.collection()));
         if (entries.isEmpty()) {
             throw new Refused("no collection has been named " + name + " at any time kept");
         }
         if (entries.stream().allMatch(entry -> entry.name().startsWith(Namespaces.BUCKETS_PREFIX))) {
             throw new Refused(name + " is a time series, whose measurements are stored in buckets and not by _id");
         }
-        this.collections = entries.stream().map(CatalogEntry::uuid).distinct().toList();
+        this.collections = holders.withForerunners(
+                entries.stream().map(CatalogEntry::uuid).distinct().toList(),
+                newestCollections().map(CollectionAt::uuid).collect(Collectors.toSet()));
     }
 
-    /** Every collection that has had the name. */
+    /** Every collection that has had the name, and those that they were loaded or resharded from. */
     public List<UUID> collections() {
         return collections;
     }
@@ -77,38 +81,68 @@ public final class ErasureSubject {
         return ErasedDocuments.of(found);
     }
 
-    /** Later times would bring back a document that is still there, also one in a collection that has been renamed since. */
-    public void requireAbsent(List<BsonValue> ids, ClusterTime time) {
+    /**
+     * Later times would bring back a document that is still there, also one in a collection that has been renamed since.
+     *
+     * @param live gives those of the ids that the cluster has under a name. It is asked where the store cannot tell
+     */
+    public void requireAbsent(List<BsonValue> ids, ClusterTime time, Function<Name, List<BsonValue>> live) {
+        if (!view.window().contains(time)) {
+            Stream.concat(Stream.of(name), namesOfOwn(newestCollections()))
+                    .distinct()
+                    .forEach(each -> requireNone(each, live.apply(each)));
+            return;
+        }
         ClusterAt cluster = ClusterAt.of(view, time, reader);
+        namesOfOwn(cluster.excluded().stream()).forEach(each -> requireNone(each, live.apply(each)));
         for (CollectionAt collection : cluster.soundCollections()) {
             if (collections.contains(collection.uuid())) {
-                List<String> present = Lists.partition(ids, IDS_AT_ONCE).stream()
-                        .flatMap(some -> new Lookup(cluster, collection).find(some).stream())
-                        .map(found -> TypedId.show(found.id()))
-                        .toList();
-                if (!present.isEmpty()) {
-                    throw new Refused(collection.namespace() + " still has the _id " + Units.some(present)
-                            + "; delete from the cluster first, and then run this again");
-                }
+                requireNone(
+                        new Name(collection.db(), collection.name()),
+                        Lists.partition(ids, IDS_AT_ONCE).stream()
+                                .flatMap(some -> new Lookup(cluster, collection).find(some).stream())
+                                .map(found -> found.id())
+                                .toList());
             }
         }
     }
 
-    private Stream<CatalogEntry> everyEntry() {
-        Stream<CatalogEntry> logged = view.asLogged().window().spans().stream()
-                .flatMap(span -> Parallel.map(
-                        GROUPS_AT_ONCE,
-                        ClusterLog.of(view, reader, span).groups(),
-                        log -> log.collections().toList())
-                        .stream())
-                .flatMap(List::stream);
-        Stream<CatalogEntry> kept = keptBackups()
-                .flatMap(cluster ->
-                        cluster.groups().stream().flatMap(group -> cluster.group(group.shard()).catalog().stream()));
-        return Stream.concat(logged, kept);
+    private static void requireNone(Name collection, List<BsonValue> present) {
+        if (!present.isEmpty()) {
+            throw new Refused(collection + " still has the _id " + Units.some(Lists.transform(present, TypedId::show))
+                    + "; delete from the cluster first, and then run this again");
+        }
+    }
+
+    private Stream<Name> namesOfOwn(Stream<CollectionAt> among) {
+        return among.filter(collection -> collections.contains(collection.uuid()))
+                .map(collection -> new Name(collection.db(), collection.name()));
+    }
+
+    private Stream<CollectionAt> newestCollections() {
+        return view.restorable().reversed().stream()
+                .limit(1)
+                .map(span -> ClusterAt.of(view, span.to(), reader))
+                .flatMap(cluster -> Stream.concat(cluster.soundCollections().stream(), cluster.excluded().stream()));
+    }
+
+    private NameHolders readNames() {
+        NameHolders holders = new NameHolders();
+        keptBackups().forEach(holders::add);
+        for (Span span : view.asLogged().window().spans()) {
+            ClusterLog log = ClusterLog.of(view, reader, span);
+            Parallel.map(GROUPS_AT_ONCE, log.groups(), GroupLog::catalogChanges).stream()
+                    .flatMap(List::stream)
+                    .forEach(holders::add);
+            holders.add(log.at(span.from()).withCatalogsRead());
+        }
+        return holders;
     }
 
     private Stream<ClusterAt> keptBackups() {
-        return view.keptBelowFloor().stream().map(KeptBackup::time).map(time -> ClusterAt.of(view, time, reader));
+        return view.restorable().stream()
+                .map(Span::from)
+                .filter(time -> time.isBefore(view.ledger().floor()))
+                .map(time -> ClusterAt.of(view, time, reader));
     }
 }

@@ -10,6 +10,8 @@ import cutline.run.Version;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -17,12 +19,15 @@ import java.util.function.Supplier;
  * copy that follows the same list marks the collection too. So no write may be left out by a list that has been replaced.
  */
 final class ExclusionMarks {
+    private static final long AFTER_ITS_ENTRY = Integer.MAX_VALUE;
+
     private final Exclusions stored;
     private final Supplier<ControlSnapshot> control;
     private final ExcludedNames inUse;
     private final Map<Key, ClusterTime> marked = new HashMap<>();
     private List<String> announced;
     private boolean hasLeftOut;
+    private List<UUID> idle = List.of();
 
     /** What has been read since the last slice must be read again. */
     static final class ListChanged extends RuntimeException {
@@ -36,6 +41,23 @@ final class ExclusionMarks {
         this.control = control;
         this.announced = control.get().rules().excluded();
         this.inUse = stored.read();
+    }
+
+    /** Without a mark of its own, a collection that gets no more writes would go into every later base and kept backup. */
+    void findIdle(Function<ExcludedNames, List<UUID>> unmarked) {
+        idle = inUse.names().isEmpty() ? List.of() : unmarked.apply(inUse);
+    }
+
+    /** Their marks, once. {@code time} is that of the first entry after the stored log. */
+    List<Version> takeIdle(ClusterTime time) {
+        if (idle.isEmpty()) {
+            return List.of();
+        }
+        List<Version> marks = idle.stream()
+                .map(collection -> CatalogEdit.exclusion(collection, time, AFTER_ITS_ENTRY))
+                .toList();
+        idle = List.of();
+        return marks;
     }
 
     ExcludedNames names() {

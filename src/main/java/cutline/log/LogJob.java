@@ -114,6 +114,10 @@ public final class LogJob implements Job {
         ShardHistory shards = tracksShards() ? new ShardHistory(context.member().server(), epoch.shards()) : null;
         copyDirtySpans();
         copyTtlPauses();
+        ExclusionMarks marks = new ExclusionMarks(archive.exclusions(), context.controlSnapshot());
+        if (resumeAt != null) {
+            marks.findIdle(names -> heldLease.waiting(() -> UnmarkedCollections.in(archive, context.group(), names)));
+        }
         try (Tail tail = new Oplog(context, heldLease).tailFrom(readFrom);
                 Slicer slicer = new Slicer(
                         chain,
@@ -123,7 +127,7 @@ public final class LogJob implements Job {
                         resumeAt,
                         shards,
                         new AmbiguousUpdates(tail::source, context.place()::primary),
-                        new ExclusionMarks(archive.exclusions(), context.controlSnapshot()),
+                        marks,
                         new FillSources(archive, context.group(), context.controlSnapshot()));
                 Coordinators coordinators = new Coordinators(context.cluster(), context.clock())) {
             try {

@@ -97,6 +97,9 @@ final class Slicer implements AutoCloseable {
             toMeet = null;
         }
         decoder.accept(entry, this::add);
+        if (time.isAfter(storedThrough)) {
+            marks.takeIdle(time).forEach(this::add);
+        }
         if (reached) {
             clocks.accept(time, RawDocument.of(entry));
             lastEntry = entry;

@@ -2,7 +2,9 @@ package cutline.past;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Lists;
 import cutline.archive.ArchiveView;
+import cutline.archive.Erasure;
 import cutline.archive.Group;
 import cutline.archive.GroupView;
 import cutline.base.ClusterTime;
@@ -10,6 +12,7 @@ import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.bson.Fields;
+import cutline.bson.Ids;
 import cutline.bson.RawDocument;
 import cutline.fold.CatalogEntry;
 import cutline.fold.Folded;
@@ -20,11 +23,15 @@ import cutline.run.Key;
 import cutline.run.KeyRange;
 import cutline.run.RunReader;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.bson.BsonDocument;
+import org.bson.BsonNull;
 import org.bson.BsonString;
 import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
@@ -34,11 +41,16 @@ import org.jspecify.annotations.Nullable;
  * half done. It reads only what it is asked for, and threads may share it.
  */
 public final class ClusterAt {
+    private static final int IDS_IN_A_LOOKUP = 256;
+
     private final GroupsAt groups;
     private final Listing listing;
     private final @Nullable CatalogSummary summary;
     private final Cache<Sharding, Ownership> ownerships =
             CacheBuilder.newBuilder().weakKeys().build();
+    private final List<Erasure> erasures;
+    private final Map<UUID, ErasedDocuments> erased = new ConcurrentHashMap<>();
+    private final Map<UUID, List<BsonDocument>> leftOut = new ConcurrentHashMap<>();
 
     /** The leading group comes first. */
     ClusterAt(ClusterTime time, List<Group> groups, Function<Group, GroupAt> open) {
@@ -49,6 +61,14 @@ public final class ClusterAt {
         this.groups = new GroupsAt(time, groups, open);
         this.listing = new Listing(this.groups);
         this.summary = summary;
+        this.erasures = List.of();
+    }
+
+    private ClusterAt(ClusterAt whole, List<Erasure> erasures) {
+        this.groups = whole.groups;
+        this.listing = whole.listing;
+        this.summary = whole.summary;
+        this.erasures = erasures;
     }
 
     /** Refuses a time that cannot be restored. */
@@ -69,6 +89,34 @@ public final class ClusterAt {
 
     private static Function<Group, GroupAt> opener(ArchiveView view, ClusterTime time, RunReader reader) {
         return group -> new GroupAt(reader, view.group(group.id()).orElseThrow().sourcesAt(time));
+    }
+
+    /** The same, as if the erased documents had been deleted by then. Only {@link #group} still gives them. */
+    public ClusterAt leavingOut(List<Erasure> newErasures) {
+        return new ClusterAt(this, newErasures);
+    }
+
+    /** What is left out of {@code collection}, whether or not it was there then. */
+    public ErasedDocuments erasedFrom(CollectionAt collection) {
+        return erased.computeIfAbsent(
+                collection.uuid(),
+                uuid -> ErasedDocuments.among(erasures, collection.namespace(), uuid, time(), time()));
+    }
+
+    /** The ids of those that were there, each as {@code {_id: value}}. */
+    public List<BsonDocument> leftOutOf(CollectionAt collection) {
+        List<BsonDocument> ids = leftOut.get(collection.uuid());
+        if (ids == null) {
+            ids = Lists.partition(erasedFrom(collection).ids(), IDS_IN_A_LOOKUP).stream()
+                    .flatMap(some ->
+                            leavingOut(List.of())
+                                    .find(collection, Lists.transform(some, id -> id.get("_id", BsonNull.VALUE)))
+                                    .stream())
+                    .map(document -> RawDocument.of(Ids.only(document.bytes())).decode())
+                    .toList();
+            leftOut.put(collection.uuid(), ids);
+        }
+        return ids;
     }
 
     public ClusterTime time() {
@@ -258,7 +306,14 @@ public final class ClusterAt {
         return documents.filter(document -> isOwned.test(RawDocument.of(document.bytes())));
     }
 
+    /** No shard owns an erased document. */
     Predicate<RawDocument> isOwnedBy(CollectionAt collection, Part part) {
+        ErasedDocuments gone = erasedFrom(collection);
+        Predicate<RawDocument> inRanges = isInRangesOf(collection, part);
+        return gone.isEmpty() ? inRanges : inRanges.and(document -> !gone.contains(document));
+    }
+
+    private Predicate<RawDocument> isInRangesOf(CollectionAt collection, Part part) {
         Sharding sharding = collection.sharding();
         if (sharding == null || collection.parts().size() == 1) {
             return _ -> true; // The only owner owns every key.

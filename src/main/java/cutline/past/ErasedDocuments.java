@@ -17,8 +17,8 @@ import org.bson.BsonDocument;
 import org.bson.BsonValue;
 
 /**
- * The documents of one collection that {@code cutline forget} has recorded as erased. {@link ClusterAt} still gives them,
- * as it is exact. Whatever shows documents to a person, or writes them back, asks here and leaves them out. Threads may share it.
+ * The documents of one collection that {@code cutline forget} has recorded as erased. A restore reads
+ * {@link ClusterAt#leavingOut} them. Whatever shows documents to a person asks here, so as to say how many it left out. Threads may share it.
  */
 public final class ErasedDocuments {
     private final NavigableMap<byte[], BsonDocument> bySortKey = new TreeMap<>(Arrays::compareUnsigned);

@@ -2,10 +2,8 @@ package cutline.restore;
 
 import cutline.base.ClusterTime;
 import cutline.past.Name;
-import cutline.restore.protocol.ErasureStep;
 import cutline.restore.protocol.Route;
 import cutline.restore.protocol.Swap;
-import cutline.restore.protocol.TargetArchive;
 import cutline.restore.protocol.TaskDispatcher;
 import cutline.restore.protocol.TaskRun;
 import cutline.store.FreshView;
@@ -93,26 +91,6 @@ final class ReopeningRoute implements Route {
     @Override
     public Optional<String> laterWrite(TaskDispatcher dispatcher) {
         return call(current -> current.laterWrite(dispatcher));
-    }
-
-    @Override
-    public void refuseErased(TargetArchive own) {
-        run(current -> current.refuseErased(own));
-    }
-
-    @Override
-    public ErasureStep erasure() {
-        return new ErasureStep() {
-            @Override
-            public boolean isNeeded(Supplier<TargetArchive> own) {
-                return call(current -> current.erasure().isNeeded(own));
-            }
-
-            @Override
-            public String run(Supplier<TargetArchive> own, ClusterTime blockedAt) {
-                return call(current -> current.erasure().run(own, blockedAt));
-            }
-        };
     }
 
     @Override

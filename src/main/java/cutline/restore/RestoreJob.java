@@ -152,8 +152,13 @@ public final class RestoreJob implements Job {
         ClusterAt past = outlines()
                 .past()
                 .map(outline -> ClusterAt.of(view, outline, new RunReader(view.store())))
-                .orElseGet(() -> ClusterAt.of(view, request.time()));
+                .orElseGet(() -> ClusterAt.of(view, request.time()))
+                .leavingOut(new HeededErasures(restores, request).read(HeededErasures.FOR_WRITING));
         DesiredState desired = DesiredState.of(past, request.scope(), state.placement(), hosts.isSharded());
+        if (context.group().leads()) {
+            // Its result names them, and they are not to be looked up while writes are blocked.
+            desired.collections().forEach(collection -> past.leftOutOf(collection.source()));
+        }
         RestoreContext job = new RestoreContext(request, view, desired, hosts, history, context, heldLease);
         Route route = method.open(job);
         opened.add(route);

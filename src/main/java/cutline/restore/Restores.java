@@ -12,6 +12,7 @@ import cutline.base.Records;
 import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.control.AgentInfo;
+import cutline.control.ClusterErasures;
 import cutline.control.Control;
 import cutline.control.LiveAgents;
 import cutline.control.Operation;
@@ -31,6 +32,7 @@ import cutline.past.Name;
 import cutline.restore.fence.Hosts;
 import cutline.restore.files.FilePlacement;
 import cutline.restore.plan.DesiredState;
+import cutline.restore.plan.ErasedLeftOut;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
 import cutline.restore.plan.Unstored;
@@ -261,8 +263,12 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
                                                 .view()
                                                 .about(request.scope().only()),
                                         request.time())
-                                .withCatalogsRead())
+                                .withCatalogsRead()
+                                .leavingOut(new HeededErasures(this, request).read(HeededErasures.FOR_A_PLAN)))
                 .check(dirty);
+        if (!ErasedLeftOut.in(desired).isEmpty()) {
+            LiveAgents.of(control()).requireSupport(ClusterErasures.FEATURE);
+        }
         checkMethod(request, desired, hosts);
         return desired;
     }

@@ -8,6 +8,7 @@ import com.mongodb.client.model.Filters;
 import cutline.base.ClusterTime;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Sandbox;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
+import org.bson.BsonTimestamp;
 import org.bson.BsonValue;
 import org.bson.Document;
 import org.junit.jupiter.api.BeforeAll;
@@ -113,20 +115,15 @@ class ForgetIT {
     }
 
     @Test
-    void everyRestoreDeletesThemAgainAndSaysSo() {
+    void noRestoreWritesThemAndEachSaysSo() {
+        BsonTimestamp start = shop.remember().time();
         assertThat(sandbox.cli().run(Rewinding.restore(withThem, "--dry-run")).out())
-                .contains("deleted again afterwards: 2 documents of shop.customers");
+                .contains("erased, so left out: 2 documents of shop.customers");
 
-        assertErasedAgain("customers", "--method", "rewind", "--only", CUSTOMERS);
-        Cli.Running load;
-        // For longer than a leader goes on trying, so that the next one has to go by the saved proof.
-        try (Trap deleting = Trap.on(sandbox.cluster().shard(1).primary().client(), "applyOps")) {
-            load = shop.restoring().start(withThem);
-            deleting.awaitHits(15);
-        }
-        assertErasedAgain("customers", load.await().succeeded().json());
+        assertLeftOut("customers", "--method", "rewind", "--only", CUSTOMERS);
+        assertLeftOut("customers", "--method", "load");
         assertThat(shop.collection("recent").countDocuments()).isEqualTo(2);
-        assertErasedAgain(
+        assertLeftOut(
                 "copy",
                 ObjectArrays.concat(
                         shop.restoring().asSource(),
@@ -136,6 +133,15 @@ class ForgetIT {
         shop.remember();
         assertThat(sandbox.cli().run("history", "shop.copy", "--id", "7").status())
                 .isEqualTo(4);
+        for (int shard = 0; shard < 2; shard++) {
+            assertThat(Menagerie.collection(
+                                    sandbox.cluster().shard(shard).primary().client(), "local", "oplog.rs")
+                            .countDocuments(Filters.and(
+                                    Filters.gt("ts", start),
+                                    Filters.or(Filters.in("o.k", 0, 7), Filters.in("o.applyOps.o.k", 0, 7)))))
+                    .as("oplog entries with an erased customer")
+                    .isZero();
+        }
     }
 
     @Test
@@ -151,7 +157,7 @@ class ForgetIT {
         assertThat(single.status()).as("%s", single).isEqualTo(3);
         assertThat(single.out() + single.err()).contains("was erased");
         assertThat(shop.collection("customers").countDocuments()).isEqualTo(8);
-        assertErasedAgain("old", ObjectArrays.concat(fromCopy, new String[] {"--as", "shop.old"}, String.class));
+        assertLeftOut("old", ObjectArrays.concat(fromCopy, new String[] {"--as", "shop.old"}, String.class));
     }
 
     @Test
@@ -171,13 +177,48 @@ class ForgetIT {
                 .doesNotContain("first");
     }
 
-    private static void assertErasedAgain(String collection, String... options) {
-        assertErasedAgain(
+    @Test
+    void itFollowsACollectionThatWasLoadedAndThenRenamed() {
+        shop.insert("members", 2, i -> "{_id: %d}".formatted(i));
+        Snapshot early = shop.remember();
+        shop.restoring().restore(early, "--only", "shop.members", "--method", "load");
+        shop.rename("members", "people");
+        shop.delete("people", "{_id: 1}");
+
+        forget("shop.people", "--id", "1", "--yes").succeeded();
+
+        assertThat(sandbox.cli()
+                        .run("get", "shop.members", "--id", "1", "--time", time(early))
+                        .err())
+                .contains("was erased");
+    }
+
+    @Test
+    void theClusterIsAskedAboutAnExcludedCollection() {
+        shop.insert("cards", 3, i -> "{_id: %d}".formatted(i));
+        shop.remember();
+        sandbox.cli().json("init", "--exclude", "shop.cards");
+        shop.delete("cards", "{_id: 0}");
+
+        Cli.Result live = forget("shop.cards", "--id", "1", "--yes");
+        Cli.Result deleted = forget("shop.cards", "--id", "0", "--yes");
+        shop.collection("cards").drop();
+        sandbox.cli().json("init", "--include", "shop.cards");
+        Await.until(
+                "the backup that this starts",
+                () -> sandbox.cli().json("status").get("operation") == null);
+
+        assertThat(live.err()).contains("still has the _id 1");
+        deleted.succeeded();
+    }
+
+    private static void assertLeftOut(String collection, String... options) {
+        assertLeftOut(
                 collection, sandbox.cli().json(Rewinding.restore(withThem, ObjectArrays.concat(options, "--yes"))));
     }
 
-    private static void assertErasedAgain(String collection, Document result) {
-        assertThat(result.getString("reason")).contains("deleted again: 2 documents of shop." + collection);
+    private static void assertLeftOut(String collection, Document result) {
+        assertThat(result.getString("reason")).contains("left out: 2 documents of shop." + collection);
         assertThat(shop.collection(collection)
                         .find()
                         .map(customer -> customer.get("k"))

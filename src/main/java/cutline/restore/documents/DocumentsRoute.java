@@ -20,11 +20,9 @@ import cutline.restore.plan.Planned;
 import cutline.restore.plan.Request;
 import cutline.restore.protocol.Route;
 import cutline.restore.protocol.Swap;
-import cutline.restore.protocol.TargetArchive;
 import cutline.restore.protocol.TaskDispatcher;
 import cutline.restore.protocol.TaskRun;
 import cutline.restore.protocol.UndoPoint;
-import cutline.restore.route.ErasedDeletion;
 import cutline.restore.route.MongoTarget;
 import cutline.restore.route.RestoreContext;
 import cutline.restore.route.Ticket;
@@ -120,17 +118,12 @@ public final class DocumentsRoute implements Route {
 
     @Override
     public void prepare(TaskDispatcher dispatcher) {
-        ticket.issue();
-    }
-
-    /** The command knows only the list of the store that it reads, and as it was before it asked for consent. */
-    @Override
-    public void refuseErased(TargetArchive own) {
-        ErasedDocuments erased = ErasedDocuments.of(new ErasedDeletion(job)
-                .planned(() -> own).stream()
-                        .flatMap(each -> each.ids().stream())
-                        .toList());
+        // The command may not know the target's erasures, or those that were made while it asked for consent.
+        ErasedDocuments erased = ErasedDocuments.of(job.desired().collections().stream()
+                .flatMap(collection -> job.desired().past().leftOutOf(collection.source()).stream())
+                .toList());
         job.request().ids().forEach(key -> requireNotErased(key, erased));
+        ticket.issue();
     }
 
     /** {@code key} has a {@link DocumentKey}'s fields, and is returned. */

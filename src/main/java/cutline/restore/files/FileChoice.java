@@ -38,7 +38,11 @@ public record FileChoice(Planned collection) {
                         .flatMap(spec -> Writable.whyNotIndex(spec).stream())
                         .map(why -> "of its index on _id: " + why)
                         .findAny())
-                .or(() -> options().containsKey(COLLATION) ? whyNotFirstId(past) : Optional.empty());
+                .or(() -> options().containsKey(COLLATION) ? whyNotFirstId(past) : Optional.empty())
+                // The log has files as all of their source, so later backups would have those documents again.
+                .or(() -> past.leftOutOf(source()).isEmpty()
+                        ? Optional.empty()
+                        : Optional.of("some of its documents were erased"));
     }
 
     /** The indexes that are left to the server, or likely to be, by name, each with the reason. */

@@ -10,7 +10,6 @@ import cutline.job.HeldLease;
 import cutline.restore.plan.Placement;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Scope;
-import cutline.store.StoreUnavailable;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -101,7 +100,7 @@ public final class Leader {
                     case PREPARING -> prepare();
                     case BLOCKING -> blockAndFreeze();
                     case CHANGING -> change();
-                    default -> switchOrErase();
+                    default -> switchOver();
                 }
                 heldLease.advanced();
             }
@@ -121,11 +120,8 @@ public final class Leader {
         }
         ClusterTime began = route.blocksWrites() ? ClusterTime.MIN : target.now();
         route.prepare(dispatcher);
-        TargetArchive writable = writableHistory.get();
-        route.refuseErased(writable);
-        if (route.erasure().isNeeded(writableHistory)) {
-            heldLease.post("the erased documents that come back will be deleted after the switch");
-        }
+        // A store that takes no writes is found out before clients' are blocked.
+        TargetArchive _ = writableHistory.get();
         // Only what comes after this is left to search while writes are blocked.
         route.requireStagingIntact(dispatcher);
         enterBlocking(route.blocksWrites() || (needsQuietScope() && clients.haveLatelyWrittenTo(scope(), began)));
@@ -248,30 +244,6 @@ public final class Leader {
         return now;
     }
 
-    private void switchOrErase() {
-        State.Verdict proved = Objects.requireNonNull(state().frozen()).proved();
-        if (proved == null) {
-            switchOver();
-        } else {
-            erase(proved);
-        }
-    }
-
-    /** The cluster is usable whether or not this works, so a failure denies success and leaves no mixture. */
-    private void erase(State.Verdict proved) {
-        announce("deleting erased documents");
-        ClusterTime cleanAt = Objects.requireNonNull(proved.cleanAt());
-        try {
-            String done = durably(() -> route.erasure().run(writableHistory, blockedAt()));
-            leadership.advance(state -> state.switched(cleanAt, done + " " + proved.reason(), proved.inexact()));
-        } catch (Failure | StoreUnavailable failure) {
-            String left = "every document is restored, but some that were erased may be too; delete those, and run"
-                    + " 'cutline forget' again (" + failure.getMessage() + ")"
-                    + (proved.inexact() == null ? "" : ". Also, " + proved.inexact());
-            leadership.advance(state -> state.switched(cleanAt, proved.reason(), left));
-        }
-    }
-
     private void switchOver() {
         announce("switching");
         State.Frozen frozen = Objects.requireNonNull(state().frozen());
@@ -285,10 +257,7 @@ public final class Leader {
         String inexact = step.shortfall(proved);
         ClusterTime cleanAt = proved.cleanAt();
         String remarks = Remarks.onSuccess(state(), cleanAt, route.remarks(), proved.lostWrite());
-        boolean erases = route.erasure().isNeeded(writableHistory);
-        leadership.advance(state -> erases
-                ? state.erasing(new State.Verdict(cleanAt, false, remarks, inexact, null, null))
-                : state.switched(cleanAt, remarks, inexact));
+        leadership.advance(state -> state.switched(cleanAt, remarks, inexact));
     }
 
     /**

@@ -59,14 +59,6 @@ public interface Route {
         return Optional.empty();
     }
 
-    /** Comes before any change, for a route that refuses erased documents and does not delete them again. */
-    default void refuseErased(TargetArchive own) {}
-
-    /** Comes after the proof. A route that puts back no erased document needs none. */
-    default ErasureStep erasure() {
-        return ErasureStep.NONE;
-    }
-
     /** Sentences for the operator, once the restore has succeeded. */
     List<String> remarks();
 

@@ -49,18 +49,8 @@ public record State(
      *
      * @param at every staging collection was as verified, and none had its live name yet
      * @param undoable whether the state at {@link Block#at} can be restored
-     * @param proved the outcome so far, while the {@link ErasureStep} runs. Its deletes would fail a second proof
      */
-    public record Frozen(
-            long token,
-            int pages,
-            ClusterTime at,
-            boolean undoable,
-            @Nullable Verdict proved) {
-        public Frozen(long token, int pages, ClusterTime at, boolean undoable) {
-            this(token, pages, at, undoable, null);
-        }
-    }
+    public record Frozen(long token, int pages, ClusterTime at, boolean undoable) {}
 
     /**
      * @param cleanAt from when the cluster was as asked; null if the restore did not get that far
@@ -155,12 +145,6 @@ public record State(
         Frozen plan = Objects.requireNonNull(frozen);
         Frozen timed = new Frozen(plan.token(), plan.pages(), since, plan.undoable());
         return new State(operation, request, token, Phase.SWITCHING, placement, tasks, block, timed, dirty, verdict);
-    }
-
-    State erasing(Verdict proved) {
-        Frozen plan = Objects.requireNonNull(frozen);
-        Frozen done = new Frozen(plan.token(), plan.pages(), plan.at(), plan.undoable(), proved);
-        return new State(operation, request, token, phase, placement, tasks, block, done, dirty, verdict);
     }
 
     State switched(ClusterTime cleanAt, String remarks, @Nullable String inexact) {

@@ -13,7 +13,6 @@ import cutline.past.CollectionAt.Sharding;
 import cutline.past.Name;
 import cutline.restore.plan.Scope;
 import cutline.restore.preflight.Preflight;
-import cutline.restore.protocol.ErasureStep;
 import cutline.restore.protocol.Route;
 import cutline.restore.protocol.Swap;
 import cutline.restore.protocol.Switch;
@@ -22,7 +21,6 @@ import cutline.restore.protocol.TaskArguments.Order;
 import cutline.restore.protocol.TaskDispatcher;
 import cutline.restore.protocol.TaskRun;
 import cutline.restore.protocol.UndoPoint;
-import cutline.restore.route.ErasedDeletion;
 import cutline.restore.route.FinalCheck;
 import cutline.restore.route.MetadataRestorer;
 import cutline.restore.route.RestoreContext;
@@ -56,7 +54,6 @@ public final class RewindRoute implements Route {
     private final StagingWatches guard;
     private final MetadataRestorer metadata;
     private final Preflight preflight;
-    private final ErasureStep erasure;
     private final List<String> remarks = new ArrayList<>();
 
     public RewindRoute(RestoreContext job) {
@@ -69,7 +66,6 @@ public final class RewindRoute implements Route {
         this.guard = new StagingWatches(job);
         this.metadata = new MetadataRestorer(job);
         this.preflight = new Preflight(job);
-        this.erasure = new ErasedDeletion(job);
     }
 
     /** A partial rewind leaves the cluster live, unless clients turn out to write to what it restores. */
@@ -161,11 +157,6 @@ public final class RewindRoute implements Route {
                 ? Switch.laterWrite(job.target(), rounds(dispatcher).provedAt(), Set.copyOf(kept(dispatcher)))
                 : Optional.empty();
         return sinceProof.or(rounds(dispatcher)::unrepaired);
-    }
-
-    @Override
-    public ErasureStep erasure() {
-        return erasure;
     }
 
     @Override

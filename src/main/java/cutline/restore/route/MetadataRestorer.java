@@ -13,6 +13,7 @@ import cutline.past.Name;
 import cutline.restore.fence.FencedEdit;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.DesiredState;
+import cutline.restore.plan.ErasedLeftOut;
 import cutline.restore.plan.Planned;
 import cutline.restore.protocol.TaskDispatcher;
 import cutline.restore.schema.Accounts;
@@ -87,6 +88,7 @@ public final class MetadataRestorer {
 
     public List<String> remarks() {
         List<String> remarks = new ArrayList<>(new TtlSettlement(job).remarks());
+        remarks.addAll(ErasedLeftOut.remarks(desired));
         List<String> unvalidated =
                 Parallel.map(Hosts.SIDE_BY_SIDE, desired.collections(), this::ifValidatorIsLeftOut).stream()
                         .flatMap(Optional::stream)

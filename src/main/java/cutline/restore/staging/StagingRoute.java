@@ -5,12 +5,10 @@ import cutline.base.ClusterTime;
 import cutline.past.Name;
 import cutline.restore.plan.Scope;
 import cutline.restore.preflight.Preflight;
-import cutline.restore.protocol.ErasureStep;
 import cutline.restore.protocol.Route;
 import cutline.restore.protocol.Swap;
 import cutline.restore.protocol.TaskDispatcher;
 import cutline.restore.protocol.UndoPoint;
-import cutline.restore.route.ErasedDeletion;
 import cutline.restore.route.FinalCheck;
 import cutline.restore.route.MetadataRestorer;
 import cutline.restore.route.RestoreContext;
@@ -25,14 +23,12 @@ public abstract class StagingRoute implements Route {
     private final Scope scope;
     private final MetadataRestorer metadata;
     private final Preflight preflight;
-    private final ErasureStep erasure;
 
     protected StagingRoute(RestoreContext job) {
         this.job = job;
         this.scope = job.request().scope();
         this.metadata = new MetadataRestorer(job);
         this.preflight = new Preflight(job);
-        this.erasure = new ErasedDeletion(job);
     }
 
     /** When it returns, a majority of every group holds the verified documents and their indexes. */
@@ -88,11 +84,6 @@ public abstract class StagingRoute implements Route {
         if (blocksWrites()) {
             new FinalCheck(job).run(blockedAt);
         }
-    }
-
-    @Override
-    public ErasureStep erasure() {
-        return erasure;
     }
 
     @Override

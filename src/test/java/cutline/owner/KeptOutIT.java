@@ -1,0 +1,144 @@
+package cutline.owner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.mongodb.client.MongoCollection;
+import com.mongodb.client.model.Filters;
+import cutline.archive.Archive;
+import cutline.archive.Erasures;
+import cutline.base.ClusterTime;
+import cutline.kit.ExpectedFailure;
+import cutline.kit.Lab;
+import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.Await;
+import cutline.lab.sandbox.Cli;
+import cutline.lab.sandbox.ClusterSpec;
+import cutline.lab.sandbox.LocalStore;
+import cutline.lab.sandbox.Sandbox;
+import cutline.past.ClusterAt;
+import cutline.run.KeyRange;
+import cutline.run.RunReader;
+import cutline.run.RunRef;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.bson.Document;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Erased and excluded documents stay out of a replica set whose store gets damaged, and is lost in the end. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class KeptOutIT {
+    @RegisterExtension
+    static final Lab LAB = new Lab();
+
+    private static Sandbox sandbox;
+    private static Shop shop;
+    private static Cli cli;
+
+    @BeforeAll
+    static void backUp() {
+        sandbox = LAB.sandbox(ClusterSpec.replicaSet().members(1));
+        collection("customers")
+                .insertMany(IntStream.range(0, 5)
+                        .mapToObj(id -> new Document("_id", id))
+                        .toList());
+        collection("cards").insertOne(new Document("_id", 1));
+        shop = Shop.open(sandbox);
+        cli = shop.cli();
+    }
+
+    @Test
+    @Order(1)
+    void aCollectionThatGetsNoMoreWritesIsNotInLaterBackups() {
+        ClusterTime before = now();
+        cli.json("init", "--exclude", "shop.cards");
+        Await.until(
+                "it to be missing",
+                Duration.ofMinutes(1),
+                () -> ClusterAt.of(shop.archive().view(), now()).isExcluded("shop", "cards"));
+
+        assertThat(cli.run("get", "shop.cards", "--id", "1", "--time", before.toString())
+                        .status())
+                .isZero();
+    }
+
+    @Test
+    @Order(2)
+    @ExpectedFailure("what $out writes to an excluded collection is stored all the same")
+    void whatAnAggregationWritesToAnExcludedCollectionIsNotStored() {
+        ClusterTime before = now();
+        collection("orders")
+                .aggregate(List.of(Document.parse("{$set: {secret: true}}"), Document.parse("{$out: 'cards'}")))
+                .toCollection();
+        ClusterTime after = now();
+
+        Archive archive = shop.archive();
+        List<RunRef> runs =
+                archive.view().groups().getFirst().logRuns(before, after).all();
+        assertThat(new RunReader(archive.store()).scan(runs, KeyRange.ALL).toList())
+                .noneMatch(version -> new String(version.body(), StandardCharsets.ISO_8859_1).contains("secret"));
+    }
+
+    @Test
+    @Order(3)
+    void aDocumentThatIsCreatedOnceTheRecordIsMadeIsNoReasonToRefuse() {
+        collection("customers").deleteOne(Filters.eq(0));
+        Erasures erasures = shop.archive().erasures();
+
+        Cli.Running forget = cli.start("forget", "shop.customers", "--id", "0", "--yes");
+        Await.until("the record", () -> !erasures.from(ClusterTime.MIN).isEmpty());
+        collection("customers").insertOne(new Document("_id", 0));
+
+        forget.await().succeeded();
+    }
+
+    @Test
+    @Order(4)
+    void forgetWorksOverDamageThatHasBeenMended() {
+        Archive archive = shop.archive();
+        archive.store()
+                .delete(archive.view().groups().getFirst().bases().getFirst().manifest());
+        assertThat(cli.run("verify", "--store-only").status()).isOne();
+        shop.backUp();
+        ClusterTime mended = now();
+        collection("customers").deleteOne(Filters.eq(1));
+
+        cli.json("forget", "shop.customers", "--id", "1", "--yes");
+
+        assertThat(cli.run("get", "shop.customers", "--id", "1", "--time", mended.toString())
+                        .err())
+                .contains("was erased");
+    }
+
+    @Test
+    @Order(5)
+    void anOlderCopyDoesNotBringThemBackOnceTheStoreIsLost() {
+        try (LocalStore other = new LocalStore(LAB.newFolder())) {
+            other.start();
+            Snapshot withIt = shop.remember();
+            cli.json("copy", "--to", other.url(), "--to-endpoint", other.endpoint());
+            collection("customers").deleteMany(Filters.in("_id", 2, 3));
+            cli.json("forget", "shop.customers", "--id", "2", "--yes");
+            sandbox.store().process().kill();
+
+            shop.restore(withIt, "--from", other.url(), "--endpoint", other.endpoint(), "--no-undo")
+                    .succeeded();
+
+            assertThat(collection("customers").distinct("_id", Integer.class)).containsExactlyInAnyOrder(0, 3, 4);
+        }
+    }
+
+    private static ClusterTime now() {
+        return ClusterTime.of(shop.remember().time());
+    }
+
+    private static MongoCollection<Document> collection(String name) {
+        return sandbox.cluster().client().getDatabase(Shop.DATABASE).getCollection(name);
+    }
+}
