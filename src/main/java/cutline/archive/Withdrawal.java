@@ -22,6 +22,13 @@ public record Withdrawal(
         Instant madeAt,
         @Nullable BadHistory cause) {
 
+    /** How the reason begins if a kept backup has lost an object. That has no cause, which would ask for an image. */
+    public static final String IN_KEPT_BACKUP = "in the kept backup ";
+
+    public boolean isForKeptBackup() {
+        return reason.startsWith(IN_KEPT_BACKUP);
+    }
+
     public boolean contains(ClusterTime time) {
         return time.isAfter(after) && !time.isAfter(through);
     }

@@ -64,6 +64,10 @@ public final class Withdrawals {
         update(all -> LedgerState.without(all, each -> each.cause() != null && causes.contains(each.cause())));
     }
 
+    public void remove(List<Withdrawal> withdrawals) {
+        update(all -> LedgerState.without(all, withdrawals::contains));
+    }
+
     /** Drops those that ended before the floor. One that spoils a kept backup stays, and its end is fixed. */
     public void forgetExpired(ArchiveView view) {
         update(all -> all.stream()

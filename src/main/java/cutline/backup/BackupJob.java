@@ -74,6 +74,8 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
             doPart(heldLease);
             outcome = cut.attempt();
         } while (outcome.isEmpty());
+        // After a move to a copy, the log may only now have reached the time of an earlier backup.
+        new Orphans(this, heldLease).endOperations();
         new BackupFinisher(control, archive).end(outcome.get());
     }
 

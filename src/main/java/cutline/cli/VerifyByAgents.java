@@ -13,7 +13,6 @@ import cutline.control.Control;
 import cutline.control.Lease;
 import cutline.control.Row;
 import cutline.selfcheck.CheckProgress;
-import cutline.selfcheck.KeptBaseSearch;
 import cutline.selfcheck.PassRequest;
 import cutline.store.StoreAddress;
 import java.time.Duration;
@@ -53,7 +52,7 @@ record VerifyByAgents(Control control, StoreAddress address, Archive archive, Cl
             unfinished = unfinished(groups, request);
         }
         List<Withdrawal> bad = archive.view().withdrawnOnRecord().stream()
-                .filter(each -> each.cause() != null || KeptBaseSearch.hasMade(each))
+                .filter(each -> each.cause() != null || each.isForKeptBackup())
                 .toList();
         return new Checked(request.time(), groups.size(), bad);
     }

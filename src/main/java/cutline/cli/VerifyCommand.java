@@ -138,7 +138,7 @@ final class VerifyCommand implements Callable<Integer> {
             withdraw(damage, view);
         }
         if (id == null) {
-            putBackMended(known, damage);
+            putBackMended(known, damage, view.ledger().floor());
         }
         if (id != null && damage.isEmpty()) {
             archive.view().groupsAt(times(view).getFirst().to()); // Refuses a backup whose time is withdrawn.
@@ -173,7 +173,7 @@ final class VerifyCommand implements Callable<Integer> {
     }
 
     /** {@code known} were withdrawn before every object was read, and {@code damage} is what that found. */
-    private void putBackMended(List<Withdrawal> known, List<Damage> damage) {
+    private void putBackMended(List<Withdrawal> known, List<Damage> damage, ClusterTime floor) {
         List<BadHistory> mended = new ArrayList<>();
         for (Withdrawal withdrawn : known) {
             BadHistory cause = withdrawn.cause();
@@ -186,10 +186,18 @@ final class VerifyCommand implements Callable<Integer> {
                 mended.add(cause);
             }
         }
-        if (!mended.isEmpty()) {
-            record(
-                    "Times that were withdrawn as damaged are sound, and can be restored again.",
-                    own -> own.withdrawals().forget(mended));
+        // Above the floor, a kept backup's time is read from the log, and not from its own bases.
+        List<Withdrawal> kept = known.stream()
+                .filter(each -> each.isForKeptBackup() && each.through().isBefore(floor))
+                .filter(each -> damage.stream()
+                        .flatMap(found -> found.times().stream())
+                        .noneMatch(span -> each.contains(span.to())))
+                .toList();
+        if (!mended.isEmpty() || !kept.isEmpty()) {
+            record("Times that were withdrawn as damaged are sound, and can be restored again.", own -> {
+                own.withdrawals().forget(mended);
+                own.withdrawals().remove(kept);
+            });
         }
     }
 

@@ -16,7 +16,9 @@ import cutline.store.StoreUnavailable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
@@ -30,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BasesAfterRestores {
     private static final int MOST_FAILURES_IN_A_ROW = 5;
+    private static final int LINKS_TO_AWAIT_A_FILL = 16;
 
     /** Giving up loses the times since the switch for good, so another store's outage is waited out for this long. */
     private static final Duration LONGEST_OUTAGE = Duration.ofHours(1);
@@ -37,6 +40,7 @@ final class BasesAfterRestores {
     private final Archive archive;
     private final RunReader reader;
     private final Function<StoreAddress, Archive> otherStores;
+    private final Map<AwaitedBase, Long> unloggedSince = new HashMap<>();
     private int failures;
     private @Nullable ClusterTime outageBegan;
 
@@ -110,8 +114,9 @@ final class BasesAfterRestores {
         }
         List<Fill.Logged> fills = Fill.Logged.in(view, awaited.operation(), awaited.time(), reader);
         if (fills.isEmpty()) {
-            return Optional.empty();
+            return mayYetBeLogged(awaited, view) ? notYet(awaited) : Optional.empty();
         }
+        unloggedSince.remove(awaited);
         ClusterTime armed = fills.getFirst().at();
         ClusterTime time = awaited.cleanAt(ledger).orElse(armed).max(armed);
         if (isToCome(time, view)) {
@@ -120,6 +125,13 @@ final class BasesAfterRestores {
         boolean needsSource = view.coverage().baseFor(time).isPresent()
                 && new GroupAt(reader, view.sourcesAt(time)).fills().stream().anyMatch(fills::contains);
         return needsSource ? Optional.of(new Pending(awaited, time, fills)) : Optional.empty();
+    }
+
+    /** The log's holder pins a source before it commits the slice with the fill, which is a few links later at most. */
+    private boolean mayYetBeLogged(AwaitedBase awaited, GroupView view) {
+        long appends = view.logTail().appends();
+        return view.log().openEpoch().isPresent()
+                && appends - unloggedSince.computeIfAbsent(awaited, _ -> appends) < LINKS_TO_AWAIT_A_FILL;
     }
 
     private Optional<Pending> ofImport(AwaitedBase awaited, LedgerState ledger, GroupView view) {
@@ -153,6 +165,7 @@ final class BasesAfterRestores {
     private void release(AwaitedBase awaited) {
         if (awaited.kind() == AwaitedBase.Kind.SOURCE) {
             archive.ledger().unpin(awaited.name());
+            unloggedSince.remove(awaited);
         }
     }
 

@@ -16,6 +16,7 @@ import cutline.owner.Publication;
 import cutline.retention.DeletePace;
 import cutline.retention.Garbage;
 import cutline.store.MissingObject;
+import cutline.store.StoreCheck;
 import cutline.store.StoreUnavailable;
 import cutline.store.Stores;
 import java.util.ArrayList;
@@ -71,6 +72,9 @@ public final class StoreCopy {
                 List<String> ended = NewOutcomes.ended(source);
                 StoreState now = StoreState.of(source);
                 check(now, copied);
+                if (!fence.isCopy() && StoreCheck.areOne(copy.store(), source.store())) {
+                    throw new Refused("--to is the store itself, at another address; give another bucket or prefix");
+                }
                 claimSlots(now, copied);
                 source.erasures().copyTo(copy.erasures());
                 new TtlPauseCopies(source.store()).copyTo(new TtlPauseCopies(copy.store()));

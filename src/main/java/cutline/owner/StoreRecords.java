@@ -129,7 +129,7 @@ public final class StoreRecords {
                             .map(key -> new Version(key, checksumOf(key).orElse(null)))
                             .toList(),
                     archive.withdrawals().read().stream()
-                            .filter(each -> !each.isForDamage())
+                            .filter(each -> !each.isForDamage() && !each.isForKeptBackup())
                             .toList(),
                     archive.exclusions().read().names(),
                     archive.keptBackups().read().agreedPolicy());

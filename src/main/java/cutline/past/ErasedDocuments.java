@@ -9,10 +9,12 @@ import cutline.bson.SortKey;
 import cutline.run.Key;
 import cutline.store.ObjectStore;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.BinaryOperator;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;
 
@@ -21,7 +23,10 @@ import org.bson.BsonValue;
  * {@link ClusterAt#leavingOut} them. Whatever shows documents to a person asks here, so as to say how many it left out. Threads may share it.
  */
 public final class ErasedDocuments {
-    private final NavigableMap<byte[], BsonDocument> bySortKey = new TreeMap<>(Arrays::compareUnsigned);
+    private final NavigableMap<byte[], Erased> bySortKey = new TreeMap<>(Arrays::compareUnsigned);
+
+    /** A document with that id after {@code through} is another one. */
+    private record Erased(BsonDocument id, ClusterTime through) {}
 
     private ErasedDocuments() {}
 
@@ -33,17 +38,25 @@ public final class ErasedDocuments {
     /** For a reader of several collections, which has read the list itself. */
     public static ErasedDocuments among(
             List<Erasure> erasures, String namespace, UUID collection, ClusterTime from, ClusterTime to) {
-        return of(erasures.stream()
+        ErasedDocuments erased = new ErasedDocuments();
+        erasures.stream()
                 .filter(erasure -> erasure.overlaps(from, to) && erasure.concerns(namespace, collection))
-                .flatMap(erasure -> erasure.ids().stream())
-                .toList());
+                .forEach(erasure -> erased.add(erasure.ids(), erasure.through()));
+        return erased;
     }
 
     /** @param ids each as {@code {_id: value}} */
     public static ErasedDocuments of(List<BsonDocument> ids) {
         ErasedDocuments erased = new ErasedDocuments();
-        ids.forEach(id -> erased.bySortKey.put(SortKey.ofId(RawDocument.of(id)), id));
+        erased.add(ids, ClusterTime.MAX);
         return erased;
+    }
+
+    private void add(List<BsonDocument> ids, ClusterTime through) {
+        ids.forEach(id -> bySortKey.merge(
+                SortKey.ofId(RawDocument.of(id)),
+                new Erased(id, through),
+                BinaryOperator.maxBy(Comparator.comparing(Erased::through))));
     }
 
     /** What to tell the person, when {@code count} is not 0. */
@@ -57,11 +70,17 @@ public final class ErasedDocuments {
 
     /** Each as {@code {_id: value}}, in key order. */
     public List<BsonDocument> ids() {
-        return List.copyOf(bySortKey.values());
+        return bySortKey.values().stream().map(Erased::id).toList();
     }
 
     public boolean contains(Key key) {
         return !isEmpty() && bySortKey.containsKey(key.id());
+    }
+
+    /** For a reader of a span: whether the document that had this key at {@code time} is an erased one. */
+    public boolean contains(Key key, ClusterTime time) {
+        Erased erased = isEmpty() ? null : bySortKey.get(key.id());
+        return erased != null && !time.isAfter(erased.through());
     }
 
     public boolean contains(RawDocument document) {

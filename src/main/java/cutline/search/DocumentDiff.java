@@ -37,7 +37,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Predicate;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -143,7 +143,7 @@ public final class DocumentDiff implements AutoCloseable {
                 writes,
                 where,
                 FieldPath.topLevel(fields),
-                piece -> compare(piece, writes.collection(), judge, gone::contains));
+                piece -> compare(piece, writes.collection(), judge, writes.span(), List.of(gone)));
     }
 
     /** Each document of the first time is taken as deleted, and each of the second as inserted. */
@@ -174,11 +174,7 @@ public final class DocumentDiff implements AutoCloseable {
                     });
                 }
                 try (Cursor<Write> writes = both.sorted().map(held -> asWrite(held, span))) {
-                    compare(
-                            writes,
-                            first.collection(),
-                            judge,
-                            key -> gone.stream().anyMatch(each -> each.contains(key)));
+                    compare(writes, first.collection(), judge, span, gone);
                 }
             }
         });
@@ -226,24 +222,42 @@ public final class DocumentDiff implements AutoCloseable {
         return Key.of(end.collection().uuid(), key.id());
     }
 
-    private void compare(Cursor<Write> sorted, CollectionAt collection, FilterJudge judge, Predicate<Key> isErased) {
+    /** An erased side counts as absent, so a later document under its id is an inserted one. */
+    private void compare(
+            Cursor<Write> sorted, CollectionAt collection, FilterJudge judge, Span span, List<ErasedDocuments> gone) {
         JudgedBatch<Difference> batch = new JudgedBatch<>(judge, (difference, matched, matches) -> {
-            if ((matched || matches) && isErased.test(difference.key())) {
-                erased.increment();
-            } else if (matched || matches) {
+            if (matched || matches) {
                 counts.add(difference.change());
                 results.add(difference.key(), ClusterTime.MIN, pack(difference));
             }
         });
+        JudgedBatch<Difference> leftOut =
+                new JudgedBatch<>(judge, (_, matched, matches) -> erased.add(matched || matches ? 1 : 0));
+        BiConsumer<Difference, JudgedBatch<Difference>> offer = (difference, to) -> {
+            if ((difference.before() != null || difference.after() != null) && isInFields(difference)) {
+                to.add(difference, difference.before(), difference.after());
+            }
+        };
         PeekingIterator<Write> writes = Iterators.peekingIterator(sorted);
         while (writes.hasNext()) {
             for (Difference difference : netEffect(writes, collection)) {
-                if (isInFields(difference)) {
-                    batch.add(difference, difference.before(), difference.after());
+                Key key = difference.key();
+                if (isErased(key, span.to(), gone)) {
+                    offer.accept(difference, leftOut);
+                } else if (isErased(key, span.from(), gone)) {
+                    offer.accept(new Difference(key, difference.before(), null), leftOut);
+                    offer.accept(new Difference(key, null, difference.after()), batch);
+                } else {
+                    offer.accept(difference, batch);
                 }
             }
         }
         batch.flush();
+        leftOut.flush();
+    }
+
+    private static boolean isErased(Key key, ClusterTime time, List<ErasedDocuments> gone) {
+        return gone.stream().anyMatch(each -> each.contains(key, time));
     }
 
     /** Takes the next id's writes. They come to more than one difference only if shards each had a document with it. */

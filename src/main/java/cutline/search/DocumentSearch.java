@@ -183,7 +183,7 @@ public final class DocumentSearch implements AutoCloseable {
     }
 
     private void add(Key key, ClusterTime time, byte[] document, ErasedDocuments gone) {
-        if (gone.contains(key)) {
+        if (gone.contains(key, time)) {
             erased.add(key);
         } else {
             found.accumulateAndGet(results.add(key, time, document), Math::max);

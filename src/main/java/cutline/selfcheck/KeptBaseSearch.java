@@ -20,13 +20,8 @@ import java.util.function.UnaryOperator;
  * it asks for no image. Each method returns a line about each backup that was not withdrawn before.
  */
 public record KeptBaseSearch(Archive archive, Group group, Clock clock) {
-    private static final String PLACE = "in the kept backup ";
-    private static final Duration BEFORE_LOOKING_AGAIN = Duration.ofSeconds(2);
 
-    /** Such a withdrawal has no cause, as that would ask for an image. */
-    public static boolean hasMade(Withdrawal withdrawal) {
-        return withdrawal.reason().startsWith(PLACE);
-    }
+    private static final Duration BEFORE_LOOKING_AGAIN = Duration.ofSeconds(2);
 
     /** Lists the objects, and reads only the manifests. A {@link StorePass} reads the rest. */
     public List<String> missing() {
@@ -51,7 +46,7 @@ public record KeptBaseSearch(Archive archive, Group group, Clock clock) {
                     // It may have expired meanwhile.
                     .filter(_ ->
                             archive.keptBackups().read().backup(backup.id()).isPresent() && !isWithdrawn(backup))
-                    .map(problem -> PLACE + backup.id() + " of " + group.name() + ", " + problem)
+                    .map(problem -> Withdrawal.IN_KEPT_BACKUP + backup.id() + " of " + group.name() + ", " + problem)
                     .ifPresent(reason -> {
                         archive.withdrawals()
                                 .withdraw(new Withdrawal(

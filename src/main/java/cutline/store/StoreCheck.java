@@ -78,4 +78,15 @@ public final class StoreCheck {
                     + " Use a general purpose bucket of Amazon S3, or 'cutline store serve'.");
         }
     }
+
+    /** Whether two addresses lead to one store. It writes only to {@code written}. */
+    public static boolean areOne(ObjectStore written, ObjectStore read) {
+        String key = FOLDER + UUID.randomUUID();
+        written.putIfAbsent(key, new byte[0]);
+        try {
+            return !read.list(key, 1).isEmpty();
+        } finally {
+            written.delete(key);
+        }
+    }
 }

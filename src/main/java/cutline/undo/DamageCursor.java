@@ -12,7 +12,6 @@ import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.Version;
 import cutline.undo.DamageSurvey.Found;
-import cutline.undo.write.DamagedDocument;
 import cutline.undo.write.DamagedDocument.Obstacle;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -24,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -56,19 +56,30 @@ final class DamageCursor extends AbstractIterator<Found> implements Cursor<Found
     protected @Nullable Found computeNext() {
         while (hasJudged()) {
             Key key = judged.getFirst().write().key();
-            DamageTracker tracker = new DamageTracker(rules.request(), rules.fields(), rules.earlier());
-            while (hasJudged() && judged.getFirst().write().key().equals(key)) {
-                tracker.add(judged.removeFirst());
-            }
-            Optional<DamagedDocument> damaged = tracker.result();
+            // Writes after the erasure are to another document, which then stands for the id.
+            Optional<Found> erased = track(key, write -> rules.erased().contains(key, write.time()))
+                    .map(found -> new Found(found.document().stoppedBy(Obstacle.ERASED), found.changedAFieldTwice()));
+            Optional<Found> damaged = track(key, _ -> true).or(() -> erased);
             if (damaged.isPresent()) {
-                DamagedDocument document = damaged.get();
-                return new Found(
-                        rules.isErased().test(key) ? document.stoppedBy(Obstacle.ERASED) : document,
-                        tracker.changedAFieldTwice());
+                return damaged.get();
             }
         }
         return endOfData();
+    }
+
+    /** Takes the next writes of {@code key}, for as long as they are {@code wanted}. */
+    private Optional<Found> track(Key key, Predicate<Write> wanted) {
+        BooleanSupplier hasNext = () -> hasJudged()
+                && judged.getFirst().write().key().equals(key)
+                && wanted.test(judged.getFirst().write());
+        if (!hasNext.getAsBoolean()) {
+            return Optional.empty();
+        }
+        DamageTracker tracker = new DamageTracker(rules.request(), rules.fields(), rules.earlier());
+        while (hasNext.getAsBoolean()) {
+            tracker.add(judged.removeFirst());
+        }
+        return tracker.result().map(document -> new Found(document, tracker.changedAFieldTwice()));
     }
 
     private boolean hasJudged() {

@@ -2,11 +2,10 @@ package cutline.undo;
 
 import cutline.archive.DirtySpan;
 import cutline.mongo.FilterJudge;
-import cutline.run.Key;
+import cutline.past.ErasedDocuments;
 import cutline.undo.merge.FieldSelection;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,4 +22,4 @@ record DamageRules(
         EarlierUndos earlier,
         Map<UndoState, FilterJudge> earlierBad,
         List<DirtySpan> restores,
-        Predicate<Key> isErased) {}
+        ErasedDocuments erased) {}

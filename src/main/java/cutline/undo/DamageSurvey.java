@@ -79,7 +79,7 @@ public final class DamageSurvey {
                         earlier.filteringWithin(request).toList(),
                         undo -> judge(Objects.requireNonNull(undo.request().bad()), cluster)),
                 new Archive(view.store()).contents().dirty(),
-                erased::contains);
+                erased);
         requireEarlierUndosKnown();
     }
 

@@ -98,6 +98,23 @@ class HistoryAcrossFilesTest {
     }
 
     @Test
+    void aPinThatComesBeforeItsFillIsKept() {
+        ClusterTime restored = model.now();
+        archive.ledger().pin(new AwaitedBase("one", AwaitedBase.Kind.SOURCE, PLAIN.id(), restored).name(), restored);
+
+        compactor.settle();
+        assertThat(archive.ledger().read().pins()).hasSize(1);
+
+        for (int link = 0; link < 20; link++) {
+            model.advance(2, 1);
+        }
+        compactor.settle();
+        assertThat(archive.ledger().read().pins())
+                .as("once it is clear that none comes")
+                .isEmpty();
+    }
+
+    @Test
     void aSecondRestoreReadsThroughTheFirst() {
         Snapshot first = model.snapshot();
         write();

@@ -24,6 +24,7 @@ import cutline.chain.Chain;
 import cutline.chain.ChainWriter;
 import cutline.compaction.Compactor;
 import cutline.compaction.ModelGroup;
+import cutline.kit.ExpectedFailure;
 import cutline.owner.CopyFence;
 import cutline.run.RunRef;
 import cutline.selfcheck.KeptBaseSearch;
@@ -314,6 +315,32 @@ class StoreCopyTest {
             written.forEach((key, bytes) -> assertThat(store.get(key)).as(key).contains(bytes));
             assertThatThrownBy(() -> run(new Archive(store))).hasMessageContaining("a cluster has moved to this copy");
         }
+    }
+
+    @Test
+    void aStoreIsNoCopyOfItself() {
+        fullBackup();
+        List<Listed> before = sourceStore.list("");
+
+        assertThatThrownBy(() -> run(source)).hasMessageContaining("is the store itself");
+        assertThat(sourceStore.list("")).isEqualTo(before);
+    }
+
+    @Test
+    @ExpectedFailure("an object that changes in the copy and keeps its size is never copied again")
+    void aRunThatHasChangedInTheCopyIsCopiedAgain() {
+        Base image = fullBackup();
+        run();
+        String run =
+                new Manifest(sourceStore, image.manifest()).runs().getFirst().object();
+        byte[] changed = copyStore.require(run);
+        changed[10] ^= 1;
+        copyStore.overwrite(run, changed);
+        backup();
+
+        run();
+
+        assertThat(copyStore.require(run)).isEqualTo(sourceStore.require(run));
     }
 
     @Test

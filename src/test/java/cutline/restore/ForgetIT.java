@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
 import org.bson.BsonTimestamp;
@@ -210,6 +211,28 @@ class ForgetIT {
 
         assertThat(live.err()).contains("still has the _id 1");
         deleted.succeeded();
+    }
+
+    @Test
+    void readersOfASpanKeepALaterDocumentWithTheSameId() {
+        shop.insert("carts", 1, _ -> "{_id: 1, price: 10}");
+        String since = time(shop.remember());
+        shop.delete("carts", "{}");
+        forget("shop.carts", "--id", "1", "--yes").succeeded();
+        shop.insert("carts", 1, _ -> "{_id: 1, price: 77}");
+        shop.update("carts", "{}", "{$set: {price: 0}}");
+        shop.remember();
+
+        Document diff = sandbox.cli().json("diff", "shop.carts", "--since", since);
+        Document found = sandbox.cli().json("find", "shop.carts", "--since", since, "--where", "{price: {$gt: 0}}");
+        sandbox.cli().json("undo", "shop.carts", "--since", since, "--bad", "{price: 0}", "--yes");
+
+        assertThat(Stream.of("inserted", "updated", "erased")
+                        .map(count -> diff.get(count, Number.class).intValue()))
+                .containsExactly(1, 0, 1);
+        assertThat(found.getList("documents", Document.class)).hasSize(1);
+        assertThat(shop.collection("carts").countDocuments(Filters.eq("price", 77)))
+                .isOne();
     }
 
     private static void assertLeftOut(String collection, String... options) {
