@@ -61,7 +61,10 @@ class KeptOutIT {
         Await.until(
                 "it to be missing",
                 Duration.ofMinutes(1),
-                () -> ClusterAt.of(shop.archive().view(), now()).isExcluded("shop", "cards"));
+                () -> {
+            ClusterTime time = now();
+            return ClusterAt.of(shop.archive().view(), time).isExcluded("shop", "cards");
+        });
 
         assertThat(cli.run("get", "shop.cards", "--id", "1", "--time", before.toString())
                         .status())
