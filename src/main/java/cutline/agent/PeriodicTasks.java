@@ -14,6 +14,7 @@ import cutline.control.Row;
 import cutline.control.Rows;
 import cutline.control.Settings;
 import cutline.control.StoreApproval;
+import cutline.inspect.LiveIds;
 import cutline.job.AgentContext;
 import cutline.log.Rejoining;
 import cutline.owner.StoreRecords;
@@ -84,7 +85,13 @@ final class PeriodicTasks implements AutoCloseable {
             every(SOMETIMES, "void old requests for the lock", context.control().operations()::voidOldRequests);
             every(SOMETIMES, "shorten the retention", this::shortenRetentionIfDue);
             ClusterErasures erasures = context.cluster().erasures();
-            every(OFTEN.multipliedBy(2), "copy erasures to the cluster", () -> asLogHolder(erasures::answerRequests));
+            every(
+                    OFTEN.multipliedBy(2),
+                    "answer 'cutline forget'",
+                    () -> asLogHolder(archive -> {
+                        erasures.answerRequests(archive);
+                        new LiveIds(context.cluster(), archive.store()).answerQuestions();
+                    }));
             every(
                     SOMETIMES.multipliedBy(4),
                     "compare the store's records with the cluster's",

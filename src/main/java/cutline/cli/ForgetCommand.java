@@ -25,6 +25,7 @@ import cutline.control.Result;
 import cutline.control.Row;
 import cutline.control.Settings;
 import cutline.inspect.ErasureSubject;
+import cutline.inspect.LiveIds;
 import cutline.mongo.Cluster;
 import cutline.mongo.Server;
 import cutline.past.ErasedDocuments;
@@ -203,7 +204,7 @@ final class ForgetCommand implements Runnable {
             unseen += found.isEmpty() ? 1 : 0;
             chosen.addAll(found.isEmpty() ? readings : found);
         }
-        subject.requireAbsent(chosen, through, new LiveIds(cluster, chosen)::in);
+        subject.requireAbsent(chosen, through, each -> new LiveIds(cluster, view.store()).in(each, chosen));
         return new Chosen(name, subject.collections(), chosen, unseen);
     }
 

@@ -58,10 +58,7 @@ class KeptOutIT {
     void aCollectionThatGetsNoMoreWritesIsNotInLaterBackups() {
         ClusterTime before = now();
         cli.json("init", "--exclude", "shop.cards");
-        Await.until(
-                "it to be missing",
-                Duration.ofMinutes(1),
-                () -> {
+        Await.until("it to be missing", Duration.ofMinutes(1), () -> {
             ClusterTime time = now();
             return ClusterAt.of(shop.archive().view(), time).isExcluded("shop", "cards");
         });

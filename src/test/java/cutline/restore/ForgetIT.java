@@ -119,7 +119,7 @@ class ForgetIT {
     void noRestoreWritesThemAndEachSaysSo() {
         BsonTimestamp start = shop.remember().time();
         assertThat(sandbox.cli().run(Rewinding.restore(withThem, "--dry-run")).out())
-                .contains("erased, so left out: 2 documents of shop.customers");
+                .contains("Erased, so left out: 2 documents of shop.customers");
 
         assertLeftOut("customers", "--method", "rewind", "--only", CUSTOMERS);
         assertLeftOut("customers", "--method", "load");
@@ -182,7 +182,7 @@ class ForgetIT {
     void itFollowsACollectionThatWasLoadedAndThenRenamed() {
         shop.insert("members", 2, i -> "{_id: %d}".formatted(i));
         Snapshot early = shop.remember();
-        shop.restoring().restore(early, "--only", "shop.members", "--method", "load");
+        shop.restoring().restore(early, "--only", "shop.members");
         shop.rename("members", "people");
         shop.delete("people", "{_id: 1}");
 
