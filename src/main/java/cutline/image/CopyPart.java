@@ -36,7 +36,7 @@ sealed interface CopyPart {
     }
 
     /**
-     * A whole capped collection, numbered in insertion order. A successor starts it again: its images are no older than
+     * A whole capped collection, numbered in insertion order. A successor goes on after the {@link CopiedPrefix}. Its images are no older than
      * any committed ones and have higher numbers, so they win.
      */
     record Capped(CollectionToCopy source, Size size) implements CopyPart {
@@ -44,7 +44,7 @@ sealed interface CopyPart {
         public void copy(CopyContext copying, Chunker chunker) {
             AtomicLong ordinal = new AtomicLong(copying.committed.versions());
             Scanner.Sink sink = chunker.sink(source, ordinal::getAndIncrement, List::of);
-            RecordRange.of(copying.scanner, source).map(RecordWalk::new).ifPresent(walk -> {
+            RecordRange.of(copying.scanner, source).flatMap(new CopiedPrefix(copying, source)::restOf).map(RecordWalk::new).ifPresent(walk -> {
                 copying.scanner.scan(source, walk, batchSize(copying, size), sink);
             });
             copying.requireSameRecordIds();

@@ -14,17 +14,20 @@ import cutline.run.RunRef;
 import cutline.run.Sorter;
 import cutline.run.Version;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.ObjLongConsumer;
 import org.bson.BsonDocument;
 
 /**
- * Finds the records of this member that the committed storage-order runs do not heldLease. A predecessor's record ids mean
+ * Finds the records of this member that the committed storage-order runs do not hold. A predecessor's record ids mean
  * nothing here, so the runs' keys are compared with the {@code _id} index. A record counts as copied only if its very key is met.
  */
 record UncopiedRecords(CopyContext copying, CollectionToCopy source) {
-    private static final long SORTER_BYTES = Budget.shareOfProcess(24);
+    static final long SORTER_BYTES = Budget.shareOfProcess(24);
+    static final long NOT_COPIED = -1;
+
     private static final long KEY_BYTES = 50;
     private static final byte[] NO_BODY = {};
 
@@ -47,6 +50,15 @@ record UncopiedRecords(CopyContext copying, CollectionToCopy source) {
 
     /** A collated index cannot give back the {@code _id}s that it holds, so the collection is scanned, and its keys sorted. */
     void inStorage(RecordRange all, LongConsumer missing) {
+        ordinalsInStorage(all, (recordId, ordinal) -> {
+            if (ordinal == NOT_COPIED) {
+                missing.accept(recordId);
+            }
+        });
+    }
+
+    /** Gives each record's id, and the ordinal of its last image or {@link #NOT_COPIED}. */
+    void ordinalsInStorage(RecordRange all, BiConsumer<Long, Long> visitor) {
         announce();
         try (Sorter sorter = new Sorter(SORTER_BYTES)) {
             scan(
@@ -58,9 +70,11 @@ record UncopiedRecords(CopyContext copying, CollectionToCopy source) {
                         copying.committed.keysOf(source.uuid()),
                         KeyRange.of(source.uuid()),
                         copied -> own.forEachRemaining(record -> {
-                            if (!skipTo(copied, record.key())) {
-                                missing.accept(record.ordinal());
+                            long ordinal = NOT_COPIED;
+                            while (skipTo(copied, record.key())) {
+                                ordinal = copied.next().ordinal();
                             }
+                            visitor.accept(record.ordinal(), ordinal);
                             copying.heldLease.progressed();
                         }));
             }

@@ -12,7 +12,6 @@ import com.mongodb.client.model.Filters;
 import cutline.archive.Base;
 import cutline.archive.Manifest;
 import cutline.base.Failure;
-import cutline.kit.ExpectedFailure;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalCluster;
@@ -87,12 +86,12 @@ class ResumeIT {
     }
 
     @Test
-    @ExpectedFailure("A takeover starts the copy of a capped collection over")
     void aCappedCollectionContinuesOnAnotherMember() {
         db.createCollection(
                 "parcels", new CreateCollectionOptions().capped(true).sizeInBytes(1L << 30));
-        Data.load(parcels, COUNT, Data::orderedId, 1);
-        stopAtUpload(secondaries.getFirst(), 8);
+        Data.load(parcels, COUNT, Data::randomId, 1);
+        stopAtUpload(secondaries.getFirst(), 6);
+        stopAtUpload(secondaries.getLast(), 4);
 
         Base base = rig.copy(primary, store, backup, 0);
 
