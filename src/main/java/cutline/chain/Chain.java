@@ -232,15 +232,26 @@ public final class Chain<S extends Record, E extends Record> {
     /** A bucket that was put back has lost the link before, and its writer must start again from what is there. */
     void append(Link<S, E> link) {
         String before = links.key(link.index() - 1);
-        if (store.get(before).isEmpty()) {
+        if (isGone(before)) {
             Link<S, E> tail = tail();
-            throw tail.index() >= link.index()
-                    ? fencedBy(tail)
-                    : new IllegalStateException("the store has gone back to an earlier state: " + before + " is gone");
+            throw tail.index() >= link.index() ? fencedBy(tail) : wentBack(before);
         }
         if (!links.create(link.index(), link)) {
             throw fencedBy(tail());
         }
+        // Retention keeps the link before a tail. So the bucket went back under this write, which would hide the hole.
+        if (isGone(before) && store.list(before, 1).isEmpty() && tail().index() == link.index()) {
+            store.delete(links.key(link.index()));
+            throw wentBack(before);
+        }
+    }
+
+    private boolean isGone(String link) {
+        return store.get(link).isEmpty();
+    }
+
+    private static IllegalStateException wentBack(String lost) {
+        return new IllegalStateException("the store has gone back to an earlier state: " + lost + " is gone");
     }
 
     void fill(long slot, byte[] bytes) {

@@ -44,9 +44,12 @@ sealed interface CopyPart {
         public void copy(CopyContext copying, Chunker chunker) {
             AtomicLong ordinal = new AtomicLong(copying.committed.versions());
             Scanner.Sink sink = chunker.sink(source, ordinal::getAndIncrement, List::of);
-            RecordRange.of(copying.scanner, source).flatMap(new CopiedPrefix(copying, source)::restOf).map(RecordWalk::new).ifPresent(walk -> {
-                copying.scanner.scan(source, walk, batchSize(copying, size), sink);
-            });
+            RecordRange.of(copying.scanner, source)
+                    .flatMap(new CopiedPrefix(copying, source)::restOf)
+                    .map(RecordWalk::new)
+                    .ifPresent(walk -> {
+                        copying.scanner.scan(source, walk, batchSize(copying, size), sink);
+                    });
             copying.requireSameRecordIds();
             chunker.end(RemainingIdRange.allCopied(source.uuid()));
         }

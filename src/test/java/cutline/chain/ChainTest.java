@@ -2,11 +2,9 @@ package cutline.chain;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import cutline.base.Damaged;
 import cutline.base.Fenced;
-import cutline.kit.ExpectedFailure;
 import cutline.store.MemoryStore;
 import cutline.store.MissingObject;
 import cutline.store.ObjectStore;
@@ -137,7 +135,6 @@ public class ChainTest {
     }
 
     @Test
-    @ExpectedFailure("A bucket that is put back just as a log link is written loses seconds that the oplog still has")
     void aLinkThatLandsInABucketThatHasJustBeenPutBackLeavesNoHole() {
         List<String> toLose = new ArrayList<>();
         MemoryStore bucket = new MemoryStore() {
@@ -154,7 +151,8 @@ public class ChainTest {
         holder.commit(new Count(2), List.of(), List.of());
         toLose.add(log.linkKey(holder.tail().index()));
 
-        Throwable _ = catchThrowable(() -> holder.commit(new Count(3), List.of(), List.of()));
+        assertThatThrownBy(() -> holder.commit(new Count(3), List.of(), List.of()))
+                .hasMessageContaining("gone back");
 
         assertThat(log.takeOver(2, "b").state())
                 .as("the successor starts from what the bucket has")

@@ -29,7 +29,7 @@ enum Mutant {
     NO_LINEAGE("owner/OwnerCheck.java", "lineage == Lineage.HOLDS || lineage == Lineage.DROPPED ? own : forked", "own"),
     NO_SECOND_WRITER("owner/OwnerWatch.java", "foreignEnds.size() >= ENDS_OF_A_LIVE_LOG", "false"),
     NO_HOSTS("owner/StoreOwner.java", "known.isEmpty() || !Collections.disjoint(known, members)", "true"),
-    NO_LOOK_BACK("chain/Chain.java", "if (store.get(before).isEmpty()) {", "if (false) {"),
+    NO_LOOK_BACK("chain/Chain.java", "return store.get(link).isEmpty();", "return false;"),
     NO_SECOND_LOOK("retention/Retention.java", "earlier.alsoIn(now).tryDelete", "earlier.tryDelete"),
     NO_STORE_CLOCK(
             "retention/ExpiryRule.java", "presentSecond(leader.get())", "leader.get().log().settled().seconds()"),
