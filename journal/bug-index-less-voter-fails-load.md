@@ -8,4 +8,7 @@ Found by a model that wrote none of the code.
 
 **Fix.** The quorum is then a number: a majority of the voters that do build.
 
+That serves unsharded collections only. We named the quorum for the shard key's index too, and on 8.0.23 the restore then hung: the shard could not
+persist the new collection's ranges, for the same reason, and kept trying. So a sharded collection is refused, with the member's name.
+
 **Test.** `UnequalMembersIT.indexesAreBuiltBesideAVoterThatBuildsNone`.

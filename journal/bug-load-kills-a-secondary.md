@@ -8,4 +8,4 @@ Found by a model that wrote none of the code.
 
 **Fix.** Every secondary that answers is asked too.
 
-**Test.** `UnequalMembersIT.aLoadIsRefusedIfASecondaryCannotOpenItsFiles`. No test fills a secondary's disk.
+**Test.** `UnequalMembersIT.aLoadIsRefusedIfOnlyASecondaryCannotOpenItsFiles`. No test fills a secondary's disk.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.client.ClientSession;
 import cutline.base.ClusterTime;
+import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Cli;
@@ -97,6 +98,53 @@ class PartialSwitchIT {
                 .contains("every document is restored, but a client's transaction", "cannot be undone exactly")
                 .doesNotContain("To undo it");
         sandbox.cli().json("backup");
+    }
+
+    @Test
+    void aRewindThatOverwritesALateWriteOffersNoExactUndo() {
+        Rewinding db = withCollections("overwritten", "orders");
+        Snapshot good = db.remember();
+        db.insert("orders", 1, _ -> "{_id: 1}");
+        Cli.Running restore;
+        try (Trap rewrite =
+                Trap.on(sandbox.cluster().shard(0).primary().client(), "delete", "namespace: 'overwritten.orders'")) {
+            restore = db.start(good, "--only", "overwritten.orders");
+            rewrite.awaitHits(1);
+            db.update("orders", "{_id: 1}", "{$set: {late: 1}}");
+        }
+
+        assertThat(restore.await().succeeded().json().getString("reason")).contains("cannot be undone exactly");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"load", "rewind"})
+    void itsOwnWritesAreNotTakenForAClients(String method) {
+        Rewinding db = withCollections("quiet_" + method, "orders");
+        db.run("{create: 'visits', timeseries: {timeField: 't'}}");
+        db.run("{create: 'all', viewOn: 'orders', pipeline: []}");
+        Snapshot good = db.remember();
+        db.run("{drop: 'all'}");
+        db.delete("orders", "{}");
+
+        Cli.Result result = Attempts.restore(sandbox, good, "--only", db.db(), "--method", method);
+
+        assertThat(result.succeeded().json().getString("reason"))
+                .contains("To undo it")
+                .doesNotContain("blocked");
+    }
+
+    @Test
+    @ExpectedFailure("undoing a restore of single documents loses what was written to them just before its commit")
+    void undoingSingleDocumentsBringsBackTheLastWriteBeforeTheCommit() {
+        Rewinding db = Rewinding.in(sandbox, "last");
+        db.insert("orders", 1, _ -> "{_id: 7}");
+        Snapshot good = db.remember();
+        Document done = restoreSeven(db, good, () -> db.update("orders", "{}", "{$set: {late: 1}}"))
+                .json();
+
+        Attempts.undo(sandbox, done, "--only", "last.orders", "--id", "7");
+
+        assertThat(db.collection("orders").find().first()).containsKey("late");
     }
 
     @Test

@@ -2,23 +2,37 @@ package cutline.restore;
 
 import static cutline.kit.Reconfiguration.rejoin;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.mongodb.ConnectionString;
+import cutline.base.Refused;
+import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.ReplicaSet;
 import cutline.lab.sandbox.Sandbox;
+import cutline.mongo.Cluster;
+import cutline.past.CollectionAt;
+import cutline.past.Name;
+import cutline.restore.fence.Hosts;
+import cutline.restore.plan.Planned;
+import cutline.restore.staging.OpenFiles;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.stream.Stream;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.util.Collections;
+import java.util.List;
+import org.bson.BsonDocument;
+import org.bson.Document;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** A load into a replica set whose secondaries are not like its primary. */
+/** A load into a shard whose secondaries are not like its primary. */
 class UnequalMembersIT {
     @RegisterExtension
     static final Lab LAB = new Lab();
@@ -28,9 +42,12 @@ class UnequalMembersIT {
 
     @BeforeAll
     static void start() {
-        sandbox = LAB.sandbox(ClusterSpec.replicaSet().members(3));
-        ReplicaSet set = sandbox.cluster().config();
+        sandbox = LAB.sandbox(ClusterSpec.sharded(1).members(3));
+        ReplicaSet set = sandbox.cluster().shard(0);
         indexless = set.secondaries().getLast();
+        Rewinding db = Rewinding.in(sandbox, "sharded");
+        db.admin("{shardCollection: 'sharded.orders', key: {_id: 1}}");
+        db.insert("orders", 1, _ -> "{}");
         rejoin(set, indexless, "{hidden: true, priority: 0, buildIndexes: false}");
         Rewinding.backedUp(sandbox);
     }
@@ -41,32 +58,62 @@ class UnequalMembersIT {
         db.insert("orders", 5, i -> "{n: %d, pad: '%s'}".formatted(i, "x".repeat(1 << 20)));
         db.run("{createIndexes: 'orders', indexes: [{key: {n: 1}, name: 'n'}], commitQuorum: 2}");
         Snapshot good = db.remember();
-        db.run("{drop: 'orders'}");
+        db.delete("orders", "{}");
 
-        db.restoring().restore(good);
+        db.restoring().restore(good, "--only", "indexed");
 
         db.restoring().assertHolds(good);
     }
 
     @Test
-    void aLoadIsRefusedIfASecondaryCannotOpenItsFiles() throws IOException, InterruptedException {
-        Rewinding db = Rewinding.in(sandbox, "files");
-        db.insert("orders", 1, _ -> "{}");
-        Snapshot good = db.remember();
-        String pid = "--pid=" + indexless.process().handle().pid();
-        long open;
-        try (Stream<Path> files = Files.list(
-                Path.of("/proc", Long.toString(indexless.process().handle().pid()), "fd"))) {
-            open = files.count();
+    void aShardedCollectionIsRefusedByTheVotersName() {
+        Attempts.assertRefused(loadSharded(), indexless.address(), "votes: 0", "No live data was changed");
+    }
+
+    @Test
+    @ExpectedFailure("a sharded collection cannot be loaded while a voting member builds no indexes")
+    void aShardedCollectionIsLoadedToo() {
+        assertThat(loadSharded().status()).isZero();
+    }
+
+    private static Cli.Result loadSharded() {
+        Restoring cluster = new Restoring(sandbox);
+        return cluster.attempt(cluster.remember(), "--only", "sharded");
+    }
+
+    /** Its limit is the primary's, but idle connections have taken more of it. */
+    @Test
+    void aLoadIsRefusedIfOnlyASecondaryCannotOpenItsFiles() throws IOException {
+        Rewinding.in(sandbox, "files");
+        Node primary = sandbox.cluster().shard(0).primary();
+        long limit = primary.admin(new Document("hostInfo", 1))
+                .get("extra", Document.class)
+                .get("maxOpenFiles", Number.class)
+                .longValue();
+        List<BsonDocument> indexes =
+                Collections.nCopies(Math.toIntExact(limit - openOn(primary) - 300), new BsonDocument());
+        CollectionAt source =
+                new CollectionAt("files", "orders", new BsonDocument(), indexes, List.of(), null, List.of());
+        Cluster cluster = LAB.closing(
+                Cluster.connect(new ConnectionString(sandbox.cluster().uri())));
+        OpenFiles files = new OpenFiles(new Hosts(cluster, cluster.connector().hosts(), () -> {}));
+        long wanted = openOn(primary) + 200;
+        for (long open = openOn(indexless); open < wanted; open++) {
+            LAB.closing(new Socket(InetAddress.getLoopbackAddress(), indexless.port()));
         }
-        assertThat(new ProcessBuilder("prlimit", pid, "--nofile=" + (open + 100) + ":")
-                        .start()
-                        .waitFor())
-                .isZero();
+        Await.until("the connections", () -> openOn(indexless) > wanted - 50);
 
-        Cli.Result result = db.restoring().attempt(good, "--only", "files");
-        indexless.restart();
+        assertThatThrownBy(() ->
+                        files.requireRoomFor(List.of(new Planned(new Name("files", "orders"), source, List.of()))))
+                .isInstanceOf(Refused.class)
+                .hasMessageContainingAll(":" + indexless.port(), "limit on open files");
+    }
 
-        Attempts.assertRefused(result, ":" + indexless.port(), "limit on open files");
+    private static long openOn(Node member) {
+        Document status = member.admin(new Document("serverStatus", 1));
+        return status.getEmbedded(List.of("wiredTiger", "connection", "files currently open"), Number.class)
+                        .longValue()
+                + status.getEmbedded(List.of("connections", "current"), Number.class)
+                        .longValue();
     }
 }

@@ -51,7 +51,10 @@ public final class OplogWrites {
 
     /** Like {@link #firstOfApplications}, for {@code collections} alone and without a rewind's own writes. */
     public static Optional<String> firstOfClients(Endpoint primary, ClusterTime time, Set<UUID> collections) {
-        return firstOn(primary, ofClients(time, collections));
+        BsonDocument filter = ofClients(time, collections);
+        // A transaction of over 16 MB takes several entries, and only one of them would show that it is a rewind's.
+        filter.putAll(Fields.of("o.partialTxn", Fields.of("$exists", false), "o.count", Fields.of("$exists", false)));
+        return firstOn(primary, filter);
     }
 
     /** Like {@link #firstOfClients}, for transactions alone. A batch of inserts is logged much like one. */

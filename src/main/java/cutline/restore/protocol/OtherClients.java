@@ -51,8 +51,10 @@ record OtherClients(Target target, HeldLease heldLease, Clock clock) {
     }
 
     boolean haveWrittenTo(Scope scope, ClusterTime since) {
-        Set<UUID> live = Set.copyOf(Maps.filterKeys(target.collections(scope::touches), scope::covers)
-                .values());
+        // The restore's own trials and staging write to system.views.
+        Set<UUID> live = Set.copyOf(
+                Maps.filterKeys(target.collections(scope::touches), name -> name.ordinary() && scope.covers(name))
+                        .values());
         return target.clientWriteSince(since, live).isPresent();
     }
 

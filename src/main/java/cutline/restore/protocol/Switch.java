@@ -1,5 +1,6 @@
 package cutline.restore.protocol;
 
+import com.google.common.collect.Sets;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Parallel;
@@ -152,6 +153,11 @@ public record Switch(Target target, Scope scope, List<Swap> swaps, Set<Name> vie
                 .filter(swap -> swap.incoming() != null)
                 .map(swap -> swap.name().visible());
         return Stream.concat(planned, views.stream()).collect(Collectors.toSet());
+    }
+
+    /** The collections that it discards, and those that a rewind has changed in place. */
+    Set<UUID> formerlyLive() {
+        return Sets.difference(known(), switchedIn());
     }
 
     /** The collections that it discards. */

@@ -3,6 +3,8 @@ package cutline.restore.protocol;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +43,9 @@ record SwitchStep(Target target, Route route, TaskDispatcher dispatcher, Leaders
     private Optional<String> lostWrite(Switch swaps) {
         // Only clients' changes to the scope make a route ask for the block after that time.
         boolean blockedLate = leadership.state().block().since().isAfter(blockedAt);
-        return target.clientWriteSince(blockedAt, swaps.switchedOut())
+        // Unblocked, a rewind may have overwritten a write without seeing it.
+        Set<UUID> exposed = leadership.state().block().asked() ? swaps.switchedOut() : swaps.formerlyLive();
+        return target.clientWriteSince(blockedAt, exposed)
                 .or(() -> Optional.of("until writes were blocked").filter(_ -> blockedLate));
     }
 

@@ -61,14 +61,32 @@ public record Indexes(Endpoint group, Name name, UUID uuid) {
                 "indexes",
                 specs.stream().map(Creatable::asRequested).toList(),
                 "commitQuorum",
-                commitQuorum(),
+                commitQuorum(group),
                 "collectionUUID",
                 uuid);
     }
 
     /** Beside a voter that builds no indexes, the server takes only a number. */
-    private Object commitQuorum() {
-        List<BsonDocument> voters = group
+    private static Object commitQuorum(Endpoint group) {
+        List<BsonDocument> voters = votersWithData(group);
+        int building = (int) voters.stream().filter(Indexes::buildsIndexes).count();
+        return building == voters.size() ? "majority" : building / 2 + 1;
+    }
+
+    /** The address of a voting member that builds no indexes, if the group has one. */
+    public static Optional<String> voterWithout(Endpoint group) {
+        return votersWithData(group).stream()
+                .filter(member -> !buildsIndexes(member))
+                .map(member -> Fields.text(member, "host"))
+                .findFirst();
+    }
+
+    private static boolean buildsIndexes(BsonDocument member) {
+        return Fields.flag(member, "buildIndexes", true);
+    }
+
+    private static List<BsonDocument> votersWithData(Endpoint group) {
+        return group
                 .run(Server.ADMIN, Server.command("replSetGetConfig"))
                 .getDocument("config")
                 .getArray("members")
@@ -76,10 +94,6 @@ public record Indexes(Endpoint group, Name name, UUID uuid) {
                 .map(BsonValue::asDocument)
                 .filter(member -> Fields.flag(member, "votes", true) && !Fields.flag(member, "arbiterOnly", false))
                 .toList();
-        int building = (int) voters.stream()
-                .filter(member -> Fields.flag(member, "buildIndexes", true))
-                .count();
-        return building == voters.size() ? "majority" : building / 2 + 1;
     }
 
     /** How many builds the server runs side by side. */

@@ -37,6 +37,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 
@@ -73,6 +74,7 @@ final class Stager {
     /** {@code present} is what an earlier leader has already created. */
     void stage(List<Planned> collections, Set<Name> present) {
         new MetadataRestorer(job).createDatabases();
+        requireShardable(collections);
         new OpenFiles(hosts)
                 .requireRoomFor(collections.stream()
                         .filter(collection -> !present.contains(collection.staging(job.operation())))
@@ -82,6 +84,28 @@ final class Stager {
                 .map(Chunk::shard)
                 .collect(ImmutableSetMultimap.toImmutableSetMultimap(shard -> shard, shard -> zonePrefix + shard)));
         Parallel.forEach(Hosts.SIDE_BY_SIDE, collections, this::stage);
+    }
+
+    /** Beside a voter that builds no indexes, a shard tries for ever to index its copy of a new collection's ranges. */
+    private void requireShardable(List<Planned> collections) {
+        List<Planned> sharded = collections.stream().filter(Planned::isSharded).toList();
+        Stream<Endpoint> homes = sharded.stream()
+                .map(collection -> collection.name().db())
+                .distinct()
+                .map(hosts::homeOf);
+        Stream<Endpoint> owners = sharded.stream()
+                .flatMap(collection -> collection.ranges().stream())
+                .map(Chunk::shard)
+                .distinct()
+                .map(hosts::shard);
+        Parallel.forEach(
+                Hosts.SIDE_BY_SIDE,
+                Stream.concat(homes, owners).distinct().toList(),
+                group -> Indexes.voterWithout(group).ifPresent(member -> {
+                    throw new Refused(
+                            member
+                                    + " votes and builds no indexes, and beside such a member MongoDB cannot shard a collection; give it 'votes: 0' for the restore");
+                }));
     }
 
     /** Once the task is given out, no leader needs its zones again. So a stale leader's late call does no harm. */
