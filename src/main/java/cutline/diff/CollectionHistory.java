@@ -98,20 +98,28 @@ public final class CollectionHistory {
 
     /** Refuses a start that cannot be restored, a gap in the log, and a span for which there is an {@link #obstacle}. */
     public static CollectionHistory read(ArchiveView view, RunReader reader, String db, String name, Span span) {
-        return new CollectionHistory(trustedLog(view, reader, db + "." + name, span), db, name);
+        view.groupsAt(span.from());
+        // First, as an exclusion is the better reason to give.
+        CollectionHistory history = new CollectionHistory(ClusterLog.of(view, reader, span), db, name);
+        requireNoObstacle(view, reader, db + "." + name, span);
+        return history;
     }
 
     /** The log for a reader of one {@code DB.COLLECTION}. It refuses as {@link #read} does. */
     public static ClusterLog trustedLog(ArchiveView view, RunReader reader, String namespace, Span span) {
         view.groupsAt(span.from());
         ClusterLog log = ClusterLog.of(view, reader, span);
+        requireNoObstacle(view, reader, namespace, span);
+        return log;
+    }
+
+    private static void requireNoObstacle(ArchiveView view, RunReader reader, String namespace, Span span) {
         obstacle(view, reader, namespace, span).ifPresent(doubt -> {
             throw new Refused(
                     Refused.Kind.TIME,
                     "the log does not tell what %s held throughout: %s; start at %s or later"
                             .formatted(namespace, doubt.reason(), doubt.time()));
         });
-        return log;
     }
 
     /** The latest reason why the state at the span's start and the log after it may not give what the collection held. */

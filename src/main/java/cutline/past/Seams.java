@@ -1,5 +1,6 @@
 package cutline.past;
 
+import com.google.common.base.Suppliers;
 import cutline.archive.ArchiveView;
 import cutline.archive.GroupView;
 import cutline.archive.Seam;
@@ -9,6 +10,7 @@ import cutline.base.ClusterTime;
 import cutline.base.Damaged;
 import cutline.base.Parallel;
 import cutline.base.Units;
+import cutline.fold.CatalogEntry;
 import cutline.fold.Unfoldable;
 import cutline.run.RunReader;
 import cutline.store.MissingObject;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,12 +49,19 @@ public record Seams(ArchiveView view, RunReader reader) {
         });
     }
 
-    /** The latest in the span that concerns any of the collections which are {@code wanted}. */
-    public Optional<Doubt> aboutAny(Predicate<String> wanted, Span span) {
-        return latest(span, (group, seam) -> at(group, seam, wanted));
+    /** The latest in the span, apart from collections that were excluded until then, which the log marks as such. */
+    public Optional<Doubt> aboutAny(Span span) {
+        return latest(span, (group, seam) -> {
+            Supplier<List<String>> excluded = Suppliers.memoize(() -> new GroupAt(reader, group.sourcesBefore(seam))
+                    .catalog().stream()
+                            .filter(CatalogEntry::isExcluded)
+                            .map(entry -> Withdrawal.visible(entry.namespace()))
+                            .toList());
+            return at(group, seam, name -> !excluded.get().contains(name));
+        });
     }
 
-    /** The same for one seam. */
+    /** Of one seam, and the collections that are {@code wanted}. */
     public Optional<Doubt> at(GroupView group, Seam seam, Predicate<String> wanted) {
         Optional<Seam.Verdict> verdict = group.layers().verdictOn(seam);
         if (verdict.isEmpty()

@@ -89,14 +89,14 @@ public final class DocumentDiff implements AutoCloseable {
 
     /** False if there was no such collection at either time. */
     public boolean compare(Span span) {
-        if (ClusterLog.storedParts(view, span).equals(List.of(span))
-                && CollectionHistory.obstacle(view, reader, name.toString(), span)
-                        .isEmpty()) {
+        if (ClusterLog.storedParts(view, span).equals(List.of(span))) {
             view.groupsAt(span.from());
             view.groupsAt(span.to());
             CollectionHistory history =
                     new CollectionHistory(ClusterLog.of(view, reader, span), name.db(), name.collection());
-            if (history.generations().size() == 1) {
+            if (history.generations().size() == 1
+                    && CollectionHistory.obstacle(view, reader, name.toString(), span)
+                            .isEmpty()) {
                 Optional<DocumentWrites> writes =
                         history.writes(history.generations().getFirst());
                 writes.ifPresent(this::compareByLog);

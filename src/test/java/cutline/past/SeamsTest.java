@@ -47,7 +47,7 @@ class SeamsTest {
         copy(judged);
 
         assertThat(read(start).requireOneCollection().span()).isEqualTo(since(start));
-        assertThat(seams().aboutAny(_ -> true, since(start))).isEmpty();
+        assertThat(seams().aboutAny(since(start))).isEmpty();
     }
 
     @ParameterizedTest
@@ -59,9 +59,7 @@ class SeamsTest {
         assertThatThrownBy(() -> read(start))
                 .isInstanceOf(Refused.class)
                 .hasMessageContainingAll("differs from the log in db.c", "start at " + copied);
-        assertThat(seams().aboutAny(_ -> true, since(start)))
-                .map(Seams.Doubt::time)
-                .contains(copied);
+        assertThat(seams().aboutAny(since(start))).map(Seams.Doubt::time).contains(copied);
         assertThat(seams().about("db.other", since(start))).isEmpty();
         assertThat(read(copied).generations()).hasSize(1);
     }
@@ -71,7 +69,7 @@ class SeamsTest {
         copy(true);
         store.list("groups/g/images/").forEach(object -> store.delete(object.key()));
 
-        assertThat(seams().aboutAny(_ -> true, since(start))).isEmpty();
+        assertThat(seams().aboutAny(since(start))).isEmpty();
         assertThat(seams().unproven("db.c", since(start))).isEmpty();
     }
 
@@ -80,7 +78,7 @@ class SeamsTest {
         copy(false);
         store.list(Archive.imageFolder("first", "g")).forEach(object -> store.delete(object.key()));
 
-        assertThat(seams().aboutAny(_ -> true, since(start))).isPresent();
+        assertThat(seams().aboutAny(since(start))).isPresent();
     }
 
     @Test

@@ -14,7 +14,6 @@ import cutline.past.Seams;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Request;
 import cutline.run.RunReader;
-import java.util.function.Predicate;
 
 /** Tells whether a restore can take the rewind route at all. */
 public final class Rewindable {
@@ -65,12 +64,8 @@ public final class Rewindable {
                         });
             }
         }
-        Predicate<String> isRestored = namespace -> {
-            int dot = namespace.indexOf('.');
-            return !past.isExcluded(namespace.substring(0, dot), namespace.substring(dot + 1));
-        };
         new Seams(present.view(), present.reader())
-                .aboutAny(isRestored, new Span(past.time(), present.horizon()))
+                .aboutAny(new Span(past.time(), present.horizon()))
                 .ifPresent(doubt -> {
                     throw cannot(doubt.reason());
                 });
