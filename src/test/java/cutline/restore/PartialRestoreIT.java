@@ -366,6 +366,23 @@ class PartialRestoreIT {
                 .isEmpty();
     }
 
+    @Test
+    @ExpectedFailure("a time series whose buckets had no view at the time restored comes back with one")
+    void bucketsThatHadNoViewGetNone() {
+        Rewinding plant = Rewinding.in(cluster.sandbox(), "viewless");
+        plant.run("{create: 'readings', timeseries: {timeField: 'at'}}");
+        String dropView = "{applyOps: [{op: 'd', ns: 'viewless.system.views', o: {_id: 'viewless.readings'}}]}";
+        cluster.sandbox().cluster().shard(0).primary().admin(Document.parse(dropView));
+        Snapshot good = cluster.remember();
+
+        restoreBy("load", good, "--only", "viewless");
+
+        List<String> names =
+                cluster.client().getDatabase("viewless").listCollectionNames().into(new ArrayList<>());
+        cluster.client().getDatabase("viewless").drop();
+        assertThat(names).doesNotContain("readings");
+    }
+
     /** Leaves the TTL monitor off. */
     private static Snapshot rememberTheYearOne(String db, String... names) {
         ttlMonitor(false);
