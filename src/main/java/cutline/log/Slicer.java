@@ -107,7 +107,7 @@ final class Slicer implements AutoCloseable {
         if (heldBytes > LONE_SLICE_BYTES || entry.length > SLICE_BYTES) {
             storing.drain();
             commit();
-        } else if (heldBytes > SLICE_BYTES) {
+        } else if (heldBytes + notes.heldBytes() > SLICE_BYTES) {
             cut();
         }
     }

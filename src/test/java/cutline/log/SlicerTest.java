@@ -18,6 +18,8 @@ import cutline.control.Silence;
 import cutline.job.HeldLease;
 import cutline.store.MemoryStore;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,6 +48,27 @@ class SlicerTest {
             assertThatThrownBy(() -> slicer.accept(entry(increment, term, note)))
                     .isInstanceOf(Gap.class);
         }
+    }
+
+    /** These updates come to 2 MB, and what is noted of them to 40 MB. */
+    @Test
+    void aBacklogIsCutByTheSizeOfItsNotesToo() {
+        String flags = IntStream.range(0, 190).mapToObj(n -> "f" + n + ": true").collect(Collectors.joining(", "));
+        long before;
+        try (Slicer slicer = resumed()) {
+            slicer.accept(LAST_STORED);
+            before = archive.log("g").tail().index();
+            for (int second = 101; second <= 1100; second++) {
+                slicer.accept(RawDocument.of(BsonDocument.parse("""
+                        {op: 'u', ns: 'plant.switches', ui: UUID('00000000-0000-4000-8000-00000000000a'), o2: {_id: 1},
+                         lsid: {id: 1}, txnNumber: NumberLong(1), stmtId: 0, prevOpTime: {ts: Timestamp(0, 0), t: -1},
+                         o: {$v: 2, diff: {u: {%s}}}, ts: Timestamp(%d, 1), t: 1, wall: {$date: %d000}}""".formatted(flags, second, second)))
+                        .copy());
+            }
+            slicer.commit();
+        }
+        assertThat(archive.log("g").tail().index() - before).isGreaterThanOrEqualTo(3);
+        assertThat(archive.log("g").tail().state().settled()).isEqualTo(ClusterTime.of(1100, 1));
     }
 
     private Slicer resumed() {
