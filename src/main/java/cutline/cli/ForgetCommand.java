@@ -126,7 +126,7 @@ final class ForgetCommand implements Runnable {
             Consent.require(
                     output,
                     "This records " + what + " as erased, which cannot be taken back. No command will show them, and"
-                            + " every restore will delete them again.\n" + when);
+                            + " no restore will bring them back.\n" + when);
         }
         // One may have begun while the question was open, and would not see the record.
         requireNoRestoreOrUndo(cluster.control(), endedBefore);

@@ -289,7 +289,11 @@ class StoreCopyTest {
         fullBackup();
         run();
         MemoryStore before = snapshotOf(copyStore);
+        // Far enough for the run to bring slots and links under the numbers that the agents would use next.
         live(new Random(1), 2);
+        for (int slice = 0; slice < 12; slice++) {
+            group.advance(2, 3);
+        }
 
         for (int pauseAt = 1; ; pauseAt++) {
             WatchedCopy store = new WatchedCopy();
