@@ -11,6 +11,6 @@ A request for the lock can arrive, or commit, any time after its command has giv
 | **One anonymous vacancy, which any operation may replace** | Chosen. The second step is a compare-and-set, so it dies with the row. Older agents see a kind that they do not know, and leave it alone |
 
 It costs one more majority write and one read for each operation. The second write can still be in doubt, and then the command says so. The doubt ends when the
-vacancy does: at the next operation, at `cutline wait`, or after 30 s.
+vacancy does: at the next operation, at `cutline wait` or `cancel`, or after 30 s. The last release's agents do not delete it, and their schedule waits for it, so the agents are upgraded before the command.
 
 The leader's own look for an earlier result stays. A read may be stale, and the last release's command still inserts the row itself, as half of the simulation's restores do.

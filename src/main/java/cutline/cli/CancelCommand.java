@@ -49,7 +49,11 @@ final class CancelCommand implements Runnable {
         try (Cluster connected = cluster.connect();
                 OpenStores stores = new OpenStores()) {
             Control control = connected.control();
-            Operation operation = Failovers.outlast(control.operations()::running)
+            Operation operation = Failovers.outlast(() -> {
+                        // A request that is still on its way is cancelled too.
+                        control.operations().voidRequests();
+                        return control.operations().running();
+                    })
                     .orElseThrow(() -> new Refused("no backup or restore is running"));
             if (id != null && !id.strip().equals(operation.id())) {
                 throw new Refused("'" + id + "' is not running; " + operation.describe() + " is");
