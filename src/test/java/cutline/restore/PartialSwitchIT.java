@@ -147,6 +147,21 @@ class PartialSwitchIT {
         assertThat(db.collection("orders").find().first()).containsKey("late");
     }
 
+    /** A {@code deleteMany} is logged as expiry is. */
+    @Test
+    void expiryDoesNotMakeItBlockWrites() {
+        Rewinding db = Rewinding.in(sandbox, "expiring");
+        db.insert("sessions", 10_000, "{_id: %d}"::formatted);
+        Snapshot good = db.remember();
+        AtomicInteger next = new AtomicInteger();
+
+        try (RepeatedWrite _ =
+                new RepeatedWrite(OFTEN, () -> db.delete("sessions", "{_id: %d}".formatted(next.getAndIncrement())))) {
+            assertThat(db.restoring().restore(good, "--only", "expiring").getString("reason"))
+                    .doesNotContain("blocked");
+        }
+    }
+
     @Test
     void aTimeThatIsWithdrawnDuringTheFillIsRefused() {
         Rewinding db = withCollections("withdrawn", "orders");

@@ -122,6 +122,11 @@ record FakeTarget(World world, SimProcess process, String restore) implements Ta
     }
 
     @Override
+    public boolean isInUseSince(ClusterTime time, Set<UUID> collections) {
+        return false;
+    }
+
+    @Override
     public boolean closeTicket(String operation) {
         return false;
     }

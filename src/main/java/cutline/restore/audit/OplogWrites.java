@@ -25,6 +25,9 @@ public final class OplogWrites {
     /** Each of a restore's own writes to live documents is logged together with one to such a table. */
     private static final BsonRegularExpression FENCES = new BsonRegularExpression("^admin\\.cutline\\.");
 
+    private static final BsonDocument LIKE_EXPIRY =
+            BsonDocument.parse("{txnNumber: {$exists: false}, $or: [{op: 'd'}, {'o.applyOps.op': 'd'}]}");
+
     /** A stale holder sets a cap once more, and the server logs that although nothing changes. */
     private static final BsonDocument SAME_CAP = BsonDocument.parse("""
             {'o.cappedSize': {$exists: true}, $expr: {$and: [
@@ -54,6 +57,13 @@ public final class OplogWrites {
         BsonDocument filter = ofClients(time, collections);
         // A transaction of over 16 MB takes several entries, and only one of them would show that it is a rewind's.
         filter.putAll(Fields.of("o.partialTxn", Fields.of("$exists", false), "o.count", Fields.of("$exists", false)));
+        return firstOn(primary, filter);
+    }
+
+    /** Like {@link #firstOfClients}, without deletes outside a session: the oplog does not tell expiry's from a client's. */
+    public static Optional<String> firstBesideExpiry(Endpoint primary, ClusterTime time, Set<UUID> collections) {
+        BsonDocument filter = ofClients(time, collections);
+        filter.putAll(Fields.of("$nor", List.of(LIKE_EXPIRY)));
         return firstOn(primary, filter);
     }
 

@@ -69,7 +69,10 @@ public interface Target {
     /** The same for {@code collections} alone. A rewind's own writes do not count. */
     Optional<String> clientWriteSince(ClusterTime time, Set<UUID> collections);
 
-    /** The same for transactions alone. */
+    /** Whether there was such a write, other than a delete that may be expiry's. */
+    boolean isInUseSince(ClusterTime time, Set<UUID> collections);
+
+    /** Like {@link #clientWriteSince}, for transactions alone. */
     Optional<String> clientTransactionSince(ClusterTime time, Set<UUID> collections);
 
     /** Whether the transaction of a restore of single documents has committed. If not, it never will. */

@@ -207,6 +207,13 @@ public record MongoTarget(Hosts hosts) implements Target {
     }
 
     @Override
+    public boolean isInUseSince(ClusterTime time, Set<UUID> collections) {
+        return !collections.isEmpty()
+                && searchOplogs(time, oplog -> OplogWrites.firstBesideExpiry(oplog.primary(), time, collections))
+                        .isPresent();
+    }
+
+    @Override
     public boolean closeTicket(String operation) {
         return new Ticket(hosts, operation).close();
     }
