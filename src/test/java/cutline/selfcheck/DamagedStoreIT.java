@@ -64,9 +64,13 @@ class DamagedStoreIT {
     @Order(2)
     void aBackupCopiesAgainWhatItWouldHaveDependedOn() throws IOException {
         Path object = shop.largestObjectOf(image);
+        // Otherwise the self-check can notice first, and its backup does the copying.
+        shop.sandbox().agents().forEach(Child::pause);
         Files.delete(object);
+        String id = shop.cli().json("backup", "--no-wait").getString("id");
+        shop.sandbox().agents().forEach(Child::resume);
 
-        Document backup = shop.backUp();
+        Document backup = shop.cli().json("wait", id);
         assertThat(backup.get("bytesRead", Number.class).longValue()).isPositive();
         shop.restore(backup.getString("time"), "--method", "load").succeeded();
         assertThat(shop.collection("orders").countDocuments()).isEqualTo(2_000);

@@ -200,7 +200,7 @@ final class UndoFaultsIT {
         } finally {
             asking.destroy();
         }
-        assertThat(Folders.read(said)).contains("is running, and may bring them back");
+        assertThat(Folders.read(said)).contains("is running or has just ended, and may bring them back");
         assertThat(cli.run("get", orders.namespace(), "--id", "1", "--time", since.toString())
                         .succeeded()
                         .out())
