@@ -52,10 +52,8 @@ class DocumentWritesIT {
 
     @BeforeAll
     static void makeHistory() {
-        sandbox = LAB.sandbox(ClusterSpec.sharded(3)
-                .members(1)
-                .testCommands()
-                .mongodArguments("--setParameter=orphanCleanupDelaySecs=0"));
+        sandbox = LAB.sandbox(
+                ClusterSpec.sharded(3).members(1).mongodArguments("--setParameter=orphanCleanupDelaySecs=0"));
         client = sandbox.cluster().client();
         history = new RandomHistory(client, "a", "parcels", 120, Long.getLong("seed", 1));
         sandbox.init();
@@ -110,20 +108,20 @@ class DocumentWritesIT {
     void aRangeThatMovesOnFromTheMiddleOfAMigrationIsNoWrite() {
         List<ReplicaSet> shards = sandbox.cluster().shards();
         String move = "{moveChunk: 'far.crates', find: {_id: 1}, to: '%s'}";
-        String suspend = "{configureFailPoint: 'suspendRangeDeletion', mode: '%s'}";
+        String keepOrphans = "{setParameter: 1, orphanCleanupDelaySecs: %d}";
         sandbox.cluster()
                 .admin(new Document("enableSharding", "far")
                         .append("primaryShard", shards.get(0).name()));
         sandbox.cluster().admin(Document.parse("{shardCollection: 'far.crates', key: {_id: 1}}"));
         client.getDatabase("far").getCollection("crates").insertOne(new Document("_id", 1));
         ClusterTime moved;
-        shards.forEach(shard -> shard.primary().admin(Document.parse(suspend.formatted("alwaysOn"))));
+        shards.forEach(shard -> shard.primary().admin(Document.parse(keepOrphans.formatted(900))));
         try {
             sandbox.cluster().admin(Document.parse(move.formatted(shards.get(1).name())));
             sandbox.cluster().admin(Document.parse(move.formatted(shards.get(2).name())));
             moved = history.now();
         } finally {
-            shards.forEach(shard -> shard.primary().admin(Document.parse(suspend.formatted("off"))));
+            shards.forEach(shard -> shard.primary().admin(Document.parse(keepOrphans.formatted(0))));
         }
         sandbox.awaitRestorable(moved);
 

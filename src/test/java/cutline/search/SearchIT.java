@@ -421,7 +421,13 @@ class SearchIT {
                 StoreAddress.parse(sandbox.store().url(), sandbox.store().endpoint()))) {
             new Archive(store)
                     .withdrawals()
-                    .withdraw(new Withdrawal(since, ClusterTime.MAX, "b.notes", "by a test", Instant.now(), null));
+                    .withdraw(new Withdrawal(
+                            since,
+                            ClusterTime.of(since.seconds() + 3600, 0),
+                            "b.notes",
+                            "by a test",
+                            Instant.now(),
+                            null));
         }
 
         assertThat(count(json("diff", "a.late", "--since", since.toString()), "inserted"))
