@@ -47,7 +47,7 @@ public final class RewindPlanner {
                 .collect(Collectors.toSet());
         Map<UUID, CollectionAt> live = new HashMap<>();
         present.cluster().soundCollections().forEach(collection -> live.put(collection.uuid(), collection));
-        this.seriesNames = present.cluster().collections().stream()
+        this.seriesNames = live.values().stream()
                 .filter(CollectionAt::isTimeSeries)
                 .map(series -> new Name(series.db(), series.visibleName()))
                 .collect(Collectors.toSet());
