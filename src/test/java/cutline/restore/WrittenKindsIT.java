@@ -51,12 +51,21 @@ class WrittenKindsIT {
         assertThat(List.of("orders", "system.buckets.heat", "system.buckets.eras", "names", "packed"))
                 .allSatisfy(
                         name -> assertThat(loggedInserts(shop, name)).as(name).isLessThan(COUNT / 10));
-        assertThat(List.of("system.buckets.far", "words"))
-                .allSatisfy(
-                        name -> assertThat(loggedInserts(shop, name)).as(name).isGreaterThanOrEqualTo(COUNT));
+        assertThat(loggedInserts(shop, "words")).isGreaterThanOrEqualTo(COUNT);
+        assertAnswers(shop);
+
+        // By itself, as its whole shard is then loaded: a restart would make the server forget the far times.
+        shop.run("{create: 'far', " + SERIES + "}");
+        shop.insert("far", COUNT, n -> "{t: {$date: %d}, k: %d}".formatted(FAR, n));
+        Snapshot withFar = shop.remember();
+        shop.run("{drop: 'far'}");
+        restoring.restore(withFar);
+
+        restoring.assertHolds(withFar);
+        assertThat(loggedInserts(shop, "system.buckets.far")).isGreaterThanOrEqualTo(COUNT);
+        assertThat(shop.collection("far").countDocuments(Filters.gte("t", LATE))).isEqualTo(COUNT);
         assertThat(sandbox.cli().run("events").succeeded().out())
                 .contains("measurements of mixed types", "a time before 1902 or after 2106", "text under a collation");
-        assertAnswers(shop);
     }
 
     private static void createWritten(Rewinding shop) {
@@ -94,9 +103,6 @@ class WrittenKindsIT {
         shop.insert("words", COUNT, "{_id: 'w%d'}"::formatted);
 
         shop.run("{create: 'mixed', timeseries: {timeField: 't'}}");
-
-        shop.run("{create: 'far', " + SERIES + "}");
-        shop.insert("far", COUNT, n -> "{t: {$date: %d}, k: %d}".formatted(FAR, n));
     }
 
     private static void assertAnswers(Rewinding shop) {
