@@ -3,6 +3,8 @@
 Each entry records one decision: the problem, the options with their numbers, the choice and the wrong guesses. Entries are as they were written, so their figures and class names may
 be out of date, and an older one may say "0.1.0" of a build before that release. [The manual](../README.md#manual) describes today's product, and [experiments](../experiments) keeps the designs that lost.
 
+Each file named `bug-*` records one bug: how it showed, its cause, its fix and its test.
+
 To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md), [the switch](restore-switch.md) and [the restore by files](files-route.md).
 
 ## Coordination
@@ -11,6 +13,7 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 |---|---|
 | [The chain is the fence](chain-as-fence.md) | How can S3 refuse a holder that has been replaced? |
 | [A doorbell, and one table](doorbell.md) | How do 147 agents notice a command quickly, at little cost? |
+| [Taking the lock in two steps](two-step-lock.md) | What stops a request that arrives after its command has given up? |
 | [A takeover storm](takeover-storm.md) | Why did one frozen config primary cost 611 leases? |
 | [Agents that cannot work](agents-that-cannot-work.md) | How does an agent prove itself, and when does a job give up? |
 | [Whose history a store holds](whose-history.md) | How is a cluster told from its copy, or from its old disks? |
@@ -51,12 +54,15 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [One record](one-record.md) | How does `get` answer quickly from a week of layers? |
 | [Finding damage](finding-damage.md) | How are a span's writes read, charted and filtered? |
 | [Compaction](compaction.md) | When is a new base written, and how is garbage found? |
+| [Lines and seams](lines-and-seams.md) | What if a copy from the database disagrees with the log? |
 | [Erasure](erasure.md) | How does a document leave a history that never changes? |
 | [A rehearsal at full size](full-size-rehearsal.md) | How is a shard of 750 GB tried on 10 GB of disk, and what did that change? |
 | [Compaction at full size](compaction-at-size.md) | What do the sweep and a new base need at 750 GB a shard? |
 | [Damaged objects](damaged-objects.md) | What may one bad reply or object cost? |
 | [The S3 client and the directory server](store-client-and-server.md) | Why a lean client, and a server of our own? |
 | [A second store](second-store.md) | In what order can a live store be copied, so that the copy is always restorable? |
+| [The fence of a copy](copy-fence.md) | How is a run of `copy` shut out once the cluster has moved there? |
+| [The store's records, in the cluster too](records-in-the-cluster.md) | How do erasures, withdrawals and exclusions survive a move? |
 | [Two stores in one process, and a wiped one](other-stores.md) | Where do another store's credentials and key come from, and how is a wipe undone? |
 | [Encryption](encryption.md) | How is the store encrypted without losing ranged reads? |
 
@@ -77,6 +83,7 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [Placing by zone](placing-by-zone.md) | Which shard gets the data of one that the target lacks? |
 | [Many ranges](many-ranges.md) | How is a collection of 300,000 ranges staged and compared? |
 | [Which document is meant](which-document-is-meant.md) | What exactly do `--id` and `--only` name? |
+| [When a partial restore blocks writes](blocking-a-partial-restore.md) | How does it stay undoable, and keep transactions whole? |
 
 ## Load and rewind
 
@@ -84,7 +91,9 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 |---|---|
 | [A load's speed](load-speed.md) | Why can no client load much faster than mongorestore? |
 | [Rewind in place](rewind.md) | How does a restore cost only the damage, and prove its result? |
+| [A rewind writes as a router does](rewind-writes-as-a-router.md) | What keeps it right among migrations and change streams? |
 | [Undo](undo.md) | How is damage taken back among good writes, and none of those lost? |
+| [An undo reads the oplog before it commits](undo-reads-the-oplog.md) | How does it see a value that was changed and changed back? |
 | [Fixed costs](recovery-fixed-costs.md) | What does a small restore spend its time on? |
 
 ## Restore by files
@@ -128,3 +137,4 @@ To begin, read [the fence](chain-as-fence.md), [the fold](fold-against-replay.md
 | [The first quiet timings](first-quiet-timings.md) | What had a busy machine hidden? |
 | [48 shards](forty-eight-shards.md) | What broke on a cluster of that shape? |
 | [The scaling curve](scaling-curve.md) | Why were more shards slower? |
+| [What the fixes after 0.2.0 cost](cost-of-the-fixes.md) | Did the added checks slow backups or restores? |

@@ -63,7 +63,8 @@ class WrittenKindsIT {
 
         restoring.assertHolds(withFar);
         assertThat(loggedInserts(shop, "system.buckets.far")).isGreaterThanOrEqualTo(COUNT);
-        assertThat(shop.collection("far").countDocuments(Filters.gte("t", LATE))).isEqualTo(COUNT);
+        assertThat(shop.collection("far").countDocuments(Filters.gte("t", LATE)))
+                .isEqualTo(COUNT);
         assertThat(sandbox.cli().run("events").succeeded().out())
                 .contains("measurements of mixed types", "a time before 1902 or after 2106", "text under a collation");
     }
