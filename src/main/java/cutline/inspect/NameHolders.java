@@ -52,12 +52,12 @@ final class NameHolders {
         return all;
     }
 
-    /** One that was created under a user's name began empty. Of one that is older than the log, nothing is known. */
+    /**
+     * One that was created under a user's name began empty. Of one that is older than the log, nothing is known. An earlier
+     * holder that was renamed away was not replaced: a scratch name can serve unrelated collections in turn.
+     */
     private List<UUID> forerunnersOf(UUID collection) {
-        List<Sighting> own = sightings.stream()
-                .filter(each -> each.entry().uuid().equals(collection))
-                .sorted(Comparator.comparing(Sighting::time))
-                .toList();
+        List<Sighting> own = sightingsOf(collection);
         return own.stream()
                 .filter(each -> Namespaces.isUserCollection(
                         each.entry().db(), each.entry().name()))
@@ -67,8 +67,21 @@ final class NameHolders {
                         .filter(other ->
                                 other.entry().namespace().equals(first.entry().namespace())
                                         && other.time().isBefore(first.time())))
-                .map(other -> other.entry().uuid())
+                .map(Sighting::entry)
+                .filter(this::endedUnderThatName)
+                .map(CatalogEntry::uuid)
                 .distinct()
+                .toList();
+    }
+
+    private boolean endedUnderThatName(CatalogEntry entry) {
+        return sightingsOf(entry.uuid()).getLast().entry().namespace().equals(entry.namespace());
+    }
+
+    private List<Sighting> sightingsOf(UUID collection) {
+        return sightings.stream()
+                .filter(each -> each.entry().uuid().equals(collection))
+                .sorted(Comparator.comparing(Sighting::time))
                 .toList();
     }
 }

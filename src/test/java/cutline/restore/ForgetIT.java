@@ -235,6 +235,26 @@ class ForgetIT {
                 .isOne();
     }
 
+    @Test
+    void itLeavesACollectionThatOnlyPassedThroughTheSameScratchName() {
+        rebuild("products");
+        rebuild("suppliers");
+        Snapshot early = shop.remember();
+        rebuild("products");
+        shop.delete("suppliers", "{_id: 1}");
+
+        forget("shop.suppliers", "--id", "1", "--yes").succeeded();
+
+        sandbox.cli()
+                .run("get", "shop.products", "--id", "1", "--time", time(early))
+                .succeeded();
+    }
+
+    private static void rebuild(String collection) {
+        shop.run("{aggregate: 1, cursor: {}, pipeline: [{$documents: [{_id: 1}]}, {$out: 'scratch'}]}");
+        shop.admin("{renameCollection: 'shop.scratch', to: 'shop.%s', dropTarget: true}".formatted(collection));
+    }
+
     private static void assertLeftOut(String collection, String... options) {
         assertLeftOut(
                 collection, sandbox.cli().json(Rewinding.restore(withThem, ObjectArrays.concat(options, "--yes"))));
