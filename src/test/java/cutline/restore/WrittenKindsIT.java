@@ -62,6 +62,7 @@ class WrittenKindsIT {
         restoring.restore(withFar);
 
         restoring.assertHolds(withFar);
+        new EveryMember(sandbox.cluster()).assertEqualAndValid();
         assertThat(loggedInserts(shop, "system.buckets.far")).isGreaterThanOrEqualTo(COUNT);
         assertThat(shop.collection("far").countDocuments(Filters.gte("t", LATE)))
                 .isEqualTo(COUNT);

@@ -100,6 +100,9 @@ enum Mutant {
     }
 
     Class<? extends LongConsumer> seeds() {
+        if (this == NO_LOOK_AFTER_SEALING) {
+            return Simulation.SlowSeals.class;
+        }
         String file = changes.getFirst().file();
         if (file.startsWith("restore/files/")) {
             return FilesSimulation.Seeds.class;

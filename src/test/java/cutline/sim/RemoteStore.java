@@ -1,5 +1,6 @@
 package cutline.sim;
 
+import cutline.chain.Chain;
 import cutline.job.HeldLease;
 import cutline.store.ObjectStore;
 import cutline.store.StoreUnavailable;
@@ -16,6 +17,9 @@ record RemoteStore(SimProcess process, World world) implements ObjectStore {
     @Override
     public boolean putIfAbsent(String key, byte[] bytes) {
         HeldLease writer = SimProcess.heldLease();
+        if (key.contains(Chain.LINKS)) {
+            process.beforeLink();
+        }
         if (world.storeFull) {
             call(() -> key);
             throw new StoreUnavailable(World.INJECTED, null);

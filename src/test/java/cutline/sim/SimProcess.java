@@ -129,6 +129,12 @@ final class SimProcess implements Clock {
         }
     }
 
+    void beforeLink() {
+        if (world.slowSeals && fragile && isTakingOver()) {
+            pausedUntil = uptime().plus(faultLength());
+        }
+    }
+
     private void travel(int risk) {
         strike(risk);
         sleep(Duration.ofMillis(world.random.nextInt(LATENCY_MS)));

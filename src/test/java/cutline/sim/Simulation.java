@@ -50,6 +50,16 @@ public final class Simulation {
         }
     }
 
+    /** By chance alone, only about one seed in a thousand lets a seal land where links have been deleted. */
+    public static final class SlowSeals implements LongConsumer {
+        @Override
+        public void accept(long seed) {
+            Simulation simulation = new Simulation(seed);
+            simulation.world.slowSeals = true;
+            simulation.world.run(simulation::run);
+        }
+    }
+
     private Simulation(long seed) {
         this.world = new World(seed);
         this.exactlyOneTime = new ExactlyOneTime(world);
@@ -166,6 +176,7 @@ public final class Simulation {
 
     private void calmDown() {
         storming = false;
+        world.slowSeals = false;
         world.requestFaults = 0;
         world.processFaults = 0;
         String last = startWhenFree();

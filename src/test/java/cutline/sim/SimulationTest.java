@@ -37,6 +37,11 @@ class SimulationTest {
     }
 
     @Test
+    void everySeedWithSlowSealsKeepsThem() {
+        assertThat(failures(new Simulation.SlowSeals(), FIRST, FIRST + SEEDS / 8)).isEmpty();
+    }
+
+    @Test
     void everySeedOfRestoresKeepsThem() {
         assertThat(failures(new RestoreSimulation.Seeds(), FIRST, FIRST + SEEDS))
                 .isEmpty();

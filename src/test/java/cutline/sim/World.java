@@ -56,6 +56,9 @@ final class World implements Clock {
 
     double processFaults;
 
+    /** Whether a process that may fail always pauses between reading a chain's tail and sealing it. */
+    boolean slowSeals;
+
     /** The store serves reads and takes no writes. */
     boolean storeFull;
 
