@@ -58,6 +58,9 @@ final class NameHolders {
      */
     private List<UUID> forerunnersOf(UUID collection) {
         List<Sighting> own = sightingsOf(collection);
+        if (own.stream().anyMatch(each -> Namespaces.isOutput(each.entry().name()))) {
+            return List.of(); // A pipeline can read anything.
+        }
         return own.stream()
                 .filter(each -> Namespaces.isUserCollection(
                         each.entry().db(), each.entry().name()))

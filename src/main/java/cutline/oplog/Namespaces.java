@@ -78,6 +78,11 @@ public final class Namespaces {
                 && !isProbablyTemporary(collection);
     }
 
+    /** Whether {@code $out} is filling it. */
+    public static boolean isOutput(String collection) {
+        return TEMPORARY.matcher(collection).matches() && !collection.contains("resharding.");
+    }
+
     static boolean isProbablyTemporary(String collection) {
         return PROBABLY_TEMPORARY.matcher(collection).matches();
     }

@@ -82,9 +82,10 @@ class BuildProcessIT {
     @Test
     void documentsOf16MegabytesFitInTheLeastMemory() {
         StoreAddress address = new StoreAddress(LocalStore.BUCKET, "large", store.endpoint());
-        List<BsonDocument> documents = IntStream.range(0, 12)
+        // The last is small enough to be a witness, without which the index would be left to the server.
+        List<BsonDocument> documents = IntStream.rangeClosed(0, 12)
                 .mapToObj(id -> {
-                    byte[] noise = new byte[16_700_000];
+                    byte[] noise = new byte[id < 12 ? 16_700_000 : 1];
                     new Random(id).nextBytes(noise);
                     return Fields.of("_id", id, "tags", List.of(id), "noise", new BsonBinary(noise));
                 })
@@ -103,6 +104,7 @@ class BuildProcessIT {
             assertThat(FileContents.checked(folder, built).documents().documents())
                     .isEqualTo(documents.size());
             assertThat(built.witnesses()).hasSize(1);
+            assertThat(built.indexes()).anyMatch(index -> index.name().equals("tags"));
         }
     }
 

@@ -6,6 +6,7 @@ import com.google.common.collect.ObjectArrays;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
 import cutline.base.ClusterTime;
+import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Await;
@@ -248,6 +249,40 @@ class ForgetIT {
         sandbox.cli()
                 .run("get", "shop.products", "--id", "1", "--time", time(early))
                 .succeeded();
+    }
+
+    @Test
+    void itLeavesACollectionWhoseNameAPipelinesOutputTookLater() {
+        shop.insert("scratch", 2, i -> "{_id: %d}".formatted(i));
+        Snapshot early = shop.remember();
+        shop.run("{drop: 'scratch'}");
+        rebuild("report");
+        shop.delete("report", "{_id: 1}");
+
+        forget("shop.report", "--id", "1", "--yes").succeeded();
+
+        sandbox.cli()
+                .run("get", "shop.scratch", "--id", "1", "--time", time(early))
+                .succeeded();
+    }
+
+    @Test
+    @ExpectedFailure("forget misses the original of a loaded collection if both have been renamed since")
+    void itFollowsALoadWhoseOriginalWasRenamedAway() {
+        shop.insert("staff", 2, i -> "{_id: %d}".formatted(i));
+        Snapshot early = shop.remember();
+        shop.rename("staff", "spoiled");
+        shop.restoring().restore(early, "--only", "shop.staff");
+        shop.run("{drop: 'spoiled'}");
+        shop.rename("staff", "crew");
+        shop.delete("crew", "{_id: 1}");
+
+        forget("shop.crew", "--id", "1", "--yes").succeeded();
+
+        assertThat(sandbox.cli()
+                        .run("get", "shop.staff", "--id", "1", "--time", time(early))
+                        .err())
+                .contains("was erased");
     }
 
     private static void rebuild(String collection) {

@@ -38,7 +38,8 @@ class SimulationTest {
 
     @Test
     void everySeedWithSlowSealsKeepsThem() {
-        assertThat(failures(new Simulation.SlowSeals(), FIRST, FIRST + SEEDS / 8)).isEmpty();
+        assertThat(failures(new Simulation.SlowSeals(), FIRST, FIRST + SEEDS / 8))
+                .isEmpty();
     }
 
     @Test
