@@ -13,6 +13,7 @@ import cutline.base.Units;
 import cutline.control.AgentInfo;
 import cutline.control.CopyReport;
 import cutline.control.DirtyMark;
+import cutline.control.Operation;
 import cutline.control.Result;
 import cutline.control.Settings;
 import java.time.Duration;
@@ -43,6 +44,7 @@ public final class Attention {
         this.status = status;
         checkSetUp();
         checkLastOperation();
+        checkWriteBlock();
         checkCoverage();
         checkLag();
         checkClocks();
@@ -102,6 +104,17 @@ public final class Attention {
             findings.add(warning(
                     "The last " + last.kind().label() + " failed: " + last.reason(),
                     "See 'cutline events " + last.id() + "'."));
+        }
+    }
+
+    /** The block does not say who set it, so an operator's own is named too. */
+    private void checkWriteBlock() {
+        Running running = status.running();
+        boolean restoring = running != null && running.operation().kind() == Operation.Kind.RESTORE;
+        if (status.writesBlocked() && !restoring && status.dirty() == null) {
+            findings.add(warning(
+                    "User writes are blocked, and no restore needs that.",
+                    "Unless you set the block, lift it with {setUserWriteBlockMode: 1, global: false}."));
         }
     }
 

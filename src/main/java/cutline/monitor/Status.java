@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param at from the database's clock
  * @param settings null before {@code init}
+ * @param writesBlocked by whoever it was
  * @param lastResult of the operation that ended last
  * @param expiryPaused the restored collections whose documents do not expire
  */
@@ -29,6 +30,7 @@ public record Status(
         List<GroupStatus> groups,
         @Nullable Running running,
         @Nullable DirtyMark dirty,
+        boolean writesBlocked,
         @Nullable Result lastResult,
         Checks checks,
         List<String> expiryPaused,

@@ -18,8 +18,10 @@ import cutline.control.Row;
 import cutline.control.Rows;
 import cutline.control.Settings;
 import cutline.mongo.Cluster;
+import cutline.mongo.Endpoint;
 import cutline.mongo.Seeds;
 import cutline.owner.Standing;
+import cutline.restore.fence.BlockRequests;
 import cutline.restore.ttl.TtlPauses;
 import cutline.store.StoreAddress;
 import cutline.store.Stores;
@@ -78,6 +80,7 @@ public record StatusReader(Cluster cluster, Function<StoreAddress, Archive> arch
                         .toList(),
                 operation.map(running -> Running.of(running, leases)).orElse(null),
                 control.dirtyMark().value(Rows.ONLY).orElse(null),
+                BlockRequests.isBlocked(new Endpoint(cluster.config(), () -> {})),
                 control.operations().results().list().stream()
                         .min(Comparator.comparing(Row::age))
                         .map(Row::value)

@@ -103,6 +103,7 @@ public final class BigCluster {
                 groups,
                 running,
                 dirty,
+                dirty != null,
                 lastResult,
                 Checks.NONE,
                 List.of(),

@@ -116,6 +116,7 @@ class FrozenSenderIT {
         wake(request);
 
         assertThat(keptWhileFrozen).isTrue();
+        assertThat(cluster.sandbox().cli().run("status").out()).contains("User writes are blocked");
         assertThat(isBlocked()).isTrue();
     }
 

@@ -20,6 +20,9 @@ import java.util.stream.Stream;
 public final class WriteBlock {
     private static final Duration WATCHED_FOR = Duration.ofHours(1);
 
+    /** Until then a listed request is taken to be on its way. */
+    private static final Duration ANSWERED_WITHIN = Duration.ofSeconds(30);
+
     private final Rows<State> states;
     private final Rows<Requests> rows;
     private final Target target;
@@ -40,12 +43,23 @@ public final class WriteBlock {
         Requests without(List<Sent> closed) {
             return with(open.stream().filter(sent -> !closed.contains(sent)).toList());
         }
+
+        boolean hasLift() {
+            return open.stream().anyMatch(sent -> !sent.blocking());
+        }
     }
 
     /** The row is read first, so that its version vouches for the state. */
     private record Seen(Row<Requests> row, State state) {
         Requests requests() {
             return row.value();
+        }
+
+        /** The request that was listed last, unless its answer is overdue. */
+        Optional<Sent> latestInTime() {
+            return requests().open().reversed().stream()
+                    .findFirst()
+                    .filter(_ -> row.age().compareTo(ANSWERED_WITHIN) < 0);
         }
 
         boolean needed() {
@@ -114,13 +128,21 @@ public final class WriteBlock {
     }
 
     boolean hasUnansweredLift() {
-        return rows.value(Rows.ONLY).stream()
-                .flatMap(requests -> requests.open().stream())
-                .anyMatch(sent -> !sent.blocking());
+        return rows.value(Rows.ONLY).filter(Requests::hasLift).isPresent();
     }
 
     /** True if it had to undo a late request. */
     boolean repair() {
+        boolean corrected = false;
+        // A correction can be late too, so each is followed by another look.
+        while (correctOnce()) {
+            corrected = true;
+        }
+        return corrected;
+    }
+
+    /** False if there was nothing to send. */
+    private boolean correctOnce() {
         if (rows.value(Rows.ONLY).filter(requests -> !requests.open().isEmpty()).isEmpty()) {
             return false;
         }
@@ -134,6 +156,12 @@ public final class WriteBlock {
         }
         boolean blocked = target.writesBlocked();
         boolean wrong = isWrong(seen, blocked, effective);
+        Optional<Sent> awaited = seen.latestInTime().filter(sent -> !ended.contains(sent));
+        if (awaited.filter(sent -> !wrong || sent.blocking() != blocked).isPresent()) {
+            // A second request for the same could arrive after the next change. And without the ended ones on the
+            // list, a correction would pass for a late request.
+            return false;
+        }
         if (wrong) {
             if (send(seen, !blocked)) {
                 rows.update(Rows.ONLY, latest -> latest.without(ended));
@@ -148,7 +176,8 @@ public final class WriteBlock {
 
     private static boolean isWrong(Seen seen, boolean blocked, List<Sent> effective) {
         if (seen.needed()) {
-            return !blocked;
+            // Setting the block in the first place is the leader's work.
+            return !blocked && seen.requests().hasLift();
         }
         boolean blockedLate = effective.stream().anyMatch(Sent::blocking);
         boolean liftedOperators = !blockedLate && !effective.isEmpty() && !seen.liftIsDue();

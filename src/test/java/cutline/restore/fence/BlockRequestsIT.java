@@ -1,18 +1,20 @@
 package cutline.restore.fence;
 
-import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.ConnectionString;
-import cutline.kit.ExpectedFailure;
+import cutline.base.ClusterTime;
 import cutline.kit.Lab;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalCluster;
 import cutline.mongo.Cluster;
+import cutline.restore.protocol.Target.Delivery;
 import cutline.restore.route.MongoTarget;
 import java.util.List;
 import java.util.UUID;
 import org.bson.Document;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -20,18 +22,45 @@ final class BlockRequestsIT {
     @RegisterExtension
     static final Lab LAB = new Lab();
 
+    private static LocalCluster servers;
+    private static Hosts hosts;
+
+    @BeforeAll
+    static void start() {
+        servers = LAB.cluster(ClusterSpec.replicaSet().members(2).testCommands());
+        hosts = new Hosts(LAB.closing(Cluster.connect(new ConnectionString(servers.uri()))), List.of(), () -> {});
+    }
+
+    @AfterEach
+    void lift() {
+        new MongoTarget(hosts).blockWrites(false, UUID.randomUUID());
+    }
+
     @Test
-    @ExpectedFailure("a restore's late write block stays if the primary stores its sessions before an agent has looked")
     void aRequestIsStillKnownOnceThePrimaryHasStoredItsSessions() {
-        LocalCluster servers = LAB.cluster(ClusterSpec.replicaSet().members(1).testCommands());
-        Hosts hosts = new Hosts(LAB.closing(Cluster.connect(new ConnectionString(servers.uri()))), List.of(), () -> {});
         UUID request = UUID.randomUUID();
+        ClusterTime before = hosts.leading().awaitMajority();
         new MongoTarget(hosts).blockWrites(true, request);
-        // An error, as only the last line may fail as expected.
-        checkState(new BlockRequests(hosts).delivery(request).isPresent());
 
         servers.admin(new Document("refreshLogicalSessionCacheNow", 1));
 
-        assertThat(new BlockRequests(hosts).delivery(request)).isPresent();
+        assertChangedTheBlock(request, before);
+        assertThat(new BlockRequests(hosts).delivery(UUID.randomUUID())).isEmpty();
+    }
+
+    @Test
+    void aRequestIsStillKnownAfterAnElection() {
+        UUID request = UUID.randomUUID();
+        ClusterTime before = hosts.leading().awaitMajority();
+        new MongoTarget(hosts).blockWrites(true, request);
+
+        servers.config().stepUp(servers.config().secondaries().getFirst());
+
+        assertChangedTheBlock(request, before);
+    }
+
+    private static void assertChangedTheBlock(UUID request, ClusterTime after) {
+        assertThat(new BlockRequests(hosts).delivery(request).map(Delivery::lastChange))
+                .hasValueSatisfying(change -> assertThat(change).isGreaterThan(after));
     }
 }
