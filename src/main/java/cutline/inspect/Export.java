@@ -118,7 +118,7 @@ public final class Export {
         collection
                 .unevenIndexes()
                 .forEach(index -> remarks.add("The shards of " + collection.namespace() + " differed in the index "
-                        + index + "; only what all had is kept."));
+                        + index.name() + "; only what all had is kept."));
         BsonDocument options = Creatable.options(collection.options(), release);
         List<BsonDocument> indexes = collection.indexes().stream()
                 .map(spec -> Creatable.asRequested(Creatable.index(spec, collection.options())))

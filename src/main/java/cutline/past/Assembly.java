@@ -1,5 +1,7 @@
 package cutline.past;
 
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import cutline.bson.RawDocument;
 import cutline.fold.CatalogEntry;
 import cutline.past.CollectionAt.Part;
@@ -27,16 +29,17 @@ record Assembly(Routing routing, Function<String, GroupCatalog> catalogs, Consum
                 : owners(routing.chunks(tracked), sharding, ids);
         prefetch.accept(
                 owners.stream().map(shard -> new Part(shard, named.uuid())).toList());
-        List<CatalogEntry> entries = new ArrayList<>();
+        SequencedMap<String, CatalogEntry> entries = new LinkedHashMap<>();
         List<Part> parts = new ArrayList<>();
         for (String shard : owners) {
-            entries.add(entryOn(shard, named, sharding == null));
-            parts.add(new Part(shard, entries.getLast().uuid()));
+            CatalogEntry entry = entryOn(shard, named, sharding == null);
+            entries.put(shard, entry);
+            parts.add(new Part(shard, entry.uuid()));
         }
-        BsonDocument options = entries.stream()
+        BsonDocument options = entries.values().stream()
                 .filter(CatalogEntry::isExcluded)
                 .findFirst()
-                .orElse(entries.getFirst())
+                .orElse(entries.firstEntry().getValue())
                 .options()
                 .clone();
         options.remove("temp");

@@ -27,7 +27,7 @@ public record CatalogSummary(
             String name,
             BsonDocument options,
             List<BsonDocument> indexes,
-            @Nullable List<String> unevenIndexes,
+            @Nullable List<UnevenIndex> uneven,
             @Nullable BsonDocument config,
             Part first) {
         public Entry {
@@ -47,15 +47,15 @@ public record CatalogSummary(
         }
 
         CollectionAt expand(Routing routing) {
-            List<String> uneven = Objects.requireNonNullElse(unevenIndexes, List.of());
+            List<UnevenIndex> unevenIndexes = Objects.requireNonNullElse(uneven, List.of());
             if (config == null) {
-                return new CollectionAt(db, name, options, indexes, uneven, null, List.of(first));
+                return new CollectionAt(db, name, options, indexes, unevenIndexes, null, List.of(first));
             }
             Sharding sharding = new Sharding(config, routing.chunks(config), routing.zones(config));
             List<Part> parts = sharding.chunks().shards().stream()
                     .map(shard -> new Part(shard, first.uuid()))
                     .toList();
-            return new CollectionAt(db, name, options, indexes, uneven, sharding, parts);
+            return new CollectionAt(db, name, options, indexes, unevenIndexes, sharding, parts);
         }
     }
 

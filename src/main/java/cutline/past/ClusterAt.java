@@ -46,6 +46,7 @@ public final class ClusterAt {
     private final GroupsAt groups;
     private final Listing listing;
     private final @Nullable CatalogSummary summary;
+    private final MissingViews missingViews;
     private final Cache<Sharding, Ownership> ownerships =
             CacheBuilder.newBuilder().weakKeys().build();
     private final List<Erasure> erasures;
@@ -58,8 +59,27 @@ public final class ClusterAt {
     }
 
     ClusterAt(ClusterTime time, List<Group> groups, Function<Group, GroupAt> open, @Nullable CatalogSummary summary) {
+        this(time, groups, open, summary, _ -> Optional.empty());
+    }
+
+    private ClusterAt(
+            ArchiveView view,
+            ClusterTime time,
+            List<Group> groups,
+            RunReader reader,
+            @Nullable CatalogSummary summary) {
+        this(time, groups, opener(view, time, reader), summary, group -> MissingViews.momentLater(view, time, reader, group));
+    }
+
+    private ClusterAt(
+            ClusterTime time,
+            List<Group> groups,
+            Function<Group, GroupAt> open,
+            @Nullable CatalogSummary summary,
+            Function<Group, Optional<GroupAt>> momentLater) {
         this.groups = new GroupsAt(time, groups, open);
         this.listing = new Listing(this.groups);
+        this.missingViews = new MissingViews(this.groups, momentLater);
         this.summary = summary;
         this.erasures = List.of();
     }
@@ -68,6 +88,7 @@ public final class ClusterAt {
         this.groups = whole.groups;
         this.listing = whole.listing;
         this.summary = whole.summary;
+        this.missingViews = whole.missingViews;
         this.erasures = erasures;
     }
 
@@ -79,12 +100,12 @@ public final class ClusterAt {
     /** For a caller that looks at several times, so that they share {@code reader}'s cache. */
     public static ClusterAt of(ArchiveView view, ClusterTime time, RunReader reader) {
         return new ClusterAt(
-                time, view.groupsAt(time).stream().map(GroupView::group).toList(), opener(view, time, reader));
+                view, time, view.groupsAt(time).stream().map(GroupView::group).toList(), reader, null);
     }
 
     /** Takes {@code summary}'s word for what existed, and that its time can be restored. */
     public static ClusterAt of(ArchiveView view, CatalogSummary summary, RunReader reader) {
-        return new ClusterAt(summary.time(), summary.groups(), opener(view, summary.time(), reader), summary);
+        return new ClusterAt(view, summary.time(), summary.groups(), reader, summary);
     }
 
     private static Function<Group, GroupAt> opener(ArchiveView view, ClusterTime time, RunReader reader) {
@@ -266,6 +287,11 @@ public final class ClusterAt {
     /** Buckets can be left without theirs, as by a restore that failed. */
     public List<ViewAt> viewsOfTimeSeries(String db) {
         return listing.viewsOfTimeSeries(db);
+    }
+
+    /** Whether it is a time series that was left so, and was not just in the middle of its creation or drop. */
+    public boolean lacksItsView(CollectionAt series) {
+        return missingViews.in(series.db()).contains(series.visibleName());
     }
 
     /** The documents of one group's {@code admin.system.users}. The cluster's own are the leading group's. */

@@ -1,5 +1,8 @@
 package cutline.past;
 
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import java.util.Set;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.SetMultimap;
 import cutline.bson.SortKey;
@@ -19,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param name for a time series, the name of its buckets collection
  * @param options as {@code listCollections} shows them for {@code name}
  * @param indexes those that every part had finished, {@code _id_} included; a clustered index is an option instead
- * @param unevenIndexes names of those that the parts did not agree on, which are left out or in their weakest form
+ * @param unevenIndexes those that the parts did not agree on, which {@code indexes} lacks or has in their weakest form
  * @param sharding null unless it has a shard key
  * @param parts the groups that own its documents; exactly one if it has no shard key, not always the primary shard
  */
@@ -28,7 +31,7 @@ public record CollectionAt(
         String name,
         BsonDocument options,
         List<BsonDocument> indexes,
-        List<String> unevenIndexes,
+        List<UnevenIndex> unevenIndexes,
         @Nullable Sharding sharding,
         List<Part> parts) {
 
@@ -67,6 +70,40 @@ public record CollectionAt(
     /** Every part has the same one. */
     public UUID uuid() {
         return parts.getFirst().uuid();
+    }
+
+    /** The same, with the {@link #indexes} that {@code some} of its parts had in common. */
+    public CollectionAt heldBy(List<Part> some) {
+        if (unevenIndexes.isEmpty() || some.isEmpty()) {
+            return this;
+        }
+        Set<String> shards = some.stream().map(Part::shard).collect(Collectors.toSet());
+        List<BsonDocument> held = Stream.concat(
+                        indexes.stream().filter(spec -> !isUneven(spec)),
+                        unevenIndexes.stream().flatMap(index -> index.heldBy(shards).stream()))
+                .toList();
+        return new CollectionAt(db, name, options, held, unevenIndexes, sharding, parts);
+    }
+
+    /** It as each part had it, or just itself if they all had the same indexes. */
+    public List<CollectionAt> variants() {
+        return unevenIndexes.isEmpty()
+                ? List.of(this)
+                : parts.stream().map(part -> heldBy(List.of(part))).toList();
+    }
+
+    /** Every index that any part had. A name comes twice if it stood for different ones. */
+    public List<BsonDocument> indexesAnywhere() {
+        return unevenIndexes.isEmpty()
+                ? indexes
+                : variants().stream()
+                        .flatMap(variant -> variant.indexes().stream())
+                        .distinct()
+                        .toList();
+    }
+
+    public boolean isUneven(BsonDocument indexSpec) {
+        return unevenIndexes.stream().anyMatch(index -> index.name().equals(CatalogEntry.indexName(indexSpec)));
     }
 
     /** For each shard, the others that own any of its keys in {@code later}, which has the same shard key or also none. */

@@ -41,6 +41,11 @@ final class GroupCatalog {
         return documents(namespace).map(folded -> RawDocument.of(folded.bytes()).decode());
     }
 
+    /** Those of time series and of staging too. */
+    List<ViewAt> views(String db) {
+        return scan(db + ".system.views").map(definition -> ViewAt.of(db, definition)).toList();
+    }
+
     /** Whether the log has the collection's creation, and has it after {@code insert}. */
     boolean isCreatedAfter(CatalogEntry entry, Position insert) {
         return group.lookup(List.of(entry.key())).toList().stream()

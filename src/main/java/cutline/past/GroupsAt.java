@@ -68,6 +68,10 @@ final class GroupsAt {
         return routing.get();
     }
 
+    Group group(String shard) {
+        return member(shard).group();
+    }
+
     GroupAt state(String shard) {
         return member(shard).state().get();
     }

@@ -80,8 +80,7 @@ record Listing(GroupsAt groups) {
                 .primaryShard(db)
                 .filter(shard -> groups.home(shard).databases().contains(db))
                 .stream()
-                .flatMap(shard -> groups.catalog(shard).scan(db + ".system.views").toList().stream())
-                .map(definition -> ViewAt.of(db, definition));
+                .flatMap(shard -> groups.catalog(shard).views(db).stream());
     }
 
     private Optional<PrimaryShardCatalog> homeOf(String db) {

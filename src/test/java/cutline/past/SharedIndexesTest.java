@@ -2,6 +2,8 @@ package cutline.past;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableMap;
+import java.util.Set;
 import cutline.fold.CatalogEntry;
 import java.util.List;
 import java.util.UUID;
@@ -24,10 +26,30 @@ class SharedIndexesTest {
             key: {a: 0, b: true}, unique: 'yes' | key: {a: 1, b: 1}, unique: true     | key: {a: 1, b: 1}, unique: true     | false
             """)
     void anIndexCountsAsFarAsItHoldsOnEveryShard(String first, String second, String shared, boolean uneven) {
-        SharedIndexes indexes = SharedIndexes.of(List.of(shard(first), shard(second)));
+        SharedIndexes indexes = of(first, second);
 
         assertThat(indexes.specs()).isEqualTo(specs(shared));
-        assertThat(indexes.uneven()).isEqualTo(uneven ? List.of("i") : List.of());
+        assertThat(indexes.uneven()).extracting(UnevenIndex::name).isEqualTo(uneven ? List.of("i") : List.of());
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            key: {a: 1}, unique: true          | key: {a: 1}                        | key: {a: 1}, unique: true          | true
+            key: {a: 1}                        | key: {b: 1}                        | key: {a: 1}                        | true
+            key: {a: 1}, expireAfterSeconds: 5 |                                    | key: {a: 1}, expireAfterSeconds: 5 | true
+                                               | key: {a: 1}                        |                                    | true
+            key: {a: 1}, expireAfterSeconds: 5 | key: {a: 1}, expireAfterSeconds: 9 | key: {a: 1}, expireAfterSeconds: 9 | false
+            key: {a: 1}, expireAfterSeconds: 5 | key: {b: 1}                        | key: {a: 1}                        | false
+            """)
+    void aShardKeepsItsOwnIndexWithTheLongestExpiry(String first, String second, String kept, boolean asItWas) {
+        UnevenIndex index = of(first, second).uneven().getFirst();
+
+        assertThat(index.heldBy(Set.of("first")).stream().toList()).isEqualTo(specs(kept));
+        assertThat(index.asItWas()).isEqualTo(asItWas);
+    }
+
+    private static SharedIndexes of(String first, String second) {
+        return SharedIndexes.of(ImmutableMap.of("first", shard(first), "second", shard(second)));
     }
 
     private static CatalogEntry shard(String settings) {

@@ -9,7 +9,6 @@ import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.IndexOptions;
 import cutline.base.ClusterTime;
-import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Await;
@@ -185,7 +184,6 @@ class PartialRestoreIT {
     }
 
     @Test
-    @ExpectedFailure("a unique index that only some shards had is lost by a load")
     void restoresAUniqueIndexThatOnlyOneShardHad() {
         Rewinding db = Rewinding.in(cluster.sandbox(), "uneven");
         db.shardByK("users");
@@ -367,7 +365,6 @@ class PartialRestoreIT {
     }
 
     @Test
-    @ExpectedFailure("a time series whose buckets had no view at the time restored comes back with one")
     void bucketsThatHadNoViewGetNone() {
         Rewinding plant = Rewinding.in(cluster.sandbox(), "viewless");
         plant.run("{create: 'readings', timeseries: {timeField: 'at'}}");
@@ -381,6 +378,23 @@ class PartialRestoreIT {
                 cluster.client().getDatabase("viewless").listCollectionNames().into(new ArrayList<>());
         cluster.client().getDatabase("viewless").drop();
         assertThat(names).doesNotContain("readings");
+    }
+
+    @Test
+    void aTimeBetweenASeriesBucketsAndItsViewShowsItWhole() {
+        Rewinding plant = Rewinding.in(cluster.sandbox(), "midway");
+        plant.run("{create: 'other', timeseries: {timeField: 'at'}}");
+        plant.run("{create: 'readings', timeseries: {timeField: 'at'}}");
+        cluster.remember();
+        BsonDocument viewMade = Menagerie.collection(
+                        cluster.sandbox().cluster().shard(0).primary().client(), "local", "oplog.rs")
+                .find(BsonDocument.parse("{ns: 'midway.system.views', 'o._id': 'midway.readings'}"))
+                .first();
+        String time = ClusterTime.of(viewMade.getTimestamp("ts")).previous().toString();
+
+        cluster.sandbox().cli().json("restore", "--yes", "--only", "midway", "--method", "load", "--time", time);
+
+        assertThat(cluster.client().getDatabase("midway").listCollectionNames()).contains("readings");
     }
 
     /** Leaves the TTL monitor off. */

@@ -2,6 +2,12 @@ package cutline.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import cutline.lab.sandbox.Await;
+import java.util.stream.Stream;
+import java.util.HashSet;
+import java.util.Set;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Sorts;
 import cutline.base.ClusterTime;
@@ -10,7 +16,6 @@ import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Sandbox;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.bson.BsonDocument;
@@ -57,24 +62,36 @@ class ShardedCatalogIT {
         db.restoring().assertHolds(good);
     }
 
-    @Test
-    void anIndexThatIsUniqueOnOneShardLosesNoDocumentAndIsNamed() {
-        Rewinding db = spread("uneven");
+    @ParameterizedTest
+    @ValueSource(strings = {"load", "rewind", "files"})
+    void eachShardGetsBackTheIndexesThatItHad(String method) {
+        String name = "uneven_" + method;
+        Rewinding db = spread(name);
         db.insert("people", 2, i -> "{_id: %d, k: 70, mail: 'same'}".formatted(100 + i));
-        onShard(
-                0,
-                "uneven",
-                "{createIndexes: 'people', indexes: [{name: 'mail', key: {k: 1, mail: 1}, unique: true}]}");
-        onShard(1, "uneven", "{createIndexes: 'people', indexes: [{name: 'mail', key: {k: 1, mail: 1}}]}");
+        String create = "{createIndexes: 'people', indexes: [%s]}";
+        onShard(0, name, create.formatted("""
+                {name: 'mail', key: {k: 1, mail: 1}, unique: true}, {name: 'other', key: {a: 1}},
+                {name: 'seen', key: {seen: 1}, expireAfterSeconds: 600}"""));
+        onShard(1, name, create.formatted("{name: 'mail', key: {k: 1, mail: 1}}, {name: 'other', key: {b: 1}}"));
+        onShard(1, name, "{collMod: 'people', index: {name: 'k_1', hidden: true}}");
+        List<Set<BsonDocument>> then = indexesByShard(name);
         Snapshot good = db.remember();
-        db.run("{drop: 'people'}");
+        onShard(0, name, "{dropIndexes: 'people', index: 'mail'}");
 
-        assertThat(plan(good, "uneven")).contains("index mail of uneven.people");
-        db.restoring().restore(good, "--only", "uneven");
+        Document result = sandbox.cli().json(Rewinding.restore(good, "--only", name, "--method", method, "--yes"));
 
+        assertThat(result.getString("reason")).contains("the shards differed in the index");
         assertThat(db.collection("people").countDocuments()).isEqualTo(102);
-        assertThat(db.collection("people").listIndexes(BsonDocument.class).into(new ArrayList<>()))
-                .contains(BsonDocument.parse("{v: 2, key: {k: 1, mail: 1}, name: 'mail'}"));
+        Await.until("expiry to resume", () -> indexesByShard(name).equals(then));
+    }
+
+    private static List<Set<BsonDocument>> indexesByShard(String db) {
+        return Stream.of(0, 1)
+                .map(shard ->
+                        Menagerie.collection(sandbox.cluster().shard(shard).primary().client(), db, "people"))
+                .<Set<BsonDocument>>map(
+                        people -> people.listIndexes(BsonDocument.class).into(new HashSet<>()))
+                .toList();
     }
 
     @Test

@@ -60,7 +60,7 @@ public record FileChoice(Planned collection) {
     CollectionRequest request(String shard, List<Part> parts) {
         // Not the backup's own entry: staging gets the server's usual one, whatever that says.
         Stream<BsonDocument> id = isClustered() ? Stream.empty() : Stream.of(idIndex());
-        Stream<BsonDocument> secondary = Indexes.stagingSpecsOf(source()).stream()
+        Stream<BsonDocument> secondary = Indexes.stagingSpecsOf(source().heldBy(parts)).stream()
                 .filter(spec -> whyNotWritten(spec).isEmpty());
         return new CollectionRequest(
                 nameInBuild(),

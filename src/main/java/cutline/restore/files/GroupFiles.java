@@ -25,7 +25,6 @@ import cutline.restore.protocol.SharedCatalogSummary;
 import cutline.restore.protocol.State;
 import cutline.restore.protocol.TaskRun;
 import cutline.restore.route.RestoreContext;
-import cutline.restore.schema.Indexes;
 import cutline.restore.schema.LiveCatalog;
 import cutline.restore.staging.StagingCopy;
 import cutline.store.StoreAddress;
@@ -256,7 +255,7 @@ final class GroupFiles {
         CountDownLatch built = new CountDownLatch(1);
         Runnable build = () -> {
             Parallel.forEach(Hosts.SIDE_BY_SIDE, copies, copy -> {
-                List<BsonDocument> specs = Indexes.stagingSpecsOf(copy.planned().source());
+                List<BsonDocument> specs = copy.indexSpecs();
                 copy.indexes().build(specs);
                 copy.indexes().requireOnly(specs);
             });

@@ -1,5 +1,7 @@
 package cutline.restore.plan;
 
+import cutline.fold.CatalogEntry;
+import cutline.past.UnevenIndex;
 import com.google.common.collect.Lists;
 import cutline.bson.RawDocument;
 import cutline.fold.Definitions;
@@ -64,13 +66,14 @@ public record DesiredState(
     }
 
     /**
-     * The time series that get a view, by its name. The server makes the buckets first, and they stay without one if
-     * that name is taken, or is read by a view with another collation.
+     * The time series that get a view, by its name. Buckets that were left without one get none. Nor do any if that name is
+     * taken, or is read by a view with another collation.
      */
     public Map<Name, Planned> timeSeriesViews() {
         Map<Name, Planned> series = new TreeMap<>();
         collections.stream()
                 .filter(collection -> collection.source().isTimeSeries())
+                .filter(collection -> !past.lacksItsView(collection.source()))
                 .forEach(collection -> series.put(collection.name().visible(), collection));
         collections.forEach(collection -> series.remove(collection.name()));
         views.forEach((name, view) -> {
@@ -94,6 +97,20 @@ public record DesiredState(
                 .filter(part -> !collection.isSharded()
                         || placement.targetOf(part.shard()).equals(shard))
                 .toList();
+    }
+
+    /** Whether each shard's documents get {@code index} back just as they had it. Those that meet on one shard may not. */
+    public boolean keepsOnEachShard(Planned collection, UnevenIndex index) {
+        return index.asItWas()
+ && !index.name().equals(CatalogEntry.ID_INDEX)
+                && index.copies().stream()
+                        .allMatch(copy -> collection
+                                .source()
+                                .heldBy(partsFor(collection, placement.targetOf(copy.shard())))
+                                .indexes()
+                                .stream()
+                                .anyMatch(spec -> CatalogEntry.indexName(spec).equals(index.name())
+                                        && Definitions.sameIndex(spec, copy.spec())));
     }
 
     public Planned collection(Name name) {

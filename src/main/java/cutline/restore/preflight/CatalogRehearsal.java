@@ -56,8 +56,10 @@ final class CatalogRehearsal {
     /** Staging has no expiry times, so a load first sets them on live data. */
     void expiryTimes() {
         Parallel.forEach(Hosts.SIDE_BY_SIDE, job.desired().collections(), collection -> {
-            CollectionAt source = collection.source();
-            if (!TtlRules.rulesOf(source).isEmpty()) {
+            if (TtlRules.rulesOf(collection.source()).isEmpty()) {
+                return;
+            }
+            for (CollectionAt source : collection.source().variants()) {
                 indexes(
                         collection,
                         source.indexes().stream()

@@ -45,7 +45,7 @@ final class ExpiryForecast {
                         : "TTL expiry resumes after the restore",
                 Parallel.map(AT_ONCE, expiring, collection -> {
                     CollectionAt source = collection.source();
-                    DueDocuments due = new DueDocuments(hosts.router(), source.options(), source.indexes());
+                    DueDocuments due = new DueDocuments(hosts.router(), source.options(), source.indexesAnywhere());
                     return collection.name().visible() + " (" + describe(desired.past(), source, due, budget) + ")";
                 }));
     }

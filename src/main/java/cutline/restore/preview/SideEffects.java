@@ -78,7 +78,8 @@ public final class SideEffects {
         }
         Stream<String> indexes = desired.collections().stream()
                 .flatMap(collection -> collection.source().unevenIndexes().stream()
-                        .map(index -> "what only some shards had of the index " + index + " of "
+                        .filter(index -> !desired.keepsOnEachShard(collection, index))
+                        .map(index -> "what only some shards had of the index " + index.name() + " of "
                                 + collection.name().visible()));
         Scope scope = request.scope();
         Stream<String> zones = desired.past().zonedAheadOfSharding().stream()

@@ -89,6 +89,9 @@ public final class RewindPlanner {
         if (!shardKey(collection.then()).equals(shardKey(collection.now()))) {
             return Optional.of("its shard key changed");
         }
+        if (!collection.then().unevenIndexes().isEmpty()) {
+            return Optional.of("its shards differed in an index");
+        }
         if (collection.then().indexes().stream().anyMatch(spec -> TtlRules.isBuiltLast(collection.then(), spec))) {
             return Optional.of("it is a time series with a TTL index, whose expiry cannot be held");
         }

@@ -89,6 +89,13 @@ public final class MetadataRestorer {
     public List<String> remarks() {
         List<String> remarks = new ArrayList<>(new TtlSettlement(job).remarks());
         remarks.addAll(ErasedLeftOut.remarks(desired));
+        List<String> uneven = desired.collections().stream()
+                .flatMap(collection -> collection.source().unevenIndexes().stream()
+                        .map(index -> index.name() + " of " + collection.name().visible()))
+                .toList();
+        if (!uneven.isEmpty()) {
+            remarks.add("At that time the shards differed in the index " + Units.some(uneven) + ".");
+        }
         List<String> unvalidated =
                 Parallel.map(Hosts.SIDE_BY_SIDE, desired.collections(), this::ifValidatorIsLeftOut).stream()
                         .flatMap(Optional::stream)

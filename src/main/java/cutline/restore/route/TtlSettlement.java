@@ -147,7 +147,7 @@ public final class TtlSettlement {
         if (rule.index() == null) {
             return TtlRules.seconds(collection.options()) == null;
         }
-        return collection.indexes().stream()
+        return collection.indexesAnywhere().stream()
                 .filter(spec -> Objects.equals(CatalogEntry.indexName(spec), rule.index()))
                 .findAny()
                 .map(spec -> TtlRules.isHeld(TtlRules.seconds(spec)))

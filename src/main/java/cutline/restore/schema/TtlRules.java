@@ -41,7 +41,7 @@ public final class TtlRules {
         if (collection.options().isNumber(SECONDS)) {
             rules.add(new Rule(null, collection.options().getNumber(SECONDS).longValue(), null));
         }
-        for (BsonDocument spec : collection.indexes()) {
+        for (BsonDocument spec : collection.indexesAnywhere()) {
             if (spec.isNumber(SECONDS)) {
                 rules.add(new Rule(
                         CatalogEntry.indexName(spec),
@@ -49,11 +49,11 @@ public final class TtlRules {
                         isBuiltLast(collection, spec) ? Indexes.portable(spec, collection) : null));
             }
         }
-        return rules;
+        return rules.stream().distinct().toList();
     }
 
     public static boolean hasTtlIndex(CollectionAt collection) {
-        return collection.indexes().stream().anyMatch(spec -> spec.containsKey(SECONDS));
+        return collection.indexesAnywhere().stream().anyMatch(spec -> spec.containsKey(SECONDS));
     }
 
     /** The server cannot change the time of a time series' TTL index, so that is left out until documents may expire. */

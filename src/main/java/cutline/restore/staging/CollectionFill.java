@@ -40,7 +40,7 @@ final class CollectionFill {
         this.source = copy.planned().source();
         this.parts = copy.parts();
         this.indexes = copy.indexes();
-        this.specs = Indexes.stagingSpecsOf(source);
+        this.specs = copy.indexSpecs();
     }
 
     /** Returns the position after the last document. */

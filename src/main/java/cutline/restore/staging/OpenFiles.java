@@ -32,7 +32,7 @@ public record OpenFiles(Hosts hosts) {
                     .map(hosts::shard)
                     .forEach(holders::add);
             holders.forEach(group ->
-                    needed.merge(group, 1L + collection.source().indexes().size(), Long::sum));
+                    needed.merge(group, 1L + collection.source().indexesAnywhere().size(), Long::sum));
         }
         Parallel.forEach(
                 Hosts.SIDE_BY_SIDE,

@@ -77,9 +77,14 @@ public record StagingCopy(RestoreContext job, String shard, Endpoint group, Plan
         return new Indexes(group, name(), uuid);
     }
 
+    /** The secondary indexes that it has when it is finished: those that its parts had. */
+    public List<BsonDocument> indexSpecs() {
+        return Indexes.stagingSpecsOf(source().heldBy(parts()));
+    }
+
     /** The server gives a new time series an index of its own, which the source may have defined otherwise. */
     public void dropStandIns() {
-        List<BsonDocument> specs = Indexes.stagingSpecsOf(source());
+        List<BsonDocument> specs = indexSpecs();
         if (source().isTimeSeries()) {
             indexes().dropOthers(specs);
         } else if (planned.isSharded()) {
@@ -163,7 +168,7 @@ public record StagingCopy(RestoreContext job, String shard, Endpoint group, Plan
         Definitions.differentOption(wanted, listed)
                 .map(option -> "its option " + option)
                 .or(() -> indexes()
-                        .firstOtherThan(Indexes.stagingSpecsOf(source()))
+                        .firstOtherThan(indexSpecs())
                         .map(index -> "its index " + index))
                 .ifPresent(change -> {
                     throw changed(change);

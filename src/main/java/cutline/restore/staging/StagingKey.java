@@ -39,7 +39,8 @@ record StagingKey(CollectionAt source) {
         }
         // The stand-in's extra field keeps it apart from the real index, which is built beside it after the fill.
         return supportingIndex()
-                .or(() -> Indexes.stagingSpecsOf(source).stream()
+                .or(() -> source.variants().stream()
+                        .flatMap(variant -> Indexes.stagingSpecsOf(variant).stream())
                         .filter(this::supportsKey)
                         .findAny()
                         .map(_ -> Fields.of(
@@ -79,10 +80,10 @@ record StagingKey(CollectionAt source) {
         return key().values().stream().anyMatch(BsonValue::isString);
     }
 
-    /** One that is being made unique would refuse the duplicates that it still held. */
+    /** One that is being made unique would refuse the duplicates that it still held, and every shard starts with the same. */
     private Optional<BsonDocument> supportingIndex() {
         return Indexes.stagingSpecsOf(source).stream()
-                .filter(spec -> supportsKey(spec) && !Fields.flag(spec, "prepareUnique", false))
+                .filter(spec -> supportsKey(spec) && !source.isUneven(spec) && !Fields.flag(spec, "prepareUnique", false))
                 .min(Comparator.comparingInt(
                                 (BsonDocument spec) -> spec.getDocument("key").size())
                         .thenComparing(spec -> !spec.containsKey("unique")));
