@@ -54,6 +54,15 @@ final class TreeWalk {
         walk(tree, _ -> true);
     }
 
+    /** Checks only the checksums under {@code top}, of a tree that has no overflow items. It unpacks no leaf. */
+    void checkBlocks(Subtree top, Runnable afterEach) {
+        readBlock(top.address());
+        afterEach.run();
+        if (Blocks.type(block) == Blocks.INTERNAL) {
+            children(unpacked(top.address()), top.separator()).forEach(child -> checkBlocks(child, afterEach));
+        }
+    }
+
     /** The size of all the blocks that it has read. */
     long blockBytes() {
         return blockBytes;
@@ -61,10 +70,18 @@ final class TreeWalk {
 
     /** The page in a block. The next call reuses the array. */
     byte[] page(BlockAddress address) {
+        readBlock(address);
+        return unpacked(address);
+    }
+
+    private void readBlock(BlockAddress address) {
         block = Bytes.withRoom(block, address.size());
         source.read(address, block);
         Blocks.check(block, address);
         blockBytes += address.size();
+    }
+
+    private byte[] unpacked(BlockAddress address) {
         if (!Blocks.isCompressed(block)) {
             return block;
         }

@@ -2,6 +2,7 @@ package cutline.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Stream;
 import com.google.common.io.MoreFiles;
 import cutline.kit.ChangedSource;
 import cutline.kit.Lab;
@@ -99,6 +100,28 @@ class FilesFaultsIT {
 
         restore.await().succeeded();
         drill.assertRestored();
+    }
+
+    @Test
+    void filesThatRotBeforeTheirTurnAreBuiltAgain() throws IOException {
+        drill.holdStarts();
+        Cli.Running restore = drill.startRestore();
+        Node next = othersThan(drill.awaitStopped()).getFirst();
+        drill.awaitSwapPlan(next);
+        long syncs = FilesDrill.initialSyncs(next);
+        try (Stream<Path> files = Files.walk(FilesDrill.side(next))) {
+            for (Path table : files.filter(file -> file.toString().endsWith(".wt")).toList()) {
+                byte[] bytes = Files.readAllBytes(table);
+                bytes[bytes.length / 2] ^= 1;
+                Files.write(table, bytes);
+            }
+        }
+        drill.releaseStarts();
+
+        restore.await().succeeded();
+        drill.assertRestored();
+        assertThat(drill.sandbox.agent(next).log()).contains("a built file has been damaged");
+        assertThat(FilesDrill.initialSyncs(next)).isEqualTo(syncs);
     }
 
     @Test

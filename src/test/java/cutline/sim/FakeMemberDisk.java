@@ -200,6 +200,29 @@ record FakeMemberDisk(World world, FakeMongod member, SimProcess process) implem
     }
 
     @Override
+    public RunningCheck checkBuilt(String operation) {
+        return new RunningCheck() {
+            @Override
+            public long progress() {
+                return 0;
+            }
+
+            @Override
+            public boolean await(Duration timeout) {
+                return true;
+            }
+
+            @Override
+            public Optional<String> damage() {
+                return Optional.empty();
+            }
+
+            @Override
+            public void close() {}
+        };
+    }
+
+    @Override
     public void keep(FileSwapPlan plan) {
         Folder folder = side();
         Files files = files(plan.operation()).orElseThrow(FakeMemberDisk::gone);

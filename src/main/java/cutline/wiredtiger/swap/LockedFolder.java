@@ -37,9 +37,19 @@ public final class LockedFolder implements AutoCloseable {
         return FolderState.read(path);
     }
 
-    /** @throws Refused if a replacement does not suit the member's tables */
+    /** @throws Refused if a replacement does not suit the member's tables, or is damaged */
     public void beginSwap(Path workFolder, List<Replacement> replacements) {
         TableSwap swap = new TableSwap(path, read(), replacements);
+        replacements.forEach(Replacement::requireIntact);
+        begin(workFolder, swap);
+    }
+
+    /** The same, without reading files that were {@linkplain PreparedTable#requireIntact checked} just before the server stopped. */
+    public void beginSwapOfChecked(Path workFolder, List<Replacement> replacements) {
+        begin(workFolder, new TableSwap(path, read(), replacements));
+    }
+
+    private void begin(Path workFolder, TableSwap swap) {
         try {
             Path work = barrier.createWorkFolder(workFolder);
             barrier.raise(work, swap.prepare(work), lock);

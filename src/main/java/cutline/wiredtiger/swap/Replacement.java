@@ -1,5 +1,6 @@
 package cutline.wiredtiger.swap;
 
+import cutline.wiredtiger.Compressor;
 import java.util.Map;
 
 /**
@@ -15,4 +16,9 @@ public record Replacement(
         long bytes,
         String compressor,
         PreparedTable records,
-        Map<String, PreparedIndex> indexes) {}
+        Map<String, PreparedIndex> indexes) {
+    void requireIntact() {
+        records.requireIntact(Compressor.named(compressor), () -> {});
+        indexes.values().forEach(index -> index.table().requireIntact(Compressor.NONE, () -> {}));
+    }
+}

@@ -14,7 +14,6 @@ import com.mongodb.client.model.Indexes;
 import com.mongodb.client.model.Updates;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
-import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.ClusterSpec;
@@ -148,7 +147,6 @@ class MemberFolderIT {
     }
 
     @Test
-    @ExpectedFailure("A built file that the disk damages before the restart is taken")
     void aTableThatHasRottedSinceItWasBuiltIsRefused() throws IOException {
         start(ClusterSpec.DEFAULT_VERSION, "snappy", false);
         fill("staged", 100);

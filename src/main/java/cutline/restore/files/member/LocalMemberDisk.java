@@ -1,5 +1,7 @@
 package cutline.restore.files.member;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import com.google.common.graph.Traverser;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -61,6 +63,8 @@ public final class LocalMemberDisk implements MemberDisk {
     private final Server server;
     private final Function<String, Optional<PeerGroup>> peers;
     private final Clock clock;
+    /** Each restore's latest, until a swap has relied on it. */
+    private final Map<String, BuiltFilesCheck> checks = new ConcurrentHashMap<>();
 
     /** A build yields to the clients of {@code server}, and shares its download with the {@code peers} of its restore. */
     public LocalMemberDisk(MemberSetup setup, Server server, Function<String, Optional<PeerGroup>> peers, Clock clock) {
@@ -106,7 +110,7 @@ public final class LocalMemberDisk implements MemberDisk {
             clock.sleep(LOCK_POLL);
             locked = folder.tryLock();
         }
-        return locked.map(held -> new LockedMemberDisk(held, side, clock));
+        return locked.map(held -> new LockedMemberDisk(held, side, this::useCheck, clock));
     }
 
     @Override
@@ -151,6 +155,18 @@ public final class LocalMemberDisk implements MemberDisk {
     @Override
     public Optional<BuiltFiles> built(String operation) {
         return BuiltFiles.read(buildFolder(side, operation));
+    }
+
+    @Override
+    public RunningCheck checkBuilt(String operation) {
+        BuiltFilesCheck check = new BuiltFilesCheck(buildFolder(side, operation), clock);
+        checks.put(operation, check);
+        return check;
+    }
+
+    private boolean useCheck(String operation) {
+        BuiltFilesCheck check = checks.remove(operation);
+        return check != null && check.hasJustPassed();
     }
 
     @Override

@@ -1,5 +1,8 @@
 package cutline.restore.files.member;
 
+import java.util.function.Predicate;
+import java.util.function.BiConsumer;
+import java.util.List;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.filebuild.BuiltCollection;
@@ -30,10 +33,13 @@ final class LockedMemberDisk implements MemberDisk.Locked {
 
     private final LockedFolder folder;
     private final Path side;
+    private final Predicate<String> justChecked;
     private final Clock clock;
     private @Nullable FolderState state;
 
-    LockedMemberDisk(LockedFolder folder, Path side, Clock clock) {
+    /** {@code justChecked} tells, by restore, whether the built files were found intact just before the server stopped. */
+    LockedMemberDisk(LockedFolder folder, Path side, Predicate<String> justChecked, Clock clock) {
+        this.justChecked = justChecked;
         this.folder = folder;
         this.side = side;
         this.clock = clock;
@@ -85,7 +91,9 @@ final class LockedMemberDisk implements MemberDisk.Locked {
                 .forEach(collection ->
                         WitnessEntries.requireSame(state(), collection.name().toString()));
         Path files = LocalMemberDisk.buildFolder(side, plan.operation());
-        folder.beginSwap(
+        BiConsumer<Path, List<Replacement>> begin =
+                justChecked.test(plan.operation()) ? folder::beginSwapOfChecked : folder::beginSwap;
+        begin.accept(
                 side.resolve(plan.operation()).resolve("swap"),
                 plan.collections().stream()
                         .map(collection -> replacement(collection, built.collection(collection.built()), files))
@@ -125,7 +133,7 @@ final class LockedMemberDisk implements MemberDisk.Locked {
                 indexes);
     }
 
-    private static PreparedTable table(BuiltTable table, Path files) {
+    static PreparedTable table(BuiltTable table, Path files) {
         return new PreparedTable(files.resolve(table.file()), table.checkpoint());
     }
 

@@ -36,7 +36,7 @@ public interface MemberDisk {
 
         Optional<StoredCollection> collection(Name name);
 
-        /** Atomic, behind the barrier. Throws {@link cutline.base.Refused}, having changed nothing, if a table's format differs. */
+        /** Atomic, behind the barrier. Throws {@link cutline.base.Refused}, having changed nothing, if a table's format differs or a file is damaged. */
         void swap(FileSwapPlan plan, BuiltFiles built);
 
         /** The id of the replica set whose data this is. */
@@ -55,6 +55,21 @@ public interface MemberDisk {
 
         /** Empty while it is at work. A {@link cutline.base.Failure} is final; after any other exception, start another. */
         Optional<BuiltFiles> await(Duration timeout);
+
+        @Override
+        void close();
+    }
+
+    /** A reading of the built files, for damage since they were built. */
+    interface RunningCheck extends AutoCloseable {
+        /** Grows for as long as it advances. */
+        long progress();
+
+        /** True once it has ended. */
+        boolean await(Duration timeout);
+
+        /** Once it has ended. */
+        Optional<String> damage();
 
         @Override
         void close();
@@ -88,6 +103,9 @@ public interface MemberDisk {
     boolean hasBuilt(String operation);
 
     Optional<BuiltFiles> built(String operation);
+
+    /** If it passes, a swap that follows soon need not read the files while the member is down. */
+    RunningCheck checkBuilt(String operation);
 
     /** Saves the plan with the built files, which may have to outlive the restore's rows. */
     void keep(FileSwapPlan plan);

@@ -75,6 +75,7 @@ public final class MemberInspection {
                         "its agent cannot write its data folder " + given + "; run the agent as mongod's user");
             }
             requireOneFilesystem(folder);
+            requireJournal(folder.resolve("journal"));
             return folder.toRealPath();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -109,6 +110,15 @@ public final class MemberInspection {
                     throw new Refused(entry + " is on another filesystem than the rest of its data folder");
                 }
             }
+        }
+    }
+
+    /** A server whose tables were set aside without its journal does not start. */
+    static void requireJournal(Path journal) {
+        String[] logs = journal.toFile().list((_, name) -> name.startsWith("WiredTigerLog."));
+        if (logs == null || logs.length == 0 || !Files.isWritable(journal)) {
+            throw new Refused("its agent cannot read and write its journal in " + journal
+                    + "; if that has a volume of its own, give the agent that too");
         }
     }
 

@@ -38,6 +38,7 @@ final class MemberReporter {
     private boolean ended;
     private Duration stageBegan;
     private BuildProgress built = BuildProgress.NONE;
+    private long checked;
     private long steps;
     private ClusterTime applied = ClusterTime.MIN;
     private long lastWrite;
@@ -98,6 +99,13 @@ final class MemberReporter {
     void observe(BuildProgress progress) {
         if (!progress.equals(built)) {
             built = progress;
+            steps++;
+        }
+    }
+
+    void observeFilesCheck(long progress) {
+        if (progress != checked) {
+            checked = progress;
             steps++;
         }
     }

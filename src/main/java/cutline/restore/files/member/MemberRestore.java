@@ -1,5 +1,6 @@
 package cutline.restore.files.member;
 
+import cutline.restore.files.member.MemberDisk.RunningCheck;
 import com.google.common.collect.Comparators;
 import cutline.archive.Group;
 import cutline.base.Clock;
@@ -26,10 +27,10 @@ import org.jspecify.annotations.Nullable;
  * CHECKING    its {@link FormatCheck} is running, beside its build
  * BUILDING    it has no files yet
  * BUILT       it has files, and the tripwire is not committed on it
- * READY       it has files and the committed tripwire, and waits for permission to stop
+ * READY       it has files and the committed tripwire, and waits for permission to stop. Then it reads its files again
  * RESTARTING  from then until it serves again; see {@link MemberRestart}
  * VERIFIED    its own build had the group's digest, it has no ballast, and it passed {@link FileSwapChecks}
- * UNABLE      it may not be restarted, its build differs from the group's, or its restarts did not help
+ * UNABLE      it may not be restarted, its build differs from the group's or keeps being damaged, or its restarts did not help
  * UNSUITED    its server's files are not as we write them
  * FAILED      the build or the check failed, or a restart would do harm
  * REFUSED     the build found that the target cannot hold the documents
@@ -41,6 +42,8 @@ final class MemberRestore implements AutoCloseable {
 
     /** So a wait is noticed to be over within this share of its length, at few reads of the control rows. */
     private static final int PAUSES_IN_A_WAIT = 20;
+
+    private static final Duration AWAIT_CHECK = Duration.ofMillis(250);
 
     private final String operation;
     private final Control control;
@@ -54,6 +57,8 @@ final class MemberRestore implements AutoCloseable {
     private final MemberReporter reporter;
     private @Nullable BuildRequest request;
     private @Nullable FileSwapPlan plan;
+    private @Nullable RunningCheck filesCheck;
+    private boolean rebuilt;
     private boolean checking;
     private boolean agreed;
     private boolean kept;
@@ -89,9 +94,12 @@ final class MemberRestore implements AutoCloseable {
             if (!reporter.isFinal()) {
                 advance(request, member);
             }
+            if (!reporter.isIn(Stage.READY)) {
+                endFilesCheck();
+            }
             reporter.sendIfDue();
         }
-        return build.isRunning()
+        return build.isRunning() || filesCheck != null
                 ? Duration.ZERO
                 : Comparators.min(
                         LONGEST_PAUSE,
@@ -101,6 +109,7 @@ final class MemberRestore implements AutoCloseable {
     @Override
     public void close() {
         build.close();
+        endFilesCheck();
     }
 
     private void advance(BuildRequest wanted, Optional<Condition> member) {
@@ -216,10 +225,13 @@ final class MemberRestore implements AutoCloseable {
         }
         reporter.enter(Stage.READY, restart.lastMiss(operation));
         if (!restart.mayStop(operation)) {
+            endFilesCheck();
             return;
         }
         RestartPermit permit = rows.restarts();
-        if (permit.mayStop().contains(reporter.host()) || MissedRestores.mayBeArmed(control, group, swapPlan)) {
+        if (!permit.mayStop().contains(reporter.host()) && !MissedRestores.mayBeArmed(control, group, swapPlan)) {
+            endFilesCheck();
+        } else if (filesAreIntact()) {
             // To go on without it would be no better: the arm restarts a member that lacks the files.
             Optional<String> loss =
                     server.lossByRestart().filter(_ -> !MissedRestores.mayBeArmed(control, group, swapPlan));
@@ -232,6 +244,36 @@ final class MemberRestore implements AutoCloseable {
                 reporter.sendIfDue();
             }
             restart.stop(operation, !permit.together());
+        }
+    }
+
+    /** False until a reading has ended. Files that the disk has damaged are built again, once. */
+    private boolean filesAreIntact() {
+        if (filesCheck == null) {
+            filesCheck = disk.checkBuilt(operation);
+        }
+        if (!filesCheck.await(AWAIT_CHECK)) {
+            reporter.observeFilesCheck(filesCheck.progress());
+            return false;
+        }
+        Optional<String> damage = filesCheck.damage();
+        endFilesCheck();
+        if (damage.isPresent()) {
+            disk.discardBuild(operation);
+            if (rebuilt) {
+                reporter.end(Stage.UNABLE, damage.get());
+            } else {
+                reporter.enter(Stage.BUILDING, damage.get());
+            }
+            rebuilt = true;
+        }
+        return damage.isEmpty();
+    }
+
+    private void endFilesCheck() {
+        if (filesCheck != null) {
+            filesCheck.close();
+            filesCheck = null;
         }
     }
 
