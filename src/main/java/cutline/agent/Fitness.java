@@ -1,5 +1,7 @@
 package cutline.agent;
 
+import cutline.mongo.MemberSettings;
+import java.util.List;
 import com.mongodb.MongoException;
 import com.mongodb.MongoSecurityException;
 import cutline.base.Clock;
@@ -77,6 +79,15 @@ final class Fitness implements MemberFitness {
     /** The setting for which the member never gets work. */
     Optional<String> setting() {
         return status().flatMap(now -> now.unlikeItsGroup(now.host())).map(why -> "its member " + why);
+    }
+
+    /** Every member of its group but the arbiters. Empty while its own does not answer. */
+    List<String> dataMembers() {
+        return status().stream()
+                .flatMap(now -> now.settings().stream())
+                .filter(peer -> !peer.arbiter())
+                .map(MemberSettings::host)
+                .toList();
     }
 
     /** What keeps work from a member that could have it. */

@@ -52,7 +52,8 @@ final class Heartbeat {
                 Stream.concat(lapses.lasting().stream(), files.warnings().stream())
                         .toList(),
                 Readiness.temporaryBytes(),
-                files.access());
+                files.access(),
+                fitness.dataMembers());
     }
 
     void sendIfDue() {

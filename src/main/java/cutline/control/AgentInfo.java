@@ -46,6 +46,7 @@ public record AgentInfo(
      * @param warnings what it leaves undone although it works
      * @param temporaryBytes free in its temporary folder
      * @param files null from an agent that knows no restore by files
+     * @param dataMembers of its group, hidden ones included, by its member's configuration; null from an older release
      */
     public record Abilities(
             List<String> supports,
@@ -54,7 +55,8 @@ public record AgentInfo(
             @Nullable String memberSetting,
             List<String> warnings,
             long temporaryBytes,
-            @Nullable FileAccess files) {
+            @Nullable FileAccess files,
+            @Nullable List<String> dataMembers) {
         public Optional<String> whyIdle() {
             return Stream.of(memberSetting, fault, memberTrouble)
                     .filter(Objects::nonNull)

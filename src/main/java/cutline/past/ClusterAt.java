@@ -167,6 +167,14 @@ public final class ClusterAt {
         return groups.state(shard);
     }
 
+    /**
+     * Whether the image of {@code shard} came from a member that builds no indexes, as release 0.1.0 allowed. That shows only
+     * in a group that has users or roles, and in the config group.
+     */
+    public boolean wasCopiedWithoutIndexes(String shard) {
+        return groups.catalog(shard).lacksServersOwnIndexes();
+    }
+
     /** Whether the balancer was on, and had shards to move ranges between. */
     public boolean isBalancing() {
         return shards().size() > 1

@@ -1,5 +1,6 @@
 package cutline.past;
 
+import java.util.stream.Stream;
 import cutline.bson.RawDocument;
 import cutline.fold.CatalogEntry;
 import cutline.fold.Folded;
@@ -39,6 +40,13 @@ final class GroupCatalog {
     /** Empty if there is no such collection. */
     Cursor<BsonDocument> scan(String namespace) {
         return documents(namespace).map(folded -> RawDocument.of(folded.bytes()).decode());
+    }
+
+    /** The server indexes these tables by itself, on every member that builds indexes at all. */
+    boolean lacksServersOwnIndexes() {
+        return Stream.of("admin.system.users", "admin.system.roles", "config.chunks")
+                .flatMap(table -> entry(table).stream())
+                .anyMatch(table -> table.indexes().size() == 1);
     }
 
     /** Those of time series and of staging too. */

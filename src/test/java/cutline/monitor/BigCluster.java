@@ -34,7 +34,7 @@ public final class BigCluster {
     private static final long SHARD_BYTES = 750_000_000_000L;
 
     private static final AgentInfo.Abilities ABLE =
-            new AgentInfo.Abilities(List.of(), null, null, null, List.of(), 0, null);
+            new AgentInfo.Abilities(List.of(), null, null, null, List.of(), 0, null, null);
 
     private final List<GroupStatus> groups = new ArrayList<>();
     private List<Span> spans = List.of(new Span(ago(WEEK), ago(4)));

@@ -4,6 +4,7 @@ import static cutline.kit.Reconfiguration.rejoin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.mongodb.client.MongoClient;
 import com.mongodb.ConnectionString;
 import cutline.base.Refused;
 import cutline.kit.ExpectedFailure;
@@ -74,6 +75,37 @@ class UnequalMembersIT {
     @ExpectedFailure("a sharded collection cannot be loaded while a voting member builds no indexes")
     void aShardedCollectionIsLoadedToo() {
         assertThat(loadSharded().status()).isZero();
+    }
+
+    /** Release 0.1.0 could copy such a member. Dropping the one index that gives it away makes the same catalog. */
+    @Test
+    void aTimeWhoseImageLacksTheServersOwnIndexesIsRestoredOnlyAsACopy() {
+        MongoClient primary = sandbox.cluster().shard(0).primary().client();
+        assertThat(Menagerie.collection(indexless.client(), "admin", "system.users")
+                        .listIndexes())
+                .hasSize(1);
+        Rewinding db = Rewinding.in(sandbox, "bare");
+        db.insert("orders", 1, _ -> "{}");
+        Menagerie.run(primary, "admin", "{dropIndexes: 'system.users', index: 'user_1_db_1'}");
+        Snapshot bare = db.remember();
+        Menagerie.run(primary, "admin", """
+                {createIndexes: 'system.users', commitQuorum: 2,
+                 indexes: [{key: {user: 1, db: 1}, name: 'user_1_db_1', unique: true}]}""");
+
+        Attempts.assertRefused(db.restoring().attempt(bare, "--only", "bare"), "buildIndexes: false");
+        db.restoring().restore(bare, "--only", "bare.orders", "--as", "bare.copy");
+    }
+
+    /** What stops {@code shardCollection}: a shard sends this whenever it stores a collection's ranges. */
+    @Test
+    void theServerRefusesItsDefaultQuorumEvenForAnIndexThatExists() {
+        MongoClient primary = sandbox.cluster().shard(0).primary().client();
+        String create = "{createIndexes: 'cached', indexes: [{key: {lastmod: 1}, name: 'lastmod_1'}]%s}";
+        Rewinding.in(sandbox, "quorum");
+        Menagerie.run(primary, "quorum", create.formatted(", commitQuorum: 2"));
+
+        assertThatThrownBy(() -> Menagerie.run(primary, "quorum", create.formatted("")))
+                .hasMessageContaining("UnsatisfiableCommitQuorum");
     }
 
     private static Cli.Result loadSharded() {

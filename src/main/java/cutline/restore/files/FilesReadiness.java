@@ -1,5 +1,6 @@
 package cutline.restore.files;
 
+import java.util.stream.Stream;
 import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.bson.Fields;
@@ -75,8 +76,15 @@ public final class FilesReadiness {
             }
         }
         List<String> hasAgent = hosts(agents.all());
-        List<String> absent =
-                members.stream().filter(member -> !hasAgent.contains(member)).toList();
+        // A router and a connection string name no hidden member, so only its peers' agents know of it.
+        Stream<String> configured = agents.all().stream()
+                .flatMap(agent -> Stream.ofNullable(agent.abilities()))
+                .flatMap(abilities -> Stream.ofNullable(abilities.dataMembers()))
+                .flatMap(List::stream);
+        List<String> absent = Stream.concat(members.stream(), configured)
+                .distinct()
+                .filter(member -> !hasAgent.contains(member))
+                .toList();
         if (!absent.isEmpty()) {
             throw new Refused("--method files would be faster, but no agent is running beside " + Units.some(absent));
         }

@@ -1,5 +1,6 @@
 package cutline.restore.preflight;
 
+import cutline.past.CollectionAt.Part;
 import cutline.base.Lossless;
 import cutline.base.Refused;
 import cutline.bson.Fields;
@@ -42,6 +43,9 @@ public record TargetFit(Hosts hosts, Request request, ClusterAt past) {
             Stream.concat(desired.collections().stream().map(Planned::name), desired.views().keySet().stream())
                     .forEach(TargetFit::requireShortName);
         }
+        if (request.scope().as() == null && request.ids().isEmpty()) {
+            requireIndexesKnown(desired);
+        }
         if (!features.createsTtlIndexOnCapped() && request.ids().isEmpty()) {
             desired.collections().forEach(TargetFit::requireNoCappedTtlIndex);
         }
@@ -60,6 +64,21 @@ public record TargetFit(Hosts hosts, Request request, ClusterAt past) {
                 .findFirst()
                 .ifPresent(name -> {
                     throw past.exclusionOf(name.visible().toString());
+                });
+    }
+
+    /** A copy under another name, or single documents, cost no live collection its indexes. */
+    private void requireIndexesKnown(DesiredState desired) {
+        desired.collections().stream()
+                .flatMap(collection -> collection.source().parts().stream())
+                .map(Part::shard)
+                .distinct()
+                .filter(past::wasCopiedWithoutIndexes)
+                .findFirst()
+                .ifPresent(shard -> {
+                    throw new Refused("the backup of " + shard + " at that time lacks even the server's own indexes, as one"
+                            + " does that release 0.1.0 copied from a member with 'buildIndexes: false'; choose a time"
+                            + " after a later full backup, or get the documents with --as or 'cutline export'");
                 });
     }
 

@@ -3,6 +3,7 @@ package cutline.restore.files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import org.junit.jupiter.api.Test;
 import cutline.archive.Group;
 import cutline.control.AgentInfo;
 import cutline.control.LiveAgents;
@@ -21,5 +22,17 @@ class FilesReadinessTest {
         Throwable refusal = catchThrowable(() -> FilesReadiness.requireHarmless(agents, List.of("db1")));
 
         assertThat(refusal == null).isEqualTo(harmless);
+    }
+
+    @Test
+    void theDefaultSeesAHiddenMemberThatIsDownWithItsAgent() {
+        Group group = new Group("s", "one", "one", Group.Role.SHARD);
+        AgentInfo.Abilities abilities =
+                new AgentInfo.Abilities(List.of(), null, null, null, List.of(), 0, null, List.of("db1", "hidden"));
+        LiveAgents agents =
+                new LiveAgents(List.of(new AgentInfo("db1", group, "PRIMARY", Duration.ZERO, "", abilities)));
+
+        assertThat(catchThrowable(() -> FilesReadiness.requireHarmless(agents, List.of("db1"))))
+                .hasMessageContaining("no agent is running beside hidden");
     }
 }

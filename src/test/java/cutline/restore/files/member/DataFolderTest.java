@@ -1,6 +1,7 @@
 package cutline.restore.files.member;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import cutline.base.SystemClock;
 import cutline.kit.Unprivileged;
@@ -30,6 +31,16 @@ class DataFolderTest {
             assertThat(MemberInspection.folderLockedBy(ProcessHandle.current().pid()))
                     .contains(data.toRealPath());
         }
+    }
+
+    @Test
+    void aJournalOnAVolumeThatTheAgentLacksIsRefused() throws IOException {
+        Path journal = Files.createDirectory(data.resolve("journal"));
+
+        assertThatThrownBy(() -> MemberInspection.requireJournal(journal)).hasMessageContaining("a volume of its own");
+
+        Files.createFile(journal.resolve("WiredTigerLog.0000000001"));
+        MemberInspection.requireJournal(journal);
     }
 
     static final class Measure {
