@@ -227,7 +227,7 @@ public final class Endpoint {
 
     /** Visits what a command's cursor returns, a batch of the command's {@code batchSize} at a time. It does not retry. */
     public void scan(String db, BsonDocument command, Consumer<byte[]> visitor) {
-        BsonValue batchSize = command.get("batchSize");
+        BsonValue batchSize = command.getDocument("cursor", command).get("batchSize");
         BsonDocument more = batchSize == null ? new BsonDocument() : new BsonDocument("batchSize", batchSize);
         try (RawCursor cursor = watched(() -> server.open(db, command))) {
             cursor.batch().forEach(visitor);

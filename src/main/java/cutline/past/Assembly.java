@@ -1,5 +1,6 @@
 package cutline.past;
 
+import cutline.fold.LargeValidators;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import cutline.bson.RawDocument;
@@ -44,7 +45,8 @@ record Assembly(Routing routing, Function<String, GroupCatalog> catalogs, Consum
                 .clone();
         options.remove("temp");
         SharedIndexes indexes = SharedIndexes.of(entries);
-        return new CollectionAt(named.db(), named.name(), options, indexes.specs(), indexes.uneven(), sharding, parts);
+        // The clone has a validator of its own, which is given up for the shared one.
+        return new CollectionAt(named.db(), named.name(), LargeValidators.compactIn(options), indexes.specs(), indexes.uneven(), sharding, parts);
     }
 
     private static List<String> owners(ChunkTable chunks, @Nullable Sharding sharding, List<BsonValue> ids) {

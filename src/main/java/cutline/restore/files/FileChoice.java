@@ -1,5 +1,6 @@
 package cutline.restore.files;
 
+import cutline.mongo.ValidatorSyntax;
 import cutline.bson.Fields;
 import cutline.filebuild.CollectionRequest;
 import cutline.filebuild.CollectionRequest.OwnedRanges;
@@ -111,9 +112,11 @@ public record FileChoice(Planned collection) {
                         .toList());
     }
 
+    /** A validator has no bearing on files, and all collections' requests go into one row. */
     private BsonDocument options() {
         BsonDocument options = source().options().clone();
         options.remove(TtlRules.SECONDS);
+        options.remove(ValidatorSyntax.OPTION);
         return options;
     }
 

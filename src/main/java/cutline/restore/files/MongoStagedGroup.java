@@ -1,5 +1,6 @@
 package cutline.restore.files;
 
+import cutline.mongo.ValidatorSyntax;
 import com.google.common.collect.Lists;
 import com.mongodb.MongoException;
 import cutline.archive.Fill;
@@ -150,6 +151,7 @@ final class MongoStagedGroup implements StagedGroup {
 
     private Destination destination(String built, Name name, UUID uuid) {
         BsonDocument options = LiveCatalog.options(group, name, uuid).orElseThrow(() -> dropped(name));
+        options.remove(ValidatorSyntax.OPTION); // Every member holds the whole plan in memory.
         return new Destination(
                 built, name, uuid, options, group.all(name.db(), Fields.of("listIndexes", name.collection())));
     }

@@ -1,5 +1,6 @@
 package cutline.restore.preflight;
 
+import cutline.mongo.ValidatorSyntax;
 import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.base.Refused;
@@ -73,8 +74,8 @@ final class CatalogRehearsal {
     void indexes(Planned collection, List<BsonDocument> specs) {
         BsonDocument options = Creatable.options(
                 collection.source().options(), Release.of(hosts.leading().server()));
-        // A cap has no bearing on indexes, and some capped collections can be made only by conversion.
-        options.keySet().removeAll(List.of("capped", "size", "max"));
+        // Neither a validator nor a cap has a bearing on indexes, and some capped collections can be made only by conversion.
+        options.keySet().removeAll(List.of("capped", "size", "max", ValidatorSyntax.OPTION));
         if (tried.add(List.of(options, specs))) {
             rehearse(collection.name().visible(), options, scratch -> {
                 Name stored = collection.name().holdsBuckets() ? scratch.buckets() : scratch;

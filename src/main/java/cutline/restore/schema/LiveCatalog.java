@@ -1,5 +1,6 @@
 package cutline.restore.schema;
 
+import cutline.bson.RawDocument;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
 import cutline.mongo.Endpoint;
@@ -22,7 +23,8 @@ import org.bson.BsonDocument;
  * @param views with those of time series, each with its options
  */
 public record LiveCatalog(Map<Name, UUID> collections, Map<Name, BsonDocument> views) {
-    private record Listed(Name name, BsonDocument entry) {}
+    /** Databases are listed side by side, and a batch would otherwise take up to 16 MB. */
+    private static final int IN_A_BATCH = 100;
 
     public static List<String> databases(Endpoint endpoint) {
         return endpoint
@@ -65,36 +67,45 @@ public record LiveCatalog(Map<Name, UUID> collections, Map<Name, BsonDocument> v
     }
 
     public static Optional<UUID> uuid(Endpoint endpoint, Name name) {
-        LiveCatalog catalog = new LiveCatalog(new TreeMap<>(), new TreeMap<>());
-        catalog.add(list(endpoint, name.db(), Fields.of("name", name.collection())));
-        return Optional.ofNullable(catalog.collections().get(name));
+        return Optional.ofNullable(list(endpoint, name.db(), Fields.of("name", name.collection()))
+                .collections()
+                .get(name));
     }
 
     /** Empty unless {@code name} is {@code uuid}. */
     public static Optional<BsonDocument> options(Endpoint endpoint, Name name, UUID uuid) {
-        return list(endpoint, name.db(), Fields.of("name", name.collection())).stream()
-                .map(Listed::entry)
+        return endpoint.all(name.db(), listing(Fields.of("name", name.collection()))).stream()
                 .filter(entry ->
                         new BsonBinary(uuid).equals(entry.getDocument("info").get("uuid")))
                 .map(entry -> entry.getDocument("options"))
                 .findAny();
     }
 
-    private static List<Listed> list(Endpoint endpoint, String db, BsonDocument filter) {
-        return endpoint.all(db, Fields.of("listCollections", 1, "filter", filter)).stream()
-                .map(entry -> new Listed(new Name(db, Fields.text(entry, "name")), entry))
-                .toList();
+    /** It decodes no collection's options: together, large validators would take more than an agent's heap. */
+    private static LiveCatalog list(Endpoint endpoint, String db, BsonDocument filter) {
+        return Endpoint.retrying(() -> {
+            LiveCatalog catalog = new LiveCatalog(new TreeMap<>(), new TreeMap<>());
+            endpoint.scan(db, listing(filter), entry -> catalog.add(db, RawDocument.of(entry)));
+            return catalog;
+        });
     }
 
-    private void add(List<Listed> listing) {
-        for (Listed listed : listing) {
-            if (Fields.text(listed.entry(), "type").equals("collection")) {
-                collections.put(
-                        listed.name(),
-                        listed.entry().getDocument("info").getBinary("uuid").asUuid());
-            } else {
-                views.put(listed.name(), listed.entry().getDocument("options"));
-            }
+    private static BsonDocument listing(BsonDocument filter) {
+        return Fields.of("listCollections", 1, "filter", filter, "cursor", Fields.of("batchSize", IN_A_BATCH));
+    }
+
+    private void add(String db, RawDocument listed) {
+        BsonDocument entry = listed.decodeFor(List.of("name", "type", "info"));
+        Name name = new Name(db, Fields.text(entry, "name"));
+        if (Fields.text(entry, "type").equals("collection")) {
+            collections.put(name, entry.getDocument("info").getBinary("uuid").asUuid());
+        } else {
+            views.put(name, listed.decode().getDocument("options"));
         }
+    }
+
+    private void add(LiveCatalog other) {
+        collections.putAll(other.collections);
+        views.putAll(other.views);
     }
 }

@@ -3,6 +3,7 @@ package cutline.restore.route;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import com.mongodb.ConnectionString;
 import cutline.base.Refused;
 import cutline.bson.Fields;
@@ -30,11 +31,12 @@ class MongoTargetIT {
     @RegisterExtension
     static final Lab LAB = new Lab();
 
+    private static String uri;
     private static Hosts hosts;
 
     @BeforeAll
     static void start() {
-        String uri = LAB.cluster(ClusterSpec.sharded(1).members(1)).uri();
+        uri = LAB.cluster(ClusterSpec.sharded(1).members(1)).uri();
         Cluster cluster = LAB.closing(Cluster.connect(new ConnectionString(uri)));
         hosts = new Hosts(cluster, List.copyOf(cluster.connector().hosts()), () -> {});
     }
@@ -75,6 +77,39 @@ class MongoTargetIT {
         assertThatThrownBy(() -> files.requireRoomFor(List.of(withIndexes(name, Integer.MAX_VALUE))))
                 .isInstanceOf(Refused.class)
                 .hasMessageContainingAll("a load needs 2147483848 more", "raise mongod's limit on open files");
+    }
+
+    /** Decoded, these 7 MB of schemas would not fit. */
+    @Test
+    void collectionsWithLargeSchemasAreListedInASmallHeap() throws IOException {
+        BsonDocument properties = new BsonDocument();
+        for (int field = 0; field < 2_500; field++) {
+            properties.put("f" + field, Fields.of("bsonType", List.of("string", "null")));
+        }
+        BsonDocument validator = Fields.of("$jsonSchema", Fields.of("properties", properties));
+        for (int tenant = 0; tenant < 50; tenant++) {
+            hosts.router().change("schemas", Fields.of("create", "tenant" + tenant, "validator", validator));
+        }
+        String java = ProcessHandle.current().info().command().orElseThrow();
+        String classPath = System.getProperty("java.class.path");
+
+        Process lister = new ProcessBuilder(
+                        java, "-Xmx64m", "-XX:+UseSerialGC", "-cp", classPath, Lister.class.getName(), uri)
+                .redirectErrorStream(true)
+                .start();
+
+        assertThat(lister.inputReader().readAllAsString()).contains("listed 50");
+    }
+
+    static final class Lister {
+        private Lister() {}
+
+        static void main(String[] address) {
+            try (Cluster cluster = Cluster.connect(new ConnectionString(address[0]))) {
+                MongoTarget target = new MongoTarget(new Hosts(cluster, List.copyOf(cluster.connector().hosts()), () -> {}));
+                System.out.println("listed " + target.collections("schemas"::equals).size());
+            }
+        }
     }
 
     private static Planned withIndexes(Name name, int count) {
