@@ -12,3 +12,7 @@ That serves unsharded collections only. We named the quorum for the shard key's 
 persist the new collection's ranges, for the same reason, and kept trying. So a sharded collection is refused, with the member's name.
 
 **Test.** `UnequalMembersIT.indexesAreBuiltBesideAVoterThatBuildsNone`.
+
+**Second attempt.** The shard sends `createIndexes` for `lastmod` on its own `config.cache.chunks.*` with the default quorum whenever it stores ranges. Making that index
+beforehand does not help: the server judges the quorum before it looks whether the index exists (`theServerRefusesItsDefaultQuorumEvenForAnIndexThatExists`). So no client
+can shard a collection on such a shard. What is left is to take the member's vote away, which changes what a majority is, and so is the operator's decision.

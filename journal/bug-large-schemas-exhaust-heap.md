@@ -8,4 +8,6 @@ Found by a model that wrote none of the code.
 - **Test.** `CatalogEntryTest`.
 - **Left.** Distinct validators still cost their own size once, outside the budget.
 
-Still open: with 2,000 such collections both backups pass, and the restore runs its leader out of memory. That was one run, and the cause is not found.
+With 2,000 such collections a restore still killed its leader. To find leftover staging it lists every database, 16 at a time, and decoded each collection's options
+only to drop them. The listing now decodes names and UUIDs alone, in batches of 100 (`MongoTargetIT.collectionsWithLargeSchemasAreListedInASmallHeap`). Also, cloning a
+collection's options copied the shared validator, and a restore by files put every validator into its request and its plan.

@@ -7,7 +7,6 @@ Found by a model that wrote none of the code. A restore that failed had removed 
 
 **Fix.** A time series that must have a view and has none at the horizon is loaded (`RewindPlanner`).
 
-The reverse is still open: buckets that had no view at the time restored get one. A time in the middle of a series' creation looks
-the same in the store, and without a view the server would then accept inserts that no query finds.
+The reverse is [another bug](bug-buckets-get-a-view.md).
 
 **Test.** `RewindCatalogIT.sortsOutBucketsAndTheirNames`.

@@ -19,7 +19,7 @@ atomic. For drops and renames, the coordinator's document on the primary shard i
 of no return, the command is shown as finished. Rolling back is not possible in general, as a rename drops its target's parts early.
 
 An index counts when every owning shard has it. Taking one shard's list, as `mongos` does, could restore a unique index that the other
-shards' documents break.
+shards' documents break. That list serves an export and a smaller target; otherwise [each shard gets its own](bug-uneven-index-is-lost.md).
 
 ## How it is checked
 

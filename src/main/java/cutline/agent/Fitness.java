@@ -1,15 +1,15 @@
 package cutline.agent;
 
-import cutline.mongo.MemberSettings;
-import java.util.List;
 import com.mongodb.MongoException;
 import com.mongodb.MongoSecurityException;
 import cutline.base.Clock;
 import cutline.job.Faults;
 import cutline.mongo.Member;
+import cutline.mongo.MemberSettings;
 import cutline.mongo.MemberStatus;
 import cutline.mongo.Server;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;

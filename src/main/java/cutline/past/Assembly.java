@@ -1,15 +1,15 @@
 package cutline.past;
 
-import cutline.fold.LargeValidators;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
 import cutline.bson.RawDocument;
 import cutline.fold.CatalogEntry;
+import cutline.fold.LargeValidators;
 import cutline.past.CollectionAt.Part;
 import cutline.past.CollectionAt.Sharding;
 import cutline.past.PrimaryShardCatalog.Named;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.bson.BsonBoolean;
@@ -46,7 +46,14 @@ record Assembly(Routing routing, Function<String, GroupCatalog> catalogs, Consum
         options.remove("temp");
         SharedIndexes indexes = SharedIndexes.of(entries);
         // The clone has a validator of its own, which is given up for the shared one.
-        return new CollectionAt(named.db(), named.name(), LargeValidators.compactIn(options), indexes.specs(), indexes.uneven(), sharding, parts);
+        return new CollectionAt(
+                named.db(),
+                named.name(),
+                LargeValidators.compactIn(options),
+                indexes.specs(),
+                indexes.uneven(),
+                sharding,
+                parts);
     }
 
     private static List<String> owners(ChunkTable chunks, @Nullable Sharding sharding, List<BsonValue> ids) {

@@ -68,7 +68,12 @@ public final class ClusterAt {
             List<Group> groups,
             RunReader reader,
             @Nullable CatalogSummary summary) {
-        this(time, groups, opener(view, time, reader), summary, group -> MissingViews.momentLater(view, time, reader, group));
+        this(
+                time,
+                groups,
+                opener(view, time, reader),
+                summary,
+                group -> MissingViews.momentLater(view, time, reader, group));
     }
 
     private ClusterAt(

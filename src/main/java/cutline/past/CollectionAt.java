@@ -1,8 +1,5 @@
 package cutline.past;
 
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
-import java.util.Set;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.SetMultimap;
 import cutline.bson.SortKey;
@@ -10,7 +7,10 @@ import cutline.fold.CatalogEntry;
 import cutline.oplog.Namespaces;
 import cutline.run.Key;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;

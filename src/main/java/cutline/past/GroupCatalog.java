@@ -1,6 +1,5 @@
 package cutline.past;
 
-import java.util.stream.Stream;
 import cutline.bson.RawDocument;
 import cutline.fold.CatalogEntry;
 import cutline.fold.Folded;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 
 /** The collections that one group had at one time, and a way to read the small ones that describe the cluster. */
@@ -51,7 +51,9 @@ final class GroupCatalog {
 
     /** Those of time series and of staging too. */
     List<ViewAt> views(String db) {
-        return scan(db + ".system.views").map(definition -> ViewAt.of(db, definition)).toList();
+        return scan(db + ".system.views")
+                .map(definition -> ViewAt.of(db, definition))
+                .toList();
     }
 
     /** Whether the log has the collection's creation, and has it after {@code insert}. */

@@ -1,21 +1,21 @@
 package cutline.past;
 
-import com.google.common.collect.Streams;
-import org.bson.BsonValue;
-import java.util.Optional;
-import cutline.past.UnevenIndex.Copy;
-import cutline.oplog.Namespaces;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import cutline.fold.CatalogEntry;
 import cutline.fold.Definitions;
 import cutline.fold.IndexSpecs;
+import cutline.oplog.Namespaces;
+import cutline.past.UnevenIndex.Copy;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
+import org.bson.BsonValue;
 
 /**
  * One collection's indexes, from those of the shards that own it. Shards finish a change one by one, and it may fail on
@@ -32,7 +32,8 @@ record SharedIndexes(List<BsonDocument> specs, List<UnevenIndex> uneven) {
         byShard.forEach((shard, entry) -> entry.indexes()
                 .forEach(spec -> byName.computeIfAbsent(CatalogEntry.indexName(spec), _ -> new ArrayList<>())
                         .add(new Copy(shard, spec))));
-        boolean series = byShard.values().stream().anyMatch(entry -> entry.name().startsWith(Namespaces.BUCKETS_PREFIX));
+        boolean series =
+                byShard.values().stream().anyMatch(entry -> entry.name().startsWith(Namespaces.BUCKETS_PREFIX));
         SharedIndexes shared = new SharedIndexes(new ArrayList<>(), new ArrayList<>());
         byName.forEach((name, copies) -> {
             List<BsonDocument> specs = Lists.transform(copies, Copy::spec);

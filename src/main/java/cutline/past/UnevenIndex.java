@@ -1,8 +1,8 @@
 package cutline.past;
 
-import java.util.Set;
-import java.util.Optional;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import org.bson.BsonDocument;
 
 /**

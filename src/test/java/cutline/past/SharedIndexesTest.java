@@ -3,9 +3,9 @@ package cutline.past;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableMap;
-import java.util.Set;
 import cutline.fold.CatalogEntry;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;

@@ -2,7 +2,6 @@ package cutline.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.Stream;
 import com.google.common.io.MoreFiles;
 import cutline.kit.ChangedSource;
 import cutline.kit.Lab;
@@ -20,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.Document;
 import org.junit.jupiter.api.BeforeAll;
@@ -110,7 +110,8 @@ class FilesFaultsIT {
         drill.awaitSwapPlan(next);
         long syncs = FilesDrill.initialSyncs(next);
         try (Stream<Path> files = Files.walk(FilesDrill.side(next))) {
-            for (Path table : files.filter(file -> file.toString().endsWith(".wt")).toList()) {
+            for (Path table :
+                    files.filter(file -> file.toString().endsWith(".wt")).toList()) {
                 byte[] bytes = Files.readAllBytes(table);
                 bytes[bytes.length / 2] ^= 1;
                 Files.write(table, bytes);

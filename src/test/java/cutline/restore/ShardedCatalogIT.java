@@ -2,22 +2,20 @@ package cutline.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import cutline.lab.sandbox.Await;
-import java.util.stream.Stream;
-import java.util.HashSet;
-import java.util.Set;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Sorts;
 import cutline.base.ClusterTime;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
+import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Sandbox;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.BsonTimestamp;
 import org.bson.Document;
@@ -27,6 +25,8 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What only a sharded cluster's catalog can hold: shard keys' indexes, shards that disagree, and zones. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -87,8 +87,8 @@ class ShardedCatalogIT {
 
     private static List<Set<BsonDocument>> indexesByShard(String db) {
         return Stream.of(0, 1)
-                .map(shard ->
-                        Menagerie.collection(sandbox.cluster().shard(shard).primary().client(), db, "people"))
+                .map(shard -> Menagerie.collection(
+                        sandbox.cluster().shard(shard).primary().client(), db, "people"))
                 .<Set<BsonDocument>>map(
                         people -> people.listIndexes(BsonDocument.class).into(new HashSet<>()))
                 .toList();

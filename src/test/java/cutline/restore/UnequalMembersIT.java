@@ -4,8 +4,8 @@ import static cutline.kit.Reconfiguration.rejoin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.mongodb.client.MongoClient;
 import com.mongodb.ConnectionString;
+import com.mongodb.client.MongoClient;
 import cutline.base.Refused;
 import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;

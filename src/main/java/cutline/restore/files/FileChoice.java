@@ -1,6 +1,5 @@
 package cutline.restore.files;
 
-import cutline.mongo.ValidatorSyntax;
 import cutline.bson.Fields;
 import cutline.filebuild.CollectionRequest;
 import cutline.filebuild.CollectionRequest.OwnedRanges;
@@ -9,6 +8,7 @@ import cutline.fold.CatalogEntry;
 import cutline.fold.Definitions;
 import cutline.index.IndexEntries;
 import cutline.index.Writable;
+import cutline.mongo.ValidatorSyntax;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Part;

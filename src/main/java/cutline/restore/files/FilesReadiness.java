@@ -1,6 +1,5 @@
 package cutline.restore.files;
 
-import java.util.stream.Stream;
 import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.bson.Fields;
@@ -15,6 +14,7 @@ import cutline.mongo.Server;
 import cutline.past.ClusterAt;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Refuses a restore by files that would stop a member without the operator's permission, fill its disk, or not suit its version. */
 public final class FilesReadiness {

@@ -1,6 +1,5 @@
 package cutline.restore.files;
 
-import cutline.mongo.ValidatorSyntax;
 import com.google.common.collect.Lists;
 import com.mongodb.MongoException;
 import cutline.archive.Fill;
@@ -14,6 +13,7 @@ import cutline.mongo.ErrorCodes;
 import cutline.mongo.OpenTransactions;
 import cutline.mongo.Rejected;
 import cutline.mongo.Server;
+import cutline.mongo.ValidatorSyntax;
 import cutline.past.Name;
 import cutline.restore.fence.Hosts;
 import cutline.restore.files.FileSwapPlan.Destination;

@@ -1,14 +1,14 @@
 package cutline.restore.plan;
 
-import cutline.fold.CatalogEntry;
-import cutline.past.UnevenIndex;
 import com.google.common.collect.Lists;
 import cutline.bson.RawDocument;
+import cutline.fold.CatalogEntry;
 import cutline.fold.Definitions;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.CollectionAt.Chunk;
 import cutline.past.Name;
+import cutline.past.UnevenIndex;
 import cutline.past.ViewAt;
 import java.util.Collections;
 import java.util.HashMap;
@@ -102,15 +102,17 @@ public record DesiredState(
     /** Whether each shard's documents get {@code index} back just as they had it. Those that meet on one shard may not. */
     public boolean keepsOnEachShard(Planned collection, UnevenIndex index) {
         return index.asItWas()
- && !index.name().equals(CatalogEntry.ID_INDEX)
+                && !index.name().equals(CatalogEntry.ID_INDEX)
                 && index.copies().stream()
-                        .allMatch(copy -> collection
-                                .source()
-                                .heldBy(partsFor(collection, placement.targetOf(copy.shard())))
-                                .indexes()
-                                .stream()
-                                .anyMatch(spec -> CatalogEntry.indexName(spec).equals(index.name())
-                                        && Definitions.sameIndex(spec, copy.spec())));
+                        .allMatch(copy ->
+                                collection
+                                        .source()
+                                        .heldBy(partsFor(collection, placement.targetOf(copy.shard())))
+                                        .indexes()
+                                        .stream()
+                                        .anyMatch(spec ->
+                                                CatalogEntry.indexName(spec).equals(index.name())
+                                                        && Definitions.sameIndex(spec, copy.spec())));
     }
 
     public Planned collection(Name name) {

@@ -1,6 +1,5 @@
 package cutline.restore.preflight;
 
-import cutline.mongo.ValidatorSyntax;
 import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.base.Refused;
@@ -10,6 +9,7 @@ import cutline.mongo.Endpoint;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Rejected;
 import cutline.mongo.Release;
+import cutline.mongo.ValidatorSyntax;
 import cutline.past.CollectionAt;
 import cutline.past.Name;
 import cutline.restore.fence.Hosts;
@@ -74,7 +74,8 @@ final class CatalogRehearsal {
     void indexes(Planned collection, List<BsonDocument> specs) {
         BsonDocument options = Creatable.options(
                 collection.source().options(), Release.of(hosts.leading().server()));
-        // Neither a validator nor a cap has a bearing on indexes, and some capped collections can be made only by conversion.
+        // Neither a validator nor a cap has a bearing on indexes, and some capped collections can be made only by
+        // conversion.
         options.keySet().removeAll(List.of("capped", "size", "max", ValidatorSyntax.OPTION));
         if (tried.add(List.of(options, specs))) {
             rehearse(collection.name().visible(), options, scratch -> {

@@ -1,12 +1,12 @@
 package cutline.restore.preflight;
 
-import cutline.past.CollectionAt.Part;
 import cutline.base.Lossless;
 import cutline.base.Refused;
 import cutline.bson.Fields;
 import cutline.mongo.Release;
 import cutline.mongo.Server;
 import cutline.past.ClusterAt;
+import cutline.past.CollectionAt.Part;
 import cutline.past.Name;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.DesiredState;
@@ -76,9 +76,10 @@ public record TargetFit(Hosts hosts, Request request, ClusterAt past) {
                 .filter(past::wasCopiedWithoutIndexes)
                 .findFirst()
                 .ifPresent(shard -> {
-                    throw new Refused("the backup of " + shard + " at that time lacks even the server's own indexes, as one"
-                            + " does that release 0.1.0 copied from a member with 'buildIndexes: false'; choose a time"
-                            + " after a later full backup, or get the documents with --as or 'cutline export'");
+                    throw new Refused(
+                            "the backup of " + shard + " at that time lacks even the server's own indexes, as one"
+                                    + " does that release 0.1.0 copied from a member with 'buildIndexes: false'; choose a time"
+                                    + " after a later full backup, or get the documents with --as or 'cutline export'");
                 });
     }
 

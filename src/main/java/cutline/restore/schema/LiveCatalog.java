@@ -1,8 +1,8 @@
 package cutline.restore.schema;
 
-import cutline.bson.RawDocument;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
+import cutline.bson.RawDocument;
 import cutline.mongo.Endpoint;
 import cutline.mongo.Server;
 import cutline.oplog.Namespaces;

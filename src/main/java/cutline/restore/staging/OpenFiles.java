@@ -31,8 +31,8 @@ public record OpenFiles(Hosts hosts) {
                     .distinct()
                     .map(hosts::shard)
                     .forEach(holders::add);
-            holders.forEach(group ->
-                    needed.merge(group, 1L + collection.source().indexesAnywhere().size(), Long::sum));
+            holders.forEach(group -> needed.merge(
+                    group, 1L + collection.source().indexesAnywhere().size(), Long::sum));
         }
         Parallel.forEach(
                 Hosts.SIDE_BY_SIDE,

@@ -167,9 +167,7 @@ public record StagingCopy(RestoreContext job, String shard, Endpoint group, Plan
         }
         Definitions.differentOption(wanted, listed)
                 .map(option -> "its option " + option)
-                .or(() -> indexes()
-                        .firstOtherThan(indexSpecs())
-                        .map(index -> "its index " + index))
+                .or(() -> indexes().firstOtherThan(indexSpecs()).map(index -> "its index " + index))
                 .ifPresent(change -> {
                     throw changed(change);
                 });

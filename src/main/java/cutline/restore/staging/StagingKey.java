@@ -83,7 +83,8 @@ record StagingKey(CollectionAt source) {
     /** One that is being made unique would refuse the duplicates that it still held, and every shard starts with the same. */
     private Optional<BsonDocument> supportingIndex() {
         return Indexes.stagingSpecsOf(source).stream()
-                .filter(spec -> supportsKey(spec) && !source.isUneven(spec) && !Fields.flag(spec, "prepareUnique", false))
+                .filter(spec ->
+                        supportsKey(spec) && !source.isUneven(spec) && !Fields.flag(spec, "prepareUnique", false))
                 .min(Comparator.comparingInt(
                                 (BsonDocument spec) -> spec.getDocument("key").size())
                         .thenComparing(spec -> !spec.containsKey("unique")));

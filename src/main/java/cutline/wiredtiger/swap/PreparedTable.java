@@ -1,10 +1,10 @@
 package cutline.wiredtiger.swap;
 
-import java.io.UncheckedIOException;
-import cutline.wiredtiger.TableReader;
-import cutline.wiredtiger.CorruptFile;
-import cutline.wiredtiger.Compressor;
 import cutline.base.Refused;
+import cutline.wiredtiger.Compressor;
+import cutline.wiredtiger.CorruptFile;
+import cutline.wiredtiger.TableReader;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 
 /** A finished table file, somewhere within the data folder. A swap moves it away. */

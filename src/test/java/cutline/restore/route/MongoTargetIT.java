@@ -3,7 +3,6 @@ package cutline.restore.route;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.IOException;
 import com.mongodb.ConnectionString;
 import cutline.base.Refused;
 import cutline.bson.Fields;
@@ -15,6 +14,7 @@ import cutline.past.Name;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.Planned;
 import cutline.restore.staging.OpenFiles;
+import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -106,8 +106,10 @@ class MongoTargetIT {
 
         static void main(String[] address) {
             try (Cluster cluster = Cluster.connect(new ConnectionString(address[0]))) {
-                MongoTarget target = new MongoTarget(new Hosts(cluster, List.copyOf(cluster.connector().hosts()), () -> {}));
-                System.out.println("listed " + target.collections("schemas"::equals).size());
+                MongoTarget target = new MongoTarget(
+                        new Hosts(cluster, List.copyOf(cluster.connector().hosts()), () -> {}));
+                System.out.println(
+                        "listed " + target.collections("schemas"::equals).size());
             }
         }
     }

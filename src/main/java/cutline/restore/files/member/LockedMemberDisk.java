@@ -1,8 +1,5 @@
 package cutline.restore.files.member;
 
-import java.util.function.Predicate;
-import java.util.function.BiConsumer;
-import java.util.List;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.filebuild.BuiltCollection;
@@ -21,8 +18,11 @@ import cutline.wiredtiger.swap.PreparedTable;
 import cutline.wiredtiger.swap.Replacement;
 import cutline.wiredtiger.swap.StoredCollection;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 

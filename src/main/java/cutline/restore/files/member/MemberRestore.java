@@ -1,6 +1,5 @@
 package cutline.restore.files.member;
 
-import cutline.restore.files.member.MemberDisk.RunningCheck;
 import com.google.common.collect.Comparators;
 import cutline.archive.Group;
 import cutline.base.Clock;
@@ -13,6 +12,7 @@ import cutline.restore.files.FileSwapPlan;
 import cutline.restore.files.FilesRows;
 import cutline.restore.files.MemberReport.Stage;
 import cutline.restore.files.RestartPermit;
+import cutline.restore.files.member.MemberDisk.RunningCheck;
 import cutline.restore.files.member.MemberServer.Condition;
 import cutline.restore.files.member.MemberServer.TripwireDocument;
 import java.time.Duration;
