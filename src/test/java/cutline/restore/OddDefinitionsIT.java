@@ -2,19 +2,15 @@ package cutline.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.mongodb.client.MongoClient;
-import com.mongodb.client.MongoClients;
 import cutline.base.ClusterTime;
 import cutline.kit.Lab;
+import cutline.kit.Standalone;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Await;
-import cutline.lab.sandbox.Checkout;
-import cutline.lab.sandbox.Child;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalCluster;
 import cutline.lab.sandbox.Node;
-import cutline.lab.sandbox.Ports;
 import cutline.lab.sandbox.Sandbox;
 import java.util.ArrayList;
 import java.util.List;
@@ -177,23 +173,8 @@ class OddDefinitionsIT {
     /** Runs commands on a member's files while it is out of its replica set. */
     private static void standalone(LocalCluster cluster, String... commands) {
         Node member = cluster.config().primary();
-        member.stop();
-        int port = Ports.take();
-        List<String> mongod = List.of(
-                Checkout.mongoProgram(ClusterSpec.DEFAULT_VERSION, "mongod").toString(),
-                "--dbpath=" + member.dataFolder(),
-                "--bind_ip=" + Ports.HOST,
-                "--port=" + port,
-                "--nounixsocket");
-        Child alone = new Child("standalone", mongod, Map.of(), LAB.newFolder().resolve("standalone.log"));
-        alone.start();
-        alone.awaitListening(port);
-        try (MongoClient client = MongoClients.create("mongodb://" + Ports.HOST + ":" + port)) {
-            Stream.of(commands).forEach(command -> Menagerie.run(client, "odd", command));
-        } finally {
-            alone.stop();
-        }
-        member.start();
+        Standalone.change(
+                member, client -> Stream.of(commands).forEach(command -> Menagerie.run(client, "odd", command)));
         Await.until(
                 member + " to be primary again",
                 () -> member.isPrimary()

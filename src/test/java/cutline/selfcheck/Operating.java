@@ -3,21 +3,16 @@ package cutline.selfcheck;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
-import com.mongodb.client.MongoClient;
-import com.mongodb.client.MongoClients;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
 import cutline.base.ClusterTime;
+import cutline.kit.Standalone;
 import cutline.lab.judge.Judge;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Await;
-import cutline.lab.sandbox.Checkout;
-import cutline.lab.sandbox.Child;
 import cutline.lab.sandbox.Cli;
-import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalStore;
 import cutline.lab.sandbox.Node;
-import cutline.lab.sandbox.Ports;
 import cutline.lab.sandbox.ReplicaSet;
 import cutline.lab.sandbox.Sandbox;
 import java.io.IOException;
@@ -26,7 +21,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -119,28 +113,7 @@ record Operating(Sandbox sandbox) {
 
     /** Runs the member on its own for a change, as for a rolling index build, so that no oplog has it. */
     void changeUnlogged(Node member, Consumer<MongoDatabase> change) {
-        member.stop();
-        int port = Ports.take();
-        Child alone = new Child(
-                member.name() + "-alone",
-                List.of(
-                        Checkout.mongoProgram(ClusterSpec.DEFAULT_VERSION, "mongod")
-                                .toString(),
-                        "--port=" + port,
-                        "--bind_ip=" + Ports.HOST,
-                        "--nounixsocket",
-                        "--wiredTigerCacheSizeGB=0.25",
-                        "--dbpath=" + member.dataFolder()),
-                Map.of(),
-                sandbox.logs().resolve(member.name() + "-alone.log"));
-        alone.start();
-        try (MongoClient client = MongoClients.create("mongodb://" + Ports.HOST + ":" + port)) {
-            alone.awaitListening(port);
-            change.accept(client.getDatabase(DB));
-        } finally {
-            alone.stop();
-        }
-        member.start();
+        Standalone.change(member, client -> change.accept(client.getDatabase(DB)));
         sandbox.cluster().groups().forEach(ReplicaSet::awaitHealthy);
         // A member that has just started refuses signed cluster times until it has read its keys.
         Await.value(
