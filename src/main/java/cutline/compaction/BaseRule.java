@@ -10,9 +10,10 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * When one base should be followed by another: at the end of the first large layer with which a restore would read twice
- * the live data. So no restore reads more than that and one more layer. The live data is measured, but only when the
- * last measurement and the deletes since leave room for doubt.
+ * When one base should be followed by another: at the end of a large layer, if with one more of its size a restore would
+ * read twice the live data. Looking one layer ahead leaves room for data that shrinks meanwhile, and for the log that arrives
+ * while the base is written. The live data is measured, but only when the last measurement and the deletes since leave room
+ * for doubt.
  */
 final class BaseRule {
     /** Chunks copied in storage order all overlap, and every read of such a base has to open them all. */
@@ -62,13 +63,14 @@ final class BaseRule {
     private void consider(Layer layer, Function<ClusterTime, Images> imagesAt) {
         ClusterTime end = newest.max(layer.newest());
         long total = read + layer.storedBytes();
+        long soon = total + layer.storedBytes();
         double live = leastLive - layer.deletes() * bytesADelete;
-        if (end.isAfter(base.time()) && (total >= 2 * live || layersSeen >= MAX_LAYERS)) {
+        if (end.isAfter(base.time()) && (soon >= 2 * live || layersSeen >= MAX_LAYERS)) {
             Images images = imagesAt.apply(end);
             // In the middle of a restore by files, staging needs a source that may have expired.
             if (!images.hasFills()) {
-                live = total >= 2 * live ? (double) images.estimateStoredBytes() : live;
-                due = total >= 2 * live || layersSeen >= MAX_LAYERS ? end : null;
+                live = soon >= 2 * live ? (double) images.estimateStoredBytes() : live;
+                due = soon >= 2 * live || layersSeen >= MAX_LAYERS ? end : null;
             }
         }
         newest = end;
