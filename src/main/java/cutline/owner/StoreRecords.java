@@ -1,5 +1,9 @@
 package cutline.owner;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
+import cutline.archive.Outcome;
+import java.util.ArrayList;
 import com.google.common.hash.Hashing;
 import cutline.archive.Archive;
 import cutline.archive.KeepPolicy;
@@ -30,8 +34,11 @@ public final class StoreRecords {
     private final Rows<Seen> rows;
     private final Archive archive;
 
-    /** @param versions the newest of each folder that had one */
-    public record Seen(List<Version> versions, List<Withdrawal> withdrawn, List<String> excluded, KeepPolicy keep) {}
+    /**
+     * @param versions the newest of each folder that had one
+     * @param setAside the withdrawals of an earlier store, while this one started afresh; a copy may still have their times
+     */
+    public record Seen(List<Version> versions, List<Withdrawal> withdrawn, List<Withdrawal> setAside, List<String> excluded, KeepPolicy keep) {}
 
     /** @param checksum null if it could not be read */
     public record Version(String key, @Nullable Integer checksum) {}
@@ -50,8 +57,7 @@ public final class StoreRecords {
     public void reconcile() {
         while (true) {
             Optional<Row<Seen>> row = rows.get(Rows.ONLY);
-            row.map(Row::value).ifPresent(this::restore);
-            Seen now = read();
+            Seen now = read(row.map(Row::value).map(this::restore).orElse(List.of()));
             if (row.map(Row::value).equals(Optional.of(now))
                     || rows.writeOver(row, Rows.ONLY, now).isPresent()) {
                 return;
@@ -61,33 +67,40 @@ public final class StoreRecords {
 
     /** The same after a change of the exclusions and the keep policy, which stand as the store has them. */
     public void adoptSettings() {
-        rows.value(Rows.ONLY)
-                .filter(seen -> lost(seen).contains(Archive.WITHDRAWALS))
-                .ifPresent(seen -> withdrawAgain(seen.withdrawn()));
-        rows.put(Rows.ONLY, read());
+        rows.put(Rows.ONLY, read(rows.value(Rows.ONLY).map(seen -> withdrawAgain(seen, lost(seen))).orElse(List.of())));
     }
 
-    private void restore(Seen seen) {
+    /** Returns the withdrawals to set aside. */
+    private List<Withdrawal> restore(Seen seen) {
         Set<String> lost = lost(seen);
-        if (lost.contains(Archive.WITHDRAWALS)) {
-            withdrawAgain(seen.withdrawn());
-        }
+        List<Withdrawal> setAside = withdrawAgain(seen, lost);
         if (lost.contains(Archive.EXCLUSIONS)) {
             archive.exclusions().set(seen.excluded());
         }
         if (lost.contains(Archive.KEPT)) {
             archive.keptBackups().update(list -> keepingAtLeast(seen.keep(), list));
         }
+        return setAside;
     }
 
-    /** A store that starts afresh will never have those times. */
-    private void withdrawAgain(List<Withdrawal> withdrawn) {
-        if (!archive.ledger().read().backups().isEmpty()) {
-            List<Withdrawal> held = archive.withdrawals().read();
-            withdrawn.stream()
-                    .filter(each -> held.stream().noneMatch(known -> includes(known, each)))
-                    .forEach(archive.withdrawals()::withdraw);
+    /** Returns those that the store was not given, because it started afresh and will never have their times. */
+    private List<Withdrawal> withdrawAgain(Seen seen, Set<String> lost) {
+        List<Withdrawal> dropped = lost.contains(Archive.WITHDRAWALS) ? seen.withdrawn() : List.of();
+        if (dropped.isEmpty() && seen.setAside().isEmpty()) {
+            return List.of();
         }
+        List<Outcome> backups = archive.ledger().read().backups();
+        List<Withdrawal> held = archive.withdrawals().read();
+        List<Withdrawal> setAside = new ArrayList<>();
+        for (Withdrawal each : Sets.newLinkedHashSet(Iterables.concat(seen.setAside(), dropped))) {
+            boolean mayHaveItsTimes = backups.stream().anyMatch(backup -> dropped.contains(each) || backup.endedAt().isBefore(each.madeAt()));
+            if (!mayHaveItsTimes) {
+                setAside.add(each);
+            } else if (held.stream().noneMatch(known -> includes(known, each))) {
+                archive.withdrawals().withdraw(each);
+            }
+        }
+        return setAside;
     }
 
     private static boolean includes(Withdrawal known, Withdrawal other) {
@@ -121,7 +134,7 @@ public final class StoreRecords {
     }
 
     /** Damage is to one store's objects, so its withdrawals are no concern of another's. */
-    private Seen read() {
+    private Seen read(List<Withdrawal> setAside) {
         while (true) {
             List<String> keys = newestKeys();
             Seen seen = new Seen(
@@ -131,6 +144,7 @@ public final class StoreRecords {
                     archive.withdrawals().read().stream()
                             .filter(each -> !each.isForDamage() && !each.isForKeptBackup())
                             .toList(),
+                    setAside,
                     archive.exclusions().read().names(),
                     archive.keptBackups().read().agreedPolicy());
             if (newestKeys().equals(keys)) {

@@ -47,6 +47,26 @@ class StoreRecordsTest {
     }
 
     @Test
+    void aStoreThatStartsAfreshIsNotGivenTheWithdrawalsButALaterFallBackOnACopyIs() {
+        Instant madeAt = Instant.ofEpochSecond(ModelGroup.START + 60);
+        Withdrawal wrong = new Withdrawal(ClusterTime.MIN, ClusterTime.MAX, null, "wrong", madeAt, null);
+        store.withdrawals().withdraw(wrong);
+        reconcile(store);
+
+        Archive wiped = new Archive(new MemoryStore());
+        new StoreRecords(control, wiped).adoptSettings();
+        reconcile(wiped);
+        ModelGroup group = new ModelGroup(wiped, ModelGroup.PLAIN, new Random(1), 10);
+        group.advance(120, 1);
+        group.done("afresh", group.copy("afresh", 1));
+        reconcile(wiped);
+        assertThat(wiped.withdrawals().read()).isEmpty();
+
+        reconcile(olderCopy);
+        assertThat(olderCopy.withdrawals().read()).containsExactly(wrong);
+    }
+
+    @Test
     void aVersionWhoseNumberWasUsedAgainCountsAsLostAndDamageStaysBehind() {
         BadHistory damage = new BadHistory("g", BadHistory.Kind.DAMAGED, ClusterTime.MIN, ClusterTime.MIN);
         store.withdrawals().withdraw(withdrawal(10, null));
