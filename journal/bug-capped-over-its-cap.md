@@ -6,7 +6,7 @@ Found by a model that wrote none of the code.
 
 **Cause.** The server commits both together under different times, and setting the cap after the fill evicts nothing.
 
-**Fix.** `PendingEvictions` leaves out what the server went on to evict, if the collection's last change was an insert.
+**Fix.** `PendingEvictions` leaves out what the server went on to evict, if the collection's last change was an insert. [Its first version guessed that](bug-capped-loses-documents-after-crash.md).
 
 **Test.** `PartialRestoreIT.aTimeBetweenACappedInsertAndItsEvictionIsNotOverTheCap`, and the one after it.
 

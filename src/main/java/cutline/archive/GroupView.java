@@ -170,6 +170,15 @@ public final class GroupView {
         return sources(base, time);
     }
 
+    /** The base of {@code time}, and the log for up to a second beyond it. */
+    public Optional<Sources> sourcesJustAfter(ClusterTime time) {
+        Coverage coverage = coverage();
+        ClusterTime secondLater = ClusterTime.of(time.seconds() + 1, time.increment());
+        return coverage.epochAt(time)
+                .flatMap(epoch -> coverage.baseFor(time)
+                        .map(base -> sources(base, epoch.settled().min(secondLater))));
+    }
+
     private Sources sources(Base base, ClusterTime time) {
         List<String> image = List.of(base.manifest());
         return new Sources(

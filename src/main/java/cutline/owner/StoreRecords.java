@@ -2,12 +2,11 @@ package cutline.owner;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
-import cutline.archive.Outcome;
-import java.util.ArrayList;
 import com.google.common.hash.Hashing;
 import cutline.archive.Archive;
 import cutline.archive.KeepPolicy;
 import cutline.archive.KeptList;
+import cutline.archive.Outcome;
 import cutline.archive.Withdrawal;
 import cutline.base.Damaged;
 import cutline.base.Refused;
@@ -16,6 +15,7 @@ import cutline.control.Control;
 import cutline.control.Row;
 import cutline.control.Rows;
 import cutline.store.ObjectStore.Listed;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -38,7 +38,12 @@ public final class StoreRecords {
      * @param versions the newest of each folder that had one
      * @param setAside the withdrawals of an earlier store, while this one started afresh; a copy may still have their times
      */
-    public record Seen(List<Version> versions, List<Withdrawal> withdrawn, List<Withdrawal> setAside, List<String> excluded, KeepPolicy keep) {}
+    public record Seen(
+            List<Version> versions,
+            List<Withdrawal> withdrawn,
+            List<Withdrawal> setAside,
+            List<String> excluded,
+            KeepPolicy keep) {}
 
     /** @param checksum null if it could not be read */
     public record Version(String key, @Nullable Integer checksum) {}
@@ -67,7 +72,11 @@ public final class StoreRecords {
 
     /** The same after a change of the exclusions and the keep policy, which stand as the store has them. */
     public void adoptSettings() {
-        rows.put(Rows.ONLY, read(rows.value(Rows.ONLY).map(seen -> withdrawAgain(seen, lost(seen))).orElse(List.of())));
+        rows.put(
+                Rows.ONLY,
+                read(rows.value(Rows.ONLY)
+                        .map(seen -> withdrawAgain(seen, lost(seen)))
+                        .orElse(List.of())));
     }
 
     /** Returns the withdrawals to set aside. */
@@ -93,7 +102,9 @@ public final class StoreRecords {
         List<Withdrawal> held = archive.withdrawals().read();
         List<Withdrawal> setAside = new ArrayList<>();
         for (Withdrawal each : Sets.newLinkedHashSet(Iterables.concat(seen.setAside(), dropped))) {
-            boolean mayHaveItsTimes = backups.stream().anyMatch(backup -> dropped.contains(each) || backup.endedAt().isBefore(each.madeAt()));
+            boolean mayHaveItsTimes = backups.stream()
+                    .anyMatch(
+                            backup -> dropped.contains(each) || backup.endedAt().isBefore(each.madeAt()));
             if (!mayHaveItsTimes) {
                 setAside.add(each);
             } else if (held.stream().noneMatch(known -> includes(known, each))) {

@@ -73,18 +73,21 @@ public final class ClusterAt {
                 groups,
                 opener(view, time, reader),
                 summary,
-                group -> MissingViews.momentLater(view, time, reader, group));
+                group -> view.group(group.id())
+                        .orElseThrow()
+                        .sourcesJustAfter(time)
+                        .map(later -> new GroupAt(reader, later)));
     }
 
-    private ClusterAt(
+    ClusterAt(
             ClusterTime time,
             List<Group> groups,
             Function<Group, GroupAt> open,
             @Nullable CatalogSummary summary,
             Function<Group, Optional<GroupAt>> momentLater) {
-        this.groups = new GroupsAt(time, groups, open);
+        this.groups = new GroupsAt(time, groups, open, momentLater);
         this.listing = new Listing(this.groups);
-        this.missingViews = new MissingViews(this.groups, momentLater);
+        this.missingViews = new MissingViews(this.groups);
         this.summary = summary;
         this.erasures = List.of();
     }
@@ -170,6 +173,10 @@ public final class ClusterAt {
     /** One group's own state, orphans and all. */
     public GroupAt group(String shard) {
         return groups.state(shard);
+    }
+
+    Optional<GroupAt> groupAMomentLater(String shard) {
+        return groups.momentLater(shard);
     }
 
     /**

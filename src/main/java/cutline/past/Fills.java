@@ -157,7 +157,8 @@ final class Fills {
         return new GroupsAt(
                 any.time(),
                 groups,
-                group -> new GroupAt(reader, archive.group(group, ledger).sourcesAt(any.time())));
+                group -> new GroupAt(reader, archive.group(group, ledger).sourcesAt(any.time())),
+                _ -> Optional.empty());
     }
 
     private static List<Share> shares(Fill.Logged logged, Supplier<GroupsAt> source) {

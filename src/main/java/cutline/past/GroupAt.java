@@ -115,6 +115,25 @@ public final class GroupAt {
         }
     }
 
+    /** The documents that were deleted after {@code since}, before anything else was written to their collection. */
+    Set<Key> deletedFirstAfter(UUID collection, ClusterTime since) {
+        KeyRange range = KeyRange.of(collection);
+        Supplier<Cursor<Version>> logged = () -> reader.scan(runs.in(range), range)
+                .filter(version ->
+                        version.kind() != Version.Kind.IMAGE && version.time().isAfter(since));
+        ClusterTime end = time().next();
+        try (Cursor<Version> writes = logged.get().filter(version -> version.kind() != Version.Kind.DELETE)) {
+            while (writes.hasNext()) {
+                end = end.min(writes.next().time());
+            }
+        }
+        ClusterTime nextWrite = end;
+        return Set.copyOf(logged.get()
+                .filter(version -> version.time().isBefore(nextWrite))
+                .map(Version::key)
+                .toList());
+    }
+
     /** Those of {@code sortedKeys} that existed. */
     public Cursor<Folded> lookup(List<Key> sortedKeys) {
         return copies(read(sortedKeys));

@@ -25,13 +25,19 @@ final class GroupsAt {
     private final Group leader;
     private final Map<String, Member> members = new LinkedHashMap<>();
     private final Supplier<Routing> routing;
+    private final Function<Group, Optional<GroupAt>> openLater;
 
     private record Member(
             Group group, Supplier<GroupAt> state, Supplier<GroupCatalog> catalog, Supplier<PrimaryShardCatalog> home) {}
 
     /** The leading group comes first. */
-    GroupsAt(ClusterTime time, List<Group> groups, Function<Group, GroupAt> open) {
+    GroupsAt(
+            ClusterTime time,
+            List<Group> groups,
+            Function<Group, GroupAt> open,
+            Function<Group, Optional<GroupAt>> openLater) {
         this.time = time;
+        this.openLater = openLater;
         this.leader = groups.getFirst();
         this.routing = Suppliers.memoize(() -> new Routing(leadingCatalog()));
         for (Group group : groups) {
@@ -70,6 +76,11 @@ final class GroupsAt {
 
     Group group(String shard) {
         return member(shard).group();
+    }
+
+    /** The group a second later, or as far as its log goes by then. Empty for a kept backup, which has no log. */
+    Optional<GroupAt> momentLater(String shard) {
+        return openLater.apply(group(shard));
     }
 
     GroupAt state(String shard) {

@@ -1,18 +1,11 @@
 package cutline.past;
 
-import cutline.archive.ArchiveView;
-import cutline.archive.Group;
-import cutline.archive.GroupView;
-import cutline.base.ClusterTime;
 import cutline.oplog.Namespaces;
 import cutline.past.PrimaryShardCatalog.Named;
-import cutline.run.RunReader;
 import java.util.HashSet;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
 
 /**
  * Finds the time series whose buckets were left without a view. The server makes the view just after the buckets, and drops
@@ -20,22 +13,10 @@ import java.util.function.Function;
  */
 final class MissingViews {
     private final GroupsAt groups;
-    private final Function<Group, Optional<GroupAt>> momentLater;
     private final Map<String, Set<String>> byDatabase = new ConcurrentHashMap<>();
 
-    MissingViews(GroupsAt groups, Function<Group, Optional<GroupAt>> momentLater) {
+    MissingViews(GroupsAt groups) {
         this.groups = groups;
-        this.momentLater = momentLater;
-    }
-
-    /** The group a second after {@code time}, or as far as its log goes by then. */
-    static Optional<GroupAt> momentLater(ArchiveView view, ClusterTime time, RunReader reader, Group group) {
-        GroupView stored = view.group(group.id()).orElseThrow();
-        return stored.coverage()
-                .epochAt(time)
-                .map(epoch -> epoch.settled().min(ClusterTime.of(time.seconds() + 1, time.increment())))
-                .filter(later -> stored.coverage().baseFor(later).isPresent())
-                .map(later -> new GroupAt(reader, stored.sourcesAt(later)));
     }
 
     /** The names that the views would have. */
@@ -57,7 +38,7 @@ final class MissingViews {
         GroupCatalog then = groups.catalog(shard);
         removeViewsOf(then, db, missing);
         if (!missing.isEmpty()) {
-            momentLater.apply(groups.group(shard)).map(GroupCatalog::new).ifPresent(later -> {
+            groups.momentLater(shard).map(GroupCatalog::new).ifPresent(later -> {
                 removeViewsOf(later, db, missing);
                 missing.removeIf(name -> hasBuckets(then, db, name) && !hasBuckets(later, db, name));
             });

@@ -12,8 +12,9 @@ import org.bson.BsonInt64;
 
 /**
  * A server commits an insert into a capped collection together with the evictions that it causes, but gives each a time of its
- * own. At a time in between, the fold holds more than the cap allows, and no client ever saw that. A collection that is over its
- * cap because the cap was lowered, or a document grew, really was so.
+ * own. At a time in between, the fold holds more than the cap allows, and no client ever saw that. But a collection can really
+ * be over its cap: the cap was lowered, a document grew, or a crash left the server's count short. So a document is left out
+ * only if the log goes on to delete it before the next insert.
  */
 public final class PendingEvictions {
     /** Compaction hides what came after an insert, but evictions follow theirs at once. */
@@ -51,6 +52,14 @@ public final class PendingEvictions {
         if (newest == null || !isOverCap() || !isLastChange(newest, past, part)) {
             return Set.of();
         }
+        Set<Key> deleted = past.groupAMomentLater(part.shard())
+                .map(later -> later.deletedFirstAfter(part.uuid(), past.time()))
+                .orElse(Set.of());
+        // Any more, and a client was deleting.
+        return oldestOverCap(past, collection, part, newest).containsAll(deleted) ? deleted : Set.of();
+    }
+
+    private Set<Key> oldestOverCap(ClusterAt past, CollectionAt collection, Part part, Folded newest) {
         Set<Key> evicted = new HashSet<>();
         Cursor<Folded> stored = past.documents(collection, part);
         try (Cursor<Folded> oldestFirst = collection.keepsInsertionOrder() ? InsertionOrder.of(stored) : stored) {
