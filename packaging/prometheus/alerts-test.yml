@@ -42,6 +42,7 @@ tests:
       - {series: 'cutline_store_up{instance="a",group="s0"}', values: 0x400}
       - {series: 'cutline_groups_without_log{instance="f",job="cutline-2",group="config"}', values: 1x400}
       - {series: 'cutline_groups_without_log{instance="g",job="cutline-2",group="config"}', values: 1x400}
+      - {series: 'cutline_stands_back{instance="f",job="cutline-2",group="config"}', values: 1x400}
       - {series: 'up{instance="d",job="cutline"}', values: 0x400}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -50,6 +51,7 @@ tests:
           - {labels: '{alertname="CutlineRestorableTimeLags"}', value: 1}
           - {labels: '{alertname="CutlineOplogHeadroomLow"}', value: 1}
           - {labels: '{alertname="CutlineStoreDown"}', value: 1}
+          - {labels: '{alertname="CutlineStandsBack"}', value: 1}
           - {labels: '{alertname="CutlineGroupWithoutLog"}', value: 1}
           - {labels: '{alertname="CutlineConfigGroupSilent"}', value: 1}
           - {labels: '{alertname="CutlineBackupOverdue"}', value: 1}

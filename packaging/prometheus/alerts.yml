@@ -27,6 +27,13 @@ groups:
           summary: "No agent of {{ $labels.group }} can read the store, so recent writes cannot be restored."
           action: "Mend the store before the oplogs wrap."
 
+      - alert: CutlineStandsBack
+        expr: max without (instance, group) (cutline_stands_back) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Nothing is backed up, as the cluster cannot show that its store is its own."
+          action: "'cutline status' says why. Run 'cutline init --take-over', or give a copy its own store."
+
       - alert: CutlineGroupWithoutLog
         expr: min without (instance, group) (cutline_groups_without_log) > 0
         for: 3m

@@ -68,12 +68,12 @@ public final class DirtySpans {
 
     /**
      * For a cluster that takes a store over. Its stored log, which ends at {@code settled}, is of a history whose restores
-     * are all in the ledger. Restores that ran here meanwhile, on a copy, say nothing about those times.
+     * are all in the ledger, or have expired. Restores that ran here meanwhile, on a copy, say nothing about those times.
      */
     public void leaveStoredHistory(LedgerState ledger, ClusterTime settled) {
         Map<String, DirtySpan> stored = byOperation(ledger.dirty());
         update(spans -> {
-            spans.replaceAll((operation, span) -> stored.containsKey(operation)
+            spans.replaceAll((operation, span) -> stored.containsKey(operation) || !span.until().isAfter(ledger.floor())
                     ? span
                     : new DirtySpan(
                             operation, span.after().max(settled), span.until().max(settled.next())));

@@ -1,5 +1,6 @@
 package cutline.monitor;
 
+import cutline.owner.Standing;
 import cutline.agent.AgentState;
 import cutline.archive.Archive;
 import cutline.archive.Group;
@@ -34,7 +35,7 @@ public final class MetricSources {
             List<Withdrawal> unmended,
             Optional<CheckProgress> progress) {}
 
-    record WholeCluster(long groupsWithoutLog, Optional<Duration> copyLag) {}
+    record WholeCluster(long groupsWithoutLog, boolean standsBack, Optional<Duration> copyLag) {}
 
     /** @param lastStored is there even if the store does not answer now */
     record Answers(
@@ -82,6 +83,7 @@ public final class MetricSources {
                 .count();
         return new WholeCluster(
                 state.controlSnapshot().lease(Lease.LOG).isPresent() ? without : 0,
+                Standing.refusal(context.control()).isPresent(),
                 context.control().copies().list().stream()
                         .map(row -> row.value().lag(row.readAt()))
                         .max(Comparator.naturalOrder()));

@@ -69,16 +69,15 @@ public record AdmittedJob(
         Standing standing = Standing.toward(check.control, check.address);
         if (standing.refusal() == null) {
             verdict.ifPresent(AdmittedJob::requireOwn);
-        } else if (readsOtherStore) {
-            return;
-        } else {
-            throw new Refused(standing.refusal());
         }
         if (group.leads()
                 && (id.equals(standing.staleOperation())
                         || verdict.flatMap(_ -> ask(() -> hasEndedInStore(id))).orElse(false))) {
             throw new Refused("the control tables have gone back to a time when this restore was running, and it may"
                     + " have ended since; check the data, and run it again if you still want it");
+        }
+        if (standing.refusal() != null && !readsOtherStore) {
+            throw new Refused(standing.refusal());
         }
     }
 

@@ -22,6 +22,11 @@ public enum Lineage {
     private static final int LIMIT_MS = 5_000;
     private static final Duration POLL = Duration.ofMillis(100);
 
+    /** Whether the entry is, or may be, in the member's past. */
+    boolean allowsDescent() {
+        return this == HOLDS || this == DROPPED;
+    }
+
     /** It goes by the majority-committed oplog, so {@link #LACKS} is never taken back. */
     public static Lineage of(Server member, LogPosition entry) {
         Optional<LogPosition> found = firstFrom(member, entry, COMMITTED);

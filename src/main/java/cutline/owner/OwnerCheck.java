@@ -1,5 +1,6 @@
 package cutline.owner;
 
+import cutline.chain.Chain;
 import cutline.archive.Archive;
 import cutline.archive.LogPosition;
 import cutline.archive.LogState;
@@ -85,11 +86,11 @@ public final class OwnerCheck {
                         + " it is a copy; the agents are watching for another writer",
                 evidence);
         LogPosition end = tail.state().position();
-        if (tail.state().epochs().isEmpty() || Objects.equals(standing.goesOnAfter(), tail.appends())) {
+        if (tail.state().epochs().isEmpty()) {
             return own;
         }
         if (end == null) {
-            return last().filter(Verdict::isOwn).isPresent() ? own : forked;
+            return standing.goesOnFrom(tail) || last().filter(Verdict::isOwn).isPresent() ? own : forked;
         }
         Lineage lineage = leading.lineageOf(end);
         if (lineage == Lineage.NOT_YET) {
@@ -99,7 +100,31 @@ public final class OwnerCheck {
             }
             lineage = leading.lineageOf(end);
         }
-        return lineage == Lineage.HOLDS || lineage == Lineage.DROPPED ? own : forked;
+        // Even after a take-over, no time may have two histories.
+        return lineage.allowsDescent() || (lineage == Lineage.LACKS && standing.goesOnFrom(tail)) ? own : forked;
+    }
+
+    /**
+     * For a {@link Kind#FORKED} log that nothing writes to: whether the cluster is shown to be no copy. Its agents have the
+     * deployment's name, or an operator has said so, or the log is between epochs and was the cluster's until then.
+     */
+    boolean hasProof(Evidence evidence) {
+        if (evidence.owner().deployment() != null) {
+            return true;
+        }
+        Standing standing = Standing.toward(control, address);
+        Chain<LogState, RunRef> log = archive.log(evidence.owner().group());
+        Optional<Link<LogState, RunRef>> link = Optional.of(evidence.logTail());
+        for (; link.isPresent(); link = log.readableLink(link.get().index() - 1)) {
+            if (standing.goesOnFrom(link.get())) {
+                return true;
+            }
+            LogPosition end = link.get().state().position();
+            if (end != null) {
+                return leading.lineageOf(end).allowsDescent();
+            }
+        }
+        return false;
     }
 
     private Optional<String> signOfCopy(Evidence evidence) {

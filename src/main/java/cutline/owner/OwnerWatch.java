@@ -1,5 +1,6 @@
 package cutline.owner;
 
+import cutline.control.Row;
 import cutline.archive.LogPosition;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Draws the conclusions for the whole cluster, in each of the leading group's agents. A log that ends on another
  * timeline is watched: if it goes on growing, the store's cluster is alive and this one is a copy. If it stays still,
- * this is that cluster on old disks.
+ * this may be that cluster on old disks, or a copy while that one is down. So it goes on only with some other proof.
  */
 public final class OwnerWatch {
     static final Duration SILENCE = Duration.ofSeconds(30);
@@ -52,12 +53,14 @@ public final class OwnerWatch {
     public Verdict look() {
         // Taken before the log is read, so that a pause here cannot count as stillness.
         Duration began = clock.uptime();
+        // A take-over that comes after this is not overwritten by what was judged before it.
+        Optional<Row<Standing>> seen = Standing.rows(control).get(Rows.ONLY);
         Verdict verdict = check.judge();
         Evidence evidence = verdict.evidence();
         switch (verdict.kind()) {
             case OWN -> confirm(evidence);
-            case COPY -> standBack(verdict.reason(), false);
-            case FORKED, AHEAD -> watch(verdict, Objects.requireNonNull(evidence), began);
+            case COPY -> standBack(seen, verdict.reason(), false, null);
+            case FORKED, AHEAD -> watch(seen, verdict, Objects.requireNonNull(evidence), began);
         }
         return verdict;
     }
@@ -85,7 +88,7 @@ public final class OwnerWatch {
         }
     }
 
-    private void watch(Verdict verdict, Evidence evidence, Duration lookBegan) {
+    private void watch(Optional<Row<Standing>> seen, Verdict verdict, Evidence evidence, Duration lookBegan) {
         LogPosition end = evidence.logTail().state().position();
         if (evidence.logTail().appends() != appends) {
             appends = evidence.logTail().appends();
@@ -94,25 +97,42 @@ public final class OwnerWatch {
         }
         if (foreignEnds.size() >= ENDS_OF_A_LIVE_LOG) {
             String why = "that one is still writing there";
-            if (standBack(evidence.owner().copyBecause(why, check.address, evidence.logTail()), true)) {
+            if (standBack(seen, evidence.owner().copyBecause(why, check.address, evidence.logTail()), true, null)) {
                 foreignEnds.clear();
             }
         } else if (verdict.kind() == OwnerCheck.Kind.AHEAD) {
-            standBack(verdict.reason(), false);
+            standBack(seen, verdict.reason(), false, null);
         } else if (lookBegan.minus(stillSince).compareTo(SILENCE) >= 0
                 && (end == null || check.leading.advance().isAfter(end.time()))) {
-            goOn(end == null ? evidence.logTail().state().settled() : end.time());
+            String stale = staleRestore(end == null ? evidence.logTail().state().settled() : end.time());
+            if (check.hasProof(evidence)) {
+                decide(
+                        seen,
+                        new Standing(check.address, null, false, appends, stale),
+                        "nothing else writes to " + check.address + ", so its log goes on from this cluster after a gap");
+            } else {
+                // Lasting, or a copy would only have to wait until its oplog no longer reached back to the log's end.
+                standBack(seen, describeSilence(), true, stale);
+            }
         }
     }
 
+    private String describeSilence() {
+        return "the log in " + check.address + " has writes that this cluster lacks, and nothing writes there now."
+                + " If this is that store's cluster, after its disks were put back or a forced reconfig, run"
+                + " 'cutline init --take-over'. If it is a copy, give it a store of its own with"
+                + " 'cutline init --store s3://BUCKET/PREFIX'; 'cutline restore --from' can read the other";
+    }
+
     /** A peer that holds the log was admitted, so then it is this agent alone that stands back. */
-    private boolean standBack(String reason, boolean lasting) {
+    private boolean standBack(Optional<Row<Standing>> seen, String reason, boolean lasting, @Nullable String stale) {
         if (StoreOwnership.liveLogHolder(control).isPresent()) {
             return false;
         }
-        Standing before = Standing.toward(control, check.address);
-        if (!before.lasting() && (lasting || before.refusal() == null)) {
-            decide(new Standing(check.address, reason, lasting, null, null), "standing back: " + reason);
+        Standing before = Standing.toward(seen.map(Row::value), check.address);
+        if (!before.lasting() && (lasting || before.refusal() == null)
+                && !decide(seen, new Standing(check.address, reason, lasting, null, stale), "standing back: " + reason)) {
+            return false;
         }
         control.operations()
                 .running()
@@ -121,22 +141,23 @@ public final class OwnerWatch {
         return true;
     }
 
-    private void goOn(ClusterTime storedThrough) {
-        String stale = control.operations()
+    private @Nullable String staleRestore(ClusterTime storedThrough) {
+        return control.operations()
                 .lock()
                 .get(Rows.ONLY)
                 .filter(row -> row.value().kind() == Operation.Kind.RESTORE
                         && row.writtenAt().getEpochSecond() <= storedThrough.seconds())
                 .map(row -> row.value().id())
                 .orElse(null);
-        decide(
-                new Standing(check.address, null, false, appends, stale),
-                "nothing else writes to " + check.address + ", so its log goes on from this cluster after a gap");
     }
 
-    private void decide(Standing standing, String event) {
-        Standing.rows(control).put(Rows.ONLY, standing);
+    /** False if a peer or an operator has decided first. */
+    private boolean decide(Optional<Row<Standing>> seen, Standing standing, String event) {
+        if (Standing.rows(control).writeOver(seen, Rows.ONLY, standing).isEmpty()) {
+            return false;
+        }
         control.cappedTables().post("store", "agent", event);
         control.cappedTables().ring("standing");
+        return true;
     }
 }

@@ -1,5 +1,6 @@
 package cutline.owner;
 
+import cutline.chain.Link;
 import cutline.base.Refused;
 import cutline.control.Control;
 import cutline.control.Operation;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * cluster says it to itself alone.
  *
  * @param refusal why the cluster stands back from the store, and what to type
- * @param lasting whether only an operator ends the refusal: another writer was seen, and may just be down for a while
+ * @param lasting whether only an operator ends the refusal: the log is from another timeline, whose cluster may just be down for a while
  * @param goesOnAfter the stored log may be carried on, after a gap, while it has exactly this many appends
  * @param staleOperation a restore that came back with old disks, and may have ended already
  */
@@ -53,10 +54,16 @@ public record Standing(
                 .finish(new Result(id, Operation.Kind.BACKUP, false, null, reason, 0, 0, true, Refused.Kind.OTHER));
     }
 
+    boolean goesOnFrom(Link<?, ?> logTail) {
+        return goesOnAfter != null && goesOnAfter == logTail.appends();
+    }
+
     static Standing toward(Control control, StoreAddress store) {
-        return rows(control)
-                .value(Rows.ONLY)
-                .filter(standing -> standing.store().equals(store))
+        return toward(rows(control).value(Rows.ONLY), store);
+    }
+
+    static Standing toward(Optional<Standing> decided, StoreAddress store) {
+        return decided.filter(standing -> standing.store().equals(store))
                 .orElse(new Standing(store, null, false, null, null));
     }
 

@@ -59,10 +59,14 @@ public record StoreOwnership(Cluster cluster, StoreAddress address, Archive arch
             throw new Refused("the cluster at " + String.join(", ", owner.hostsWith(tail)) + " is still writing to "
                     + address + "; stop its agents, or give it another store, before this one takes over");
         }
+        recordTakeOver(control, address, archive, owner, tail, members());
+    }
+
+    static void recordTakeOver(Control control, StoreAddress address, Archive archive, StoreOwner owner, Link<LogState, RunRef> tail, List<String> members) {
         new DirtySpans(control)
                 .leaveStoredHistory(archive.ledger().read(), tail.state().settled());
         // The agents record their deployment's name again, if they have one.
-        if (!owner.change(archive, members(), null)) {
+        if (!owner.change(archive, members, null)) {
             throw new Refused("another cluster has just claimed " + address);
         }
         Standing.rows(control).put(Rows.ONLY, new Standing(address, null, false, tail.appends(), null));

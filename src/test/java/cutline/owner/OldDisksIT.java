@@ -32,7 +32,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Disks, and buckets, that go back to an earlier state. The agents must recover unaided, and offer nothing wrong. */
+/** Disks, and buckets, that go back to an earlier state. The agents must recover, with a take-over at most, and offer nothing wrong. */
 class OldDisksIT {
     @RegisterExtension
     static final Lab LAB = new Lab();
@@ -51,6 +51,7 @@ class OldDisksIT {
         Disks.putBack(shop.leader(), disk);
         shop.leader().start();
         shop.order("on the old disk");
+        shop.takeOverWhenAsked();
 
         shop.assertBacksUpExactly();
         Await.until("the pins to go", () -> archive.contents().pins().isEmpty());

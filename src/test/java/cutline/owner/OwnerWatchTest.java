@@ -1,5 +1,12 @@
 package cutline.owner;
 
+import org.bson.BsonDocument;
+import cutline.control.Rows;
+import cutline.control.Operation;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.jspecify.annotations.Nullable;
+import cutline.owner.OwnerCheck.Kind;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.archive.Archive;
@@ -12,46 +19,129 @@ import cutline.control.Control;
 import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
 import cutline.control.Silence;
-import cutline.kit.ExpectedFailure;
 import cutline.run.RunRef;
 import cutline.store.MemoryStore;
 import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A cluster with the owner's id and host names, and no deployment name, whose oplog lacks the end of the stored log. */
+/** A cluster with the owner's id and host names, whose oplog lacks the end of the stored log. */
 class OwnerWatchTest {
+    private static final StoreAddress ADDRESS = new StoreAddress("bucket", "", null);
+
     private final ManualClock clock = new ManualClock();
     private final Archive archive = new Archive(new MemoryStore());
     private final ModelGroup original = new ModelGroup(archive, ModelGroup.PLAIN, new Random(1), 10);
-    private final OwnerCheck check = new OwnerCheck(
-            new StoreAddress("bucket", "", null),
-            archive,
-            new Control(new MemoryTable(clock), new Silence()),
-            new Copy(),
-            null);
-    private final OwnerWatch watch = new OwnerWatch(check, clock);
+    private final Control control = new Control(new MemoryTable(clock), new Silence());
+    private final Copy copy = new Copy();
+    private final ChainWriter<LogState, RunRef> log = backUp();
+    private Lineage lineage = Lineage.LACKS;
+    private Runnable whileJudging = () -> {};
 
-    @BeforeEach
-    void backUp() {
-        original.done("first", original.copy("first", 1));
-        ChainWriter<LogState, RunRef> log = archive.log(ModelGroup.PLAIN.id()).takeOver(2, "log");
-        LogPosition end = new LogPosition(original.now(), 1, 1, original.now());
-        log.commit(log.state().with(log.state().epochs().getLast(), end, 0), List.of(), List.of());
+    @Test
+    void theOriginalsSilenceDoesNotMakeACopyTheOwner() {
+        assertThat(kindAfterWatching(null)).isEqualTo(Kind.COPY);
+        assertThat(Standing.toward(control, ADDRESS).refusal()).contains("init --take-over", "init --store");
+
+        lineage = Lineage.DROPPED;
+        assertThat(kindAfterWatching(null)).as("once its oplog has wrapped").isEqualTo(Kind.COPY);
     }
 
     @Test
-    @ExpectedFailure("A clone with the same host names that starts while the original is down takes over its store")
-    void theOriginalsSilenceDoesNotMakeACopyTheOwner() {
+    void aNameThatTheStoreDoesNotRecordIsNoProof() {
+        assertThat(kindAfterWatching("staging")).isEqualTo(Kind.COPY);
+    }
+
+    @Test
+    void theRecordedNameLetsOldDisksGoOnUnaided() {
+        TakeOvers.nameDeployment(archive, "production");
+
+        assertThat(kindAfterWatching("production")).isEqualTo(Kind.OWN);
+    }
+
+    @Test
+    void aTakeOverIsNotOverwrittenByWhatAnAgentJudgedBeforeIt() {
+        OwnerWatch watch = new OwnerWatch(check(null), clock);
+        watch.look();
+        clock.sleep(OwnerWatch.SILENCE);
+        // Its third question to the group comes after its last reading of the tables.
+        whileJudging = () -> whileJudging = () -> whileJudging = this::takeOver;
+
+        watch.look();
+
+        assertThat(kindAfterWatching(null)).isEqualTo(Kind.OWN);
+    }
+
+    @Test
+    void aTakeOverOutlastsAHolderThatDiesBetweenEpochs() {
+        kindAfterWatching(null);
+        takeOver();
+        endEpoch();
+
+        assertThat(kindAfterWatching(null)).isEqualTo(Kind.OWN);
+    }
+
+    @Test
+    void aTakeOverAddsNothingToAHistoryThatIsInTheFuture() {
+        lineage = Lineage.NOT_YET;
+        takeOver();
+
+        assertThat(check(null).judge().isOwn()).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"DROPPED, OWN", "HOLDS, OWN", "LACKS, COPY"})
+    void aLogBetweenEpochsIsJudgedByItsLastEntry(Lineage found, Kind expected) {
+        endEpoch();
+        lineage = found;
+
+        assertThat(kindAfterWatching(null)).isEqualTo(expected);
+    }
+
+    @Test
+    void aRestoreFromAnotherStoreThatCameWithTheDisksDoesNotRunAgain() {
+        Operation restore = new Operation("lost", Operation.Kind.RESTORE, "client", clock.now(), new BsonDocument(), null);
+        control.operations().lock().put(Rows.ONLY, restore);
+        LogPosition later = new LogPosition(ClusterTime.of(clock.now().getEpochSecond() + 1, 1), 1, 1, original.now());
+        log.commit(log.state().with(log.state().epochs().getLast(), later, 0), List.of(), List.of());
+
+        kindAfterWatching(null);
+
+        assertThat(Standing.toward(control, ADDRESS).staleOperation()).isEqualTo("lost");
+    }
+
+    private ChainWriter<LogState, RunRef> backUp() {
+        original.done("first", original.copy("first", 1));
+        ChainWriter<LogState, RunRef> writer = archive.log(ModelGroup.PLAIN.id()).takeOver(2, "log");
+        LogPosition end = new LogPosition(original.now(), 1, 1, original.now());
+        writer.commit(writer.state().with(writer.state().epochs().getLast(), end, 0), List.of(), List.of());
+        return writer;
+    }
+
+    private void endEpoch() {
+        log.commit(log.state().with(log.state().epochs().getLast().ended("gap"), null, 0), List.of(), List.of());
+    }
+
+    private void takeOver() {
+        whileJudging = () -> {};
+        TakeOvers.give(control, ADDRESS, archive, copy);
+    }
+
+    private OwnerCheck check(@Nullable String deployment) {
+        return new OwnerCheck(ADDRESS, archive, control, copy, deployment);
+    }
+
+    /** By an agent that has just started. */
+    private Kind kindAfterWatching(@Nullable String deployment) {
+        OwnerCheck check = check(deployment);
+        OwnerWatch watch = new OwnerWatch(check, clock);
         for (int second = 0; second < 60; second++) {
             watch.look();
             clock.sleep(Duration.ofSeconds(1));
         }
-
-        assertThat(check.judge().kind()).isNotEqualTo(OwnerCheck.Kind.OWN);
+        return check.judge().kind();
     }
 
     private final class Copy implements LeadingGroup {
@@ -63,12 +153,14 @@ class OwnerWatchTest {
 
         @Override
         public Lineage lineageOf(LogPosition entry) {
-            return Lineage.LACKS;
+            whileJudging.run();
+            return lineage;
         }
 
         @Override
         public ClusterTime advance() {
-            return original.now().next();
+            whileJudging.run();
+            return archive.log(ModelGroup.PLAIN.id()).tail().state().readThrough().next();
         }
     }
 }

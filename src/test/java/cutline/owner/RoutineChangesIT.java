@@ -69,6 +69,7 @@ class RoutineChangesIT {
         survivor.admin(new Document("replSetReconfig", config).append("force", true));
         Await.until("the survivor to lead", survivor::isPrimary);
         shop.sandbox().agent(survivor).start();
+        shop.takeOverWhenAsked();
 
         shop.assertBacksUpExactly();
         assertThat(Shop.orders(shop.sandbox().cluster().client()).countDocuments())

@@ -1,5 +1,6 @@
 package cutline.sim;
 
+import cutline.owner.TakeOvers;
 import cutline.archive.ArchiveView;
 import cutline.archive.Span;
 import cutline.backup.BackupRequest;
@@ -23,12 +24,14 @@ import java.util.stream.Collectors;
 
 /**
  * One seeded run in which a cluster is copied, its disks or its bucket are put back, or a clock jumps. Every time that the
- * store offers must be from one of the real cluster's timelines, and the real cluster must go on backing up unaided.
+ * store offers must be from one of the real cluster's timelines, and the real cluster must go on backing up. It gets
+ * help only on old disks with no deployment name, where it must ask for it.
  */
 public final class HistorySimulation {
     static final StoreAddress STORE = new StoreAddress("bucket", "", null);
 
     private static final int MEMBERS = 2;
+    private static final int OLD_DISKS = 2;
     private static final Duration SECOND = Duration.ofSeconds(1);
     /** From a writer's look at the store until its write has landed. */
     private static final Duration IN_FLIGHT = Duration.ofMillis(250);
@@ -60,12 +63,16 @@ public final class HistorySimulation {
         world.context = "production";
         world.requestFaults = world.random.nextDouble(0.002);
         world.control.settings().put(Rows.ONLY, new Settings(STORE, null, Housekeeping.RETAIN, false, null));
+        int story = world.random.nextInt(5);
+        if (story == OLD_DISKS && world.strikes(0.5)) {
+            world.deployment = "production";
+        }
         moveTo(world);
         requireBackup();
-        switch (world.random.nextInt(5)) {
+        switch (story) {
             case 0 -> copyBesideTheOriginal();
             case 1 -> copyWhileTheOriginalIsDown();
-            case 2 -> oldDisks();
+            case OLD_DISKS -> oldDisks();
             case 3 -> clockJump();
             default -> bucketPutBack();
         }
@@ -88,8 +95,13 @@ public final class HistorySimulation {
 
     private void copyWhileTheOriginalIsDown() {
         World copy = snapshotSoon();
-        copy.context = "staging";
-        observe(10);
+        boolean sameHosts = world.strikes(0.5);
+        copy.context = sameHosts ? world.context : "staging";
+        // One that has the whole stored log can be told from the original only by its hosts.
+        if (sameHosts || world.strikes(0.5)) {
+            observe(10);
+            awaitLogBeyond(copy);
+        }
         start(copy);
         restartAfterDowntime();
         requireStandsBack(copy);
@@ -97,14 +109,38 @@ public final class HistorySimulation {
 
     /** After a jump, the old disks are behind the store for a while. */
     private void oldDisks() {
+        boolean named = world.deployment != null;
+        if (named) {
+            TakeOvers.nameDeployment(world.archive, world.deployment);
+        }
         World old = snapshotSoon();
         if (world.strikes(0.5)) {
             jump(Duration.ofSeconds(150));
         }
         observe(20);
+        awaitLogBeyond(old);
         world.destroyed = true;
         observe(DOWNTIME.toSeconds());
         moveTo(old);
+        if (!named) {
+            takeOverWhenAsked();
+        }
+    }
+
+    private void awaitLogBeyond(World snapshot) {
+        String config = world.config().group.id();
+        while (!world.archive.log(config).tail().state().readThrough().isAfter(snapshot.config().committed())) {
+            world.sleep(SECOND);
+        }
+    }
+
+    private void takeOverWhenAsked() {
+        Duration began = world.uptime();
+        while (Standing.refusal(world.control).filter(why -> why.contains("init --take-over")).isEmpty()) {
+            Violation.unless(world.since(began).compareTo(LONGEST_RECOVERY) < 0, this, "no take-over is asked for");
+            world.sleep(SECOND);
+        }
+        TakeOvers.give(world.control, STORE, world.archive, new FakeLeadingGroup(world));
     }
 
     private void clockJump() {

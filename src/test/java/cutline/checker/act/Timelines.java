@@ -36,7 +36,7 @@ import org.bson.BsonTimestamp;
 
 /** What makes the store's history and the cluster's part: lost objects, old copies of either, a clone, a wrong clock. */
 public record Timelines(Backups backups, Restores restores, Clients clients, PlannedFaults faults) {
-    /** Past the 30 s for which a store's log must stand still before a cluster takes itself for the original. */
+    /** Past the 30 s for which a store's log must stand still before a cluster decides about it. */
     private static final Duration CLONE_LIVES = Duration.ofSeconds(40);
 
     private static final int MOST_OFFERS_TRIED = 4;
@@ -76,6 +76,8 @@ public record Timelines(Backups backups, Restores restores, Clients clients, Pla
             putBack.run();
             history().add(new Era(restores.camera().now().mark()));
             clients.start();
+            terminal().until("a take-over to be asked for", () -> terminal().run("status"), status -> status.json().toJson().contains("init --take-over"));
+            terminal().insist("init", "--take-over");
             recover(Loss.Kind.OLD_DISKS, from, stored, List.of(), dice);
         });
     }
