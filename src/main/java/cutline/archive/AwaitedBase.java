@@ -70,7 +70,12 @@ public record AwaitedBase(String operation, Kind kind, String group, ClusterTime
                 .anyMatch(each -> each.cause() != null && each.cause().includes(lostFrom(first)));
     }
 
-    private BadHistory lostFrom(ClusterTime first) {
+    /** Undoes {@link #giveUp}, once the base has been written after all. */
+    public void offerAgain(Archive archive, ClusterTime first) {
+        archive.withdrawals().forget(List.of(lostFrom(first)));
+    }
+
+    public BadHistory lostFrom(ClusterTime first) {
         return new BadHistory(group, BadHistory.Kind.WRONG, first.previous(), first);
     }
 

@@ -1,5 +1,12 @@
 package cutline.compaction;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import cutline.selfcheck.FillSourceCheck;
+import cutline.archive.Withdrawal;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.Set;
 import cutline.archive.Archive;
 import cutline.archive.AwaitedBase;
 import cutline.archive.Base;
@@ -29,18 +36,24 @@ import org.jspecify.annotations.Nullable;
  * Decides when one group's {@link AwaitedBase}s are written, and lets go of their sources afterwards. Each is for the first
  * moment at which its restore has left the cluster clean. With any later time, the seconds before it would need the source
  * for ever. If it cannot be written, the times that need it are withdrawn, which has the group copied again.
+ * Another store may come back, so its base is tried again, ever more seldom, until those times expire.
  */
 final class BasesAfterRestores {
+    private static final Logger LOG = LoggerFactory.getLogger(BasesAfterRestores.class);
     private static final int MOST_FAILURES_IN_A_ROW = 5;
     private static final int LINKS_TO_AWAIT_A_FILL = 16;
 
-    /** Giving up loses the times since the switch for good, so another store's outage is waited out for this long. */
+    /** Giving up costs a copy of the group, so another store's outage is waited out for this long. */
     private static final Duration LONGEST_OUTAGE = Duration.ofHours(1);
+
+    private static final Duration FIRST_REST = Duration.ofSeconds(10);
 
     private final Archive archive;
     private final RunReader reader;
     private final Function<StoreAddress, Archive> otherStores;
     private final Map<AwaitedBase, Long> unloggedSince = new HashMap<>();
+    private final Map<AwaitedBase, Rest> rests = new HashMap<>();
+    private final Set<AwaitedBase> resumed = new HashSet<>();
     private int failures;
     private @Nullable ClusterTime outageBegan;
 
@@ -53,7 +66,15 @@ final class BasesAfterRestores {
         boolean isDue() {
             return !time.equals(ClusterTime.MAX);
         }
+
+        /** Whether this base ends the withdrawal. */
+        boolean mends(Withdrawal withdrawal) {
+            return awaited.lostFrom(time).equals(withdrawal.cause());
+        }
     }
+
+    /** By the group's log. */
+    private record Rest(Instant from, Duration length) {}
 
     BasesAfterRestores(Archive archive, RunReader reader, Function<StoreAddress, Archive> otherStores) {
         this.archive = archive;
@@ -89,7 +110,7 @@ final class BasesAfterRestores {
                 .findFirst();
         if (outage.isPresent()) {
             outageBegan = Objects.requireNonNullElse(outageBegan, now);
-            if (now.instant().isAfter(outageBegan.instant().plus(LONGEST_OUTAGE))) {
+            if (resumed.contains(pending.awaited()) || now.instant().isAfter(outageBegan.instant().plus(LONGEST_OUTAGE))) {
                 outageBegan = null;
                 giveUp(pending, outage.get());
             }
@@ -142,7 +163,10 @@ final class BasesAfterRestores {
         }
         Optional<Base> base =
                 view.coverage().baseFor(time).filter(found -> found.from().isBefore(first));
-        if (base.isEmpty() || awaited.wasGivenUp(archive, time)) {
+        if (awaited.wasGivenUp(archive, time)) {
+            return ofGivenUpImport(awaited, time, view);
+        }
+        if (base.isEmpty()) {
             return Optional.empty();
         }
         List<Fill.Logged> fills =
@@ -152,6 +176,48 @@ final class BasesAfterRestores {
             return Optional.empty();
         }
         return Optional.of(new Pending(awaited, time, fills));
+    }
+
+    private Optional<Pending> ofGivenUpImport(AwaitedBase awaited, ClusterTime time, GroupView view) {
+        Optional<Base> before = view.coverage().baseFor(awaited.time());
+        Optional<Base> serving = view.coverage().baseFor(time);
+        if (before.isEmpty() || serving.isEmpty() || !(resumed.contains(awaited) || endsRest(awaited, view))) {
+            return Optional.empty();
+        }
+        boolean wasResumed = resumed.remove(awaited);
+        try {
+            List<Fill.Logged> fills = Fill.Logged.in(view, awaited.operation(), before.get().from(), reader);
+            if (fills.isEmpty()) {
+                return Optional.empty();
+            }
+            if (serving.get().from().isAfter(awaited.time())) {
+                awaited.offerAgain(archive, time);
+            } else if (wasResumed || fills.stream().map(Fill.Logged::fill).allMatch(this::isSourceWhole)) {
+                resumed.add(awaited);
+                return Optional.of(new Pending(awaited, time, fills));
+            }
+        } catch (StoreUnavailable | Failure stillUnreadable) {
+            LOG.debug("the documents of restore {} still cannot be read", awaited.operation(), stillUnreadable);
+        }
+        return Optional.empty();
+    }
+
+    /** If so, the next rest begins, and is twice as long. */
+    private boolean endsRest(AwaitedBase awaited, GroupView view) {
+        Instant now = view.log().settled().instant();
+        Rest last = rests.get(awaited);
+        if (last != null && now.isBefore(last.from().plus(last.length()))) {
+            return false;
+        }
+        rests.put(awaited, new Rest(now, last == null ? FIRST_REST : last.length().multipliedBy(2)));
+        return true;
+    }
+
+    private boolean isSourceWhole(Fill fill) {
+        Archive origin = fill.from() == null ? archive : otherStores.apply(fill.from());
+        LedgerState ledger = origin.contents();
+        return fill.groups().stream()
+                .allMatch(source -> FillSourceCheck.absentIn(origin, origin.group(source, ledger), fill.time()).isEmpty());
     }
 
     private static boolean isToCome(ClusterTime time, GroupView view) {
@@ -170,6 +236,7 @@ final class BasesAfterRestores {
     }
 
     private void giveUp(Pending pending, Failure cause) {
+        resumed.remove(pending.awaited());
         pending.awaited().giveUp(archive, pending.time(), String.valueOf(cause.getMessage()));
     }
 

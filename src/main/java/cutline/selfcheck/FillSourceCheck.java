@@ -50,7 +50,7 @@ public record FillSourceCheck(Archive archive, Group group, Clock clock) {
                 Optional<String> problem = fills.stream()
                         .flatMap(logged -> logged.fill().groups().stream())
                         .distinct()
-                        .flatMap(source -> absentIn(archive.group(source, ledger), awaited.time()).stream())
+                        .flatMap(source -> absentIn(archive, archive.group(source, ledger), awaited.time()).stream())
                         .findFirst();
                 if (problem.isPresent()) {
                     ClusterTime first =
@@ -62,9 +62,10 @@ public record FillSourceCheck(Archive archive, Group group, Clock clock) {
         return Optional.empty();
     }
 
-    private Optional<String> absentIn(GroupView source, ClusterTime time) {
+    /** Says what {@code origin} lacks of one of its groups at {@code time}, if anything. */
+    public static Optional<String> absentIn(Archive origin, GroupView source, ClusterTime time) {
         try {
-            return new ListedSlots(archive.store())
+            return new ListedSlots(origin.store())
                     .absent(source.sourcesAt(time).runs().all()).stream()
                             .findFirst()
                             .map(run -> run.object() + " is gone");

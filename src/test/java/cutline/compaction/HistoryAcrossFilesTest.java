@@ -1,5 +1,7 @@
 package cutline.compaction;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static cutline.compaction.ModelGroup.PLAIN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -22,7 +24,6 @@ import cutline.diff.CollectionHistory;
 import cutline.diff.DocumentWrites;
 import cutline.fold.Folded;
 import cutline.inspect.ObjectCheck;
-import cutline.kit.ExpectedFailure;
 import cutline.past.GroupAt;
 import cutline.retention.Retention;
 import cutline.run.KeyRange;
@@ -283,10 +284,9 @@ class HistoryAcrossFilesTest {
         assertHoleUntilTheNextImage(clean);
     }
 
-    @Test
-    @ExpectedFailure(
-            "The seconds after 'restore --from' by files stay withdrawn when the other store's objects are back")
-    void anOtherStoreWhoseObjectsComeBackLeavesNoHole() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOtherStoreWhoseObjectsComeBackLeavesNoHole(boolean afterTheNextImage) {
         ClusterTime clean = restoreFromOther(true);
         List<Runnable> putBack = new ArrayList<>();
         otherStore.list("").forEach(object -> {
@@ -298,9 +298,20 @@ class HistoryAcrossFilesTest {
             assertThatThrownBy(compactor::writeBase).isInstanceOf(Failure.class);
         }
 
+        if (afterTheNextImage) {
+            compactor.settle();
+            write();
+            model.done("mending", model.copy("mending", 1));
+            write();
+            compactor.settle();
+            assertThat(archive.view().window().contains(clean)).isFalse();
+            write();
+        }
+
         putBack.forEach(Runnable::run);
         compactor.settle();
 
+        assertThat(archive.view().withdrawn()).isEmpty();
         assertThat(archive.view().window().contains(clean)).isTrue();
         assertAllExact();
     }
