@@ -1,5 +1,7 @@
 package cutline.control;
 
+import java.util.function.Predicate;
+import java.util.function.BooleanSupplier;
 import cutline.base.Refused;
 import cutline.store.StoreAddress;
 import java.util.Optional;
@@ -12,12 +14,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StoreApproval {
     private final Rows<Approved> rows;
+    private final BooleanSupplier hasLogins;
     private boolean begun;
 
     /** {@code store} is null until the first {@code init}. */
     public record Approved(@Nullable StoreAddress store) {}
 
-    public StoreApproval(Table table) {
+    public StoreApproval(Table table, BooleanSupplier hasLogins) {
+        this.hasLogins = hasLogins;
         this.rows = new Rows<>(table, "store", Approved.class);
     }
 
@@ -29,9 +33,9 @@ public final class StoreApproval {
         }
     }
 
-    /** A cluster that has no approval yet keeps the store that it has, or the lack of one. */
+    /** Without logins, a cluster that has no approval yet keeps the store that it has. With them, an operator may have named that. */
     public void beginWith(Supplier<Optional<StoreAddress>> current) {
-        if (!begun && rows.get(Rows.ONLY).isEmpty()) {
+        if (!begun && rows.get(Rows.ONLY).isEmpty() && !hasLogins.getAsBoolean()) {
             rows.insert(Rows.ONLY, new Approved(current.get().orElse(null)));
         }
         begun = true;
@@ -39,19 +43,18 @@ public final class StoreApproval {
 
     /** For approving a new endpoint alone, which must not approve a bucket that an operator has put into the settings. */
     public void requireFolderOf(StoreAddress store) {
-        rows.value(Rows.ONLY).ifPresent(row -> {
-            StoreAddress approved = row.store();
-            if (approved == null
-                    || !approved.bucket().equals(store.bucket())
-                    || !approved.prefix().equals(store.prefix())) {
-                throw new Refused("the settings name " + store + ", which has not been approved; give --store too");
-            }
-        });
+        if (!isApproved(approved -> approved.bucket().equals(store.bucket()) && approved.prefix().equals(store.prefix()))) {
+            throw new Refused("the settings name " + store + ", which has not been approved; give --store too");
+        }
     }
 
     public boolean allows(StoreAddress store) {
+        return isApproved(store::equals);
+    }
+
+    private boolean isApproved(Predicate<StoreAddress> matches) {
         return rows.value(Rows.ONLY)
-                .map(approved -> store.equals(approved.store()))
-                .orElse(true);
+                .map(row -> row.store() != null && matches.test(row.store()))
+                .orElseGet(() -> !hasLogins.getAsBoolean());
     }
 }

@@ -71,7 +71,7 @@ public final class Cluster implements AutoCloseable {
     }
 
     public StoreApproval storeApproval() {
-        return new StoreApproval(new MongoTable(config, "cutline.approvals"));
+        return new StoreApproval(new MongoTable(config, "cutline.approvals"), () -> !Login.on(config).anonymous());
     }
 
     public ClusterErasures erasures() {

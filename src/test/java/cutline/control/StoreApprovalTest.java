@@ -1,21 +1,37 @@
 package cutline.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import cutline.kit.ExpectedFailure;
+import cutline.base.Refused;
 import cutline.store.StoreAddress;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class StoreApprovalTest {
+    private final Table table = new MemoryTable(new ManualClock());
+    private final StoreAddress named = new StoreAddress("bucket", "", null);
+
     @Test
-    @ExpectedFailure("Before the first agent starts, an operator login can choose the store")
     void aStoreThatOnlyTheSettingsNameIsNotApproved() {
-        StoreApproval approval = new StoreApproval(new MemoryTable(new ManualClock()));
-        StoreAddress operators = new StoreAddress("bucket", "", null);
+        StoreApproval approval = new StoreApproval(table, () -> true);
+        assertThat(approval.allows(named)).isFalse();
 
-        approval.beginWith(() -> Optional.of(operators));
+        approval.beginWith(() -> Optional.of(named));
 
-        assertThat(approval.allows(operators)).isFalse();
+        assertThat(approval.allows(named)).isFalse();
+        assertThatThrownBy(() -> approval.requireFolderOf(named)).isInstanceOf(Refused.class);
+        approval.approve(named);
+        assertThat(approval.allows(named)).isTrue();
+    }
+
+    @Test
+    void withoutLoginsItIsAndStaysSoOnceThereAreSome() {
+        StoreApproval approval = new StoreApproval(table, () -> false);
+        assertThat(approval.allows(named)).isTrue();
+
+        approval.beginWith(() -> Optional.of(named));
+
+        assertThat(new StoreApproval(table, () -> true).allows(named)).isTrue();
     }
 }
