@@ -1,5 +1,6 @@
 package cutline.sim;
 
+import com.google.common.collect.Range;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Comparators;
@@ -58,6 +59,12 @@ public final class KeepSimulation {
     private static final Group STAYING = new Group("a", "a", "a", Group.Role.SHARD);
     private static final Group LEAVING = new Group("b", "b", "b", Group.Role.SHARD);
 
+    /** The first backup of one day in these steps is withdrawn, and the second must be kept in its place. */
+    private static final Range<Integer> PLANNED = Range.closed(9, 11);
+
+    /** Apart from {@link #random}, so that the story does not change with the number of the store's requests. */
+    private final Random story;
+
     private final Random random;
     private final FlakyStore store;
     private final Archive archive;
@@ -82,6 +89,7 @@ public final class KeepSimulation {
     }
 
     private KeepSimulation(long seed) {
+        story = new Random(seed);
         random = new Random(seed);
         store = new FlakyStore(random);
         archive = new Archive(store);
@@ -123,14 +131,15 @@ public final class KeepSimulation {
                             holders.keySet().stream()
                                     .map(group -> groups.get(group).copy(id, 2))
                                     .toArray(Base[]::new));
-        } else if (random.nextInt(8) == 0) {
+        } else if (!PLANNED.contains(step) && story.nextInt(8) == 0) {
             config().fail(id);
             return;
         } else {
             config().done(id);
         }
         ClusterTime time = config().now();
-        if (step > 0 && random.nextInt(12) == 0) {
+        boolean firstOfDay = time.instant().atZone(ZoneOffset.UTC).getHour() < 24 / STEPS_A_DAY;
+        if (PLANNED.contains(step) ? firstOfDay && step < PLANNED.upperEndpoint() : step > 0 && story.nextInt(12) == 0) {
             withdraw(time);
         } else {
             note(time);
