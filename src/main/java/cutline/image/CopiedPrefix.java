@@ -19,9 +19,7 @@ import org.bson.BsonInt64;
 record CopiedPrefix(CopyContext copying, CollectionToCopy source) {
     /** What is left of {@code all}. */
     Optional<RecordRange> restOf(RecordRange all) {
-        // MongoDB 7.0 has no snapshot in which to list the record ids.
-        if (copying.committed.runsOf(source.uuid()).isEmpty()
-                || !copying.scanner.release().readsCappedAtSnapshot()) {
+        if (copying.committed.runsOf(source.uuid()).isEmpty()) {
             return Optional.of(all);
         }
         try (Sorter byRecord = new Sorter(UncopiedRecords.SORTER_BYTES)) {

@@ -142,5 +142,10 @@ record UncopiedRecords(CopyContext copying, CollectionToCopy source) {
         public boolean isDone() {
             return walk.isDone();
         }
+
+        @Override
+        public boolean readsValues() {
+            return false;
+        }
     }
 }

@@ -59,7 +59,7 @@ record UntimedScan(Scanner scanner, CollectionToCopy source) {
         Reading reading = read(query);
         List<Dated> piece = new ArrayList<>();
         for (byte[] document : reading.batch()) {
-            if (reading.updated().test(keyOf(document))) {
+            if (walk.readsValues() && reading.updated().test(keyOf(document))) {
                 readAlone(document).ifPresent(piece::add);
             } else {
                 piece.add(new Dated(document, reading.time()));

@@ -18,4 +18,9 @@ interface Walk {
     List<RawDocument> advance(List<RawDocument> batch, BsonDocument reply, boolean cursorHasMore);
 
     boolean isDone();
+
+    /** False if it asks only for ids, which no update changes. */
+    default boolean readsValues() {
+        return true;
+    }
 }

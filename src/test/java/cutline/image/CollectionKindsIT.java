@@ -1,5 +1,7 @@
 package cutline.image;
 
+import cutline.run.RunRef;
+import cutline.archive.Manifest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -125,6 +127,26 @@ class CollectionKindsIT {
         }
         store.heal();
         Truth.assertExact(node, store, rig.copy(node, store, backup, 0));
+    }
+
+    @Test
+    void aTakeoverContinuesACappedCollectionThatIsBeingUpdated() {
+        MongoCollection<Document> capped = create("capped", "capped: true, size: 100000000");
+        Data.load(capped, 5000, Data::randomId, 1);
+        String backup = UUID.randomUUID().toString();
+        Base base = Data.during(
+                random -> capped.updateOne(Filters.eq(Data.randomId(random.nextInt(5000))), Updates.inc("n", 1)),
+                () -> {
+                    store.failFromUpload(4);
+                    assertThatThrownBy(() -> rig.copy(node, store, backup, 500_000)).isInstanceOf(StoreUnavailable.class);
+                    store.heal();
+                    return rig.copy(node, store, backup, 0);
+                });
+
+        Truth.assertExact(node, store, base);
+        assertThat(new Manifest(store, base.manifest()).runs().stream().mapToLong(RunRef::versions).sum())
+                .as("documents stored, with the catalog and the server's own")
+                .isLessThan(5100);
     }
 
     @Test
