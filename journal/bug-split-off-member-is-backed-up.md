@@ -9,3 +9,6 @@ Found by a model that wrote none of the code, by removing a secondary and forcin
 **Test.** `SplitWatchTest`, and `CopiedClusterIT.aMemberThatIsSplitOffUnderItsRunningAgentAddsNothingToTheLog`.
 
 Asking the driver's primary for its members would not do: the driver may follow the copy, whose election is the later one.
+
+**An agent that restarted** forgot the dropped members. A shard's agent now asks those that have a heartbeat row for its group. The copy of a leading group needs no such help:
+its oplog lacks the stored log's end, so it [stands back](bug-clone-takes-the-store.md).

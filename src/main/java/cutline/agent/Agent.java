@@ -1,5 +1,9 @@
 package cutline.agent;
 
+import cutline.control.AgentInfo;
+import cutline.control.Row;
+import java.util.stream.Collectors;
+import java.util.Set;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoCommandException;
@@ -136,7 +140,7 @@ public final class Agent implements AutoCloseable {
                 throw new Refused(setup.address() + " is an arbiter, which holds no data and needs no agent");
             }
             Member member = Member.at(connector, setup.address());
-            Optional<String> splitOff = split.look();
+            Optional<String> splitOff = split.lookAmong(() -> membersWithAgents(member));
             if (splitOff.isPresent()) {
                 waitFor("its member to rejoin its group: " + splitOff.get());
                 return Optional.empty();
@@ -163,6 +167,16 @@ public final class Agent implements AutoCloseable {
                 return new GroupService(member, known.place(member), this::archive, setup, files, split, clock);
             });
         }
+    }
+
+    /** Of its shard. A copy of a leading group has tables of its own, and is judged by the store. */
+    private static Set<String> membersWithAgents(Member member) {
+        return member.locate().filter(place -> !place.group().leads()).stream()
+                .flatMap(place -> place.cluster().control().agents().list().stream()
+                        .map(Row::value)
+                        .filter(agent -> agent.group().equals(place.group())))
+                .map(AgentInfo::host)
+                .collect(Collectors.toSet());
     }
 
     /** A mongos turns down {@code replSetGetStatus} with no error code. */

@@ -1,5 +1,6 @@
 package cutline.agent;
 
+import java.util.function.Supplier;
 import com.google.common.collect.Sets;
 import com.mongodb.MongoException;
 import cutline.base.Parallel;
@@ -67,15 +68,27 @@ final class SplitWatch {
         if (left != null) {
             original = now.isApartFrom(left) ? left : null;
         } else if (last != null && now.forced()) {
-            Set<String> dropped = Sets.difference(last.hosts(), now.hosts());
-            original = Parallel.map(dropped.size() + 1, dropped, this::ask).stream()
-                    .flatMap(Optional::stream)
-                    .filter(now::isApartFrom)
-                    .findAny()
-                    .orElse(null);
+            findOriginal(last.hosts(), now);
         }
         last = now;
         return found();
+    }
+
+    /** The same for an agent that may have started after the split, and is told by others who the members were. */
+    synchronized Optional<String> lookAmong(Supplier<Set<String>> formerMembers) {
+        if (look().isEmpty() && last != null && last.forced()) {
+            findOriginal(formerMembers.get(), last);
+        }
+        return found();
+    }
+
+    private void findOriginal(Set<String> formerMembers, Config now) {
+        Set<String> dropped = Sets.difference(formerMembers, now.hosts());
+        original = Parallel.map(dropped.size() + 1, dropped, this::ask).stream()
+                .flatMap(Optional::stream)
+                .filter(now::isApartFrom)
+                .findAny()
+                .orElse(null);
     }
 
     /** As of the last look. */

@@ -14,8 +14,7 @@ import org.junit.jupiter.api.Test;
 /** The agent stands beside member a of three. */
 class SplitWatchTest {
     private final Map<String, SplitWatch.Config> running = new ConcurrentHashMap<>();
-    private final SplitWatch watch = new SplitWatch(
-            "a", host -> Optional.ofNullable(running.get(host)).orElseThrow(() -> new MongoException("no answer")));
+    private final SplitWatch watch = newWatch();
 
     @BeforeEach
     void start() {
@@ -38,6 +37,14 @@ class SplitWatchTest {
     }
 
     @Test
+    void soItIsToAnAgentThatStartsAfterwards() {
+        configure(false, "b", "c");
+        configure(true, "a");
+
+        assertThat(newWatch().lookAmong(() -> Set.of("a", "b", "c"))).isPresent();
+    }
+
+    @Test
     void theGroupThatACopyHasLeftIsNoCopy() {
         configure(false, "a", "b");
         configure(true, "c");
@@ -51,6 +58,11 @@ class SplitWatchTest {
         configure(true, "a");
 
         assertThat(watch.look()).isEmpty();
+    }
+
+    private SplitWatch newWatch() {
+        return new SplitWatch(
+            "a", host -> Optional.ofNullable(running.get(host)).orElseThrow(() -> new MongoException("no answer")));
     }
 
     private void configure(boolean forced, String... hosts) {
