@@ -8,4 +8,6 @@ Found by a model that wrote none of the code, by putting the bucket back while a
 
 **Test.** `ChainTest.aLinkThatLandsInABucketThatHasJustBeenPutBackLeavesNoHole`.
 
-A holder that dies between the write and the second look still leaves the hole, which the self-check withdraws.
+**A holder that dies between the write and the second look** left the hole, and so did a seal that was on its way. So the next holder of a log looks too, before and after it seals
+(`log/LogHole`, `LogHoleTest`). It removes only seals and one link, and none that compaction has merged or a done backup needs. `HistorySimulation` no longer excuses a write that was under way.
+It still excuses a sweep whose deletions land in the old bucket: no store offers a delete that is conditional on another object.

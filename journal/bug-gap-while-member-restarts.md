@@ -7,3 +7,6 @@ Found by a model that wrote none of the code, by letting two oplogs wrap in a st
 **Fix.** It waits 10 minutes, and says so in an event. Removing the member from the group ends the wait. There has to be a limit, as nothing is logged meanwhile.
 
 **Test.** `TailIT.itFindsNoGapUntilAMemberThatIsRebootingHasAnswered`.
+
+**Still open** beyond 10 minutes, as `TailIT.norWhileOneIsAwayForLonger` shows. Waiting for ever would let one lost member stop every backup. The cure is to start the next epoch and fill the gap later,
+but layers, bases and every reader take a log's slices to be in order of time. That was not tried.

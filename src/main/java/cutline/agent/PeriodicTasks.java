@@ -16,7 +16,7 @@ import cutline.control.Settings;
 import cutline.control.StoreApproval;
 import cutline.inspect.LiveIds;
 import cutline.job.AgentContext;
-import cutline.log.Rejoining;
+import cutline.log.Joining;
 import cutline.owner.StoreRecords;
 import cutline.restore.Restores;
 import cutline.store.StoreAddress;
@@ -171,7 +171,7 @@ final class PeriodicTasks implements AutoCloseable {
         Optional<StoreAddress> store = context.controlSnapshot().get().store();
         if (store.isPresent()
                 && jobScheduler.holds(Lease.LOG)
-                && Rejoining.outdatesEpochOf(context.group(), context.archive(store.get()))) {
+                && Joining.outdatesEpochOf(context.group(), context.archive(store.get()))) {
             shardMembership.noteRemoval();
         }
     }

@@ -1,5 +1,14 @@
 package cutline.backup;
 
+import cutline.fold.CatalogEdit;
+import cutline.run.RunReader;
+import cutline.run.Cursor;
+import cutline.run.RunRef;
+import cutline.run.KeyRange;
+import cutline.run.Key;
+import cutline.run.Version;
+import java.util.Optional;
+import cutline.log.Joining;
 import cutline.archive.Archive;
 import cutline.archive.Base;
 import cutline.archive.Group;
@@ -75,13 +84,37 @@ public record MongoSource(AgentContext context, Archive archive) implements Sour
     public Base copy(ImageRequest request, HeldLease heldLease) {
         while (true) {
             ExcludedNames excluded = archive.exclusions().read();
-            Base base = ImageCopy.run(context, archive, heldLease, request.excluding(excluded));
+            boolean goesBack = request.atNotBefore()
+                    && (excluded.version() == 0 || hasLoggedAllSince(request.notBefore(), heldLease));
+            Base base = ImageCopy.run(context, archive, heldLease, request.excluding(excluded).atNotBefore(goesBack));
             awaitLogged(base, heldLease);
             // The image is sound only if the log followed the same list while it was read.
             if (archive.exclusions().read().equals(excluded)) {
                 return base;
             }
             heldLease.post("copying " + group().name() + " again, as the excluded names have changed");
+        }
+    }
+
+    @Override
+    public boolean joinedAt(ClusterTime time) {
+        return !group().leads() && Joining.timeOf(group(), archive).equals(Optional.of(time));
+    }
+
+    /** Whether no list of excluded names, which may have been replaced since, has kept a write out of the log. */
+    private boolean hasLoggedAllSince(ClusterTime time, HeldLease heldLease) {
+        awaitSettled(freshTime(), heldLease);
+        KeyRange catalog = KeyRange.of(Key.CATALOG);
+        List<RunRef> runs = archive.group(group(), archive.contents()).logRuns(time, ClusterTime.MAX).in(catalog);
+        try (Cursor<Version> marks = new RunReader(archive.store()).scan(runs, catalog).filter(CatalogEdit::isExclusion)) {
+            return !marks.hasNext();
+        }
+    }
+
+    private void awaitSettled(ClusterTime time, HeldLease heldLease) {
+        PollBackoff backoff = new PollBackoff(heldLease, context.clock());
+        while (archive.log(group().id()).tail().state().isBehind(time)) {
+            backoff.pause("waiting for the log of " + group().name());
         }
     }
 
@@ -96,10 +129,7 @@ public record MongoSource(AgentContext context, Archive archive) implements Sour
         if (excluded.version() == 0) {
             return false;
         }
-        PollBackoff backoff = new PollBackoff(heldLease, context.clock());
-        while (archive.log(group().id()).tail().state().isBehind(time)) {
-            backoff.pause("waiting for the log of " + group().name());
-        }
+        awaitSettled(time, heldLease);
         GroupView stored = archive.group(group(), archive.contents());
         ClusterTime settled = stored.log().settled();
         return stored.coverage().baseFor(settled).isPresent()

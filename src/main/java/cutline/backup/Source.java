@@ -25,6 +25,11 @@ public interface Source {
         return false;
     }
 
+    /** Whether the group is a shard that joined the cluster at {@code time}. */
+    default boolean joinedAt(ClusterTime time) {
+        return false;
+    }
+
     /** Rises with each change of the excluded names. */
     default long exclusionsVersion() {
         return 0;

@@ -114,10 +114,10 @@ public final class ImageCopy {
         Chunk catalog;
         try (StuckTransactions stuck = new StuckTransactions(context, heldLease)) {
             // Writes from before the list was read may have been left out of the log by an earlier list.
-            ClusterTime notBefore = request.excluded().version() == 0
+            ClusterTime notBefore = request.excluded().version() == 0 || request.atNotBefore()
                     ? request.notBefore()
                     : NoOp.write(context.place().primary()).max(request.notBefore());
-            Snapshots snapshots = new Snapshots(member.server(), notBefore, stuck, clock);
+            Snapshots snapshots = new Snapshots(member.server(), notBefore, request.atNotBefore(), stuck, clock);
             catalog = retries.get(() -> uploadCatalog(snapshots));
         }
         writer.commit(
@@ -150,7 +150,8 @@ public final class ImageCopy {
 
     /** Returns the time of the last read. */
     private ClusterTime copyCollections(Committed committed, Release release, StuckTransactions stuck) {
-        Snapshots snapshots = new Snapshots(member.server(), committed.time(), stuck, clock);
+        boolean staysAtFloor = request.atNotBefore() && committed.time().equals(request.notBefore());
+        Snapshots snapshots = new Snapshots(member.server(), committed.time(), staysAtFloor, stuck, clock);
         CopyRateLimit pace = new CopyRateLimit(
                 request.bytesPerSecond(), clock, heldBack -> retries.lag().measure(heldBack, committed.rawBytes()));
         CopyContext copying = new CopyContext(

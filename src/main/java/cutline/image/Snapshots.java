@@ -1,5 +1,6 @@
 package cutline.image;
 
+import cutline.mongo.SnapshotHistory;
 import com.mongodb.MongoException;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
@@ -49,7 +50,11 @@ final class Snapshots {
     private volatile boolean readsPastPrepared;
     private Duration settledAt = Duration.ZERO;
 
-    Snapshots(Server server, ClusterTime floor, StuckTransactions stuck, Clock clock) {
+    private boolean staysAtFloor;
+
+    /** @param staysAtFloor whether to read at the floor itself, for as long as the member can */
+    Snapshots(Server server, ClusterTime floor, boolean staysAtFloor, StuckTransactions stuck, Clock clock) {
+        this.staysAtFloor = staysAtFloor;
         this.stuck = stuck;
         this.clock = clock;
         this.server = server;
@@ -92,6 +97,10 @@ final class Snapshots {
      * decided and stay prepared.
      */
     synchronized ClusterTime settled() {
+        staysAtFloor = staysAtFloor && canReadAtFloor();
+        if (staysAtFloor) {
+            return floor;
+        }
         if (settled == null || clock.since(settledAt).compareTo(SETTLED_TIME_LASTS) > 0) {
             ClusterTime majorityPoint = now();
             List<PreparedTransaction> prepared = OpenTransactions.prepared(server);
@@ -108,6 +117,11 @@ final class Snapshots {
             settledAt = clock.uptime();
         }
         return settled;
+    }
+
+    private boolean canReadAtFloor() {
+        return SnapshotHistory.reaches(server, floor)
+                && OpenTransactions.prepared(server).stream().allMatch(transaction -> transaction.prepared().isAfter(floor));
     }
 
     /** Opens {@code query} on the collection, under whatever name it has now. Ask {@link #timeOf} before using it. */
@@ -166,6 +180,8 @@ final class Snapshots {
      * that is being renamed, or whose drop will be rolled back.
      */
     synchronized boolean isDropped(CollectionToCopy source) {
+        // The catalog of that time would always list it.
+        staysAtFloor = false;
         if (lastListed == null || lastListed.contains(source.uuid())) {
             Set<UUID> listed = new HashSet<>();
             listCatalog((entry, _) -> listed.add(entry.uuid()));

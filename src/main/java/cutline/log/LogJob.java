@@ -1,5 +1,6 @@
 package cutline.log;
 
+import java.util.Optional;
 import com.google.common.primitives.Bytes;
 import com.mongodb.MongoException;
 import cutline.archive.Archive;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 public final class LogJob implements Job {
     private static final Duration BETWEEN_EPOCHS = Duration.ofSeconds(1);
 
+    /** No time is restorable meanwhile anyway, as that log is behind. */
+    private static final Duration WAIT_FOR_CONFIG_LOG = Duration.ofMinutes(1);
+
     /** After a batch this large there is probably more to read at once. */
     private static final int BACKLOG_BYTES = 4 << 20;
 
@@ -46,6 +50,7 @@ public final class LogJob implements Job {
     private final BooleanSupplier inCluster;
     private final Runnable requireOwnGroup;
     private long provenTerm = Long.MIN_VALUE;
+    private boolean mayGoBack = true;
 
     /**
      * @param inCluster turns false once this group is no longer one of the cluster's shards
@@ -69,7 +74,7 @@ public final class LogJob implements Job {
         }
         heldLease.progressed();
         ChainWriter<LogState, RunRef> chain =
-                heldLease.takeOver(archive.log(context.group().id()));
+                LogHole.takeOverBefore(archive, context.group(), heldLease::takeOver);
         while (true) {
             try {
                 LogPosition position = chain.state().position();
@@ -88,9 +93,18 @@ public final class LogJob implements Job {
     }
 
     private void beginEpoch(ChainWriter<LogState, RunRef> chain, HeldLease heldLease) {
-        ClusterTime readFrom = new Oplog(context, heldLease).startOfOpenTransactions();
+        Optional<ClusterTime> joined = unloggedJoining(heldLease);
+        Oplog oplog = new Oplog(context, heldLease);
+        ClusterTime readFrom = oplog.startOfOpenTransactions();
         // A transaction that the search missed was decided before this no-op, so the epoch does not need it.
         ClusterTime start = NoOp.write(context.place().primary());
+        Optional<ClusterTime> entryAtJoining = joined.filter(start::isAfter).flatMap(oplog::entryForImageAt);
+        if (entryAtJoining.isPresent()) {
+            // What is not understood there, such as the end of an earlier transaction, must not hold up the log.
+            mayGoBack = false;
+            start = joined.get();
+            readFrom = readFrom.min(entryAtJoining.get());
+        }
         if (context.group().leads() && !chain.state().epochs().isEmpty()) {
             // Anything may have happened in the gap.
             new VersionDrops(context.control()).note(start);
@@ -103,6 +117,20 @@ public final class LogJob implements Job {
                 new Epoch(chain.state().nextEpochNumber(), start, start, shards, null),
                 readFrom,
                 null);
+    }
+
+    /** When this shard joined, if no log of it has been kept since. */
+    private Optional<ClusterTime> unloggedJoining(HeldLease heldLease) {
+        if (context.group().leads() || !mayGoBack) {
+            return Optional.empty();
+        }
+        Duration began = context.clock().uptime();
+        Optional<ClusterTime> joined = Joining.timeOf(context.group(), archive);
+        while (joined.isEmpty() && context.clock().since(began).compareTo(WAIT_FOR_CONFIG_LOG) < 0) {
+            heldLease.pause(BETWEEN_EPOCHS);
+            joined = Joining.timeOf(context.group(), archive);
+        }
+        return joined.filter(time -> time.isAfter(ClusterTime.MIN) && Joining.isUnloggedSince(time, context.group(), archive));
     }
 
     private void follow(

@@ -1,5 +1,6 @@
 package cutline.log;
 
+import cutline.mongo.SnapshotHistory;
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
 import cutline.base.Units;
@@ -51,6 +52,20 @@ final class Oplog {
         try (RawCursor cursor = member.open(LOCAL, last)) {
             ClusterTime committed = timeOf(cursor.batch().getFirst());
             return OpenTransactions.oldestStart(member).map(committed::min).orElse(committed);
+        }
+    }
+
+    /** The last entry up to {@code time}. Empty if that is gone, or if the member could no longer be copied as it was then. */
+    Optional<ClusterTime> entryForImageAt(ClusterTime time) {
+        Server member = context.member().server();
+        if (!SnapshotHistory.reaches(member, time)) {
+            return Optional.empty();
+        }
+        BsonDocument last = BsonDocument.parse(
+                        "{find: 'oplog.rs', sort: {$natural: -1}, limit: 1, readConcern: {level: 'majority'}}")
+                .append("filter", new BsonDocument("ts", new BsonDocument("$lte", time.bson())));
+        try (RawCursor cursor = member.open(LOCAL, last)) {
+            return cursor.batch().stream().findFirst().map(Oplog::timeOf);
         }
     }
 

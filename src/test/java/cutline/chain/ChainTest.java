@@ -160,6 +160,28 @@ public class ChainTest {
     }
 
     @Test
+    void aHolderWritesNothingToABucketThatHasBeenPutBack() {
+        List<String> written = new ArrayList<>();
+        MemoryStore bucket = new MemoryStore() {
+            @Override
+            public synchronized boolean putIfAbsent(String key, byte[] bytes) {
+                written.add(key);
+                return super.putIfAbsent(key, bytes);
+            }
+        };
+        Chain<Count, Kept> log = new Chain<>(bucket, "job", new Count(0), Kept.class);
+        ChainWriter<Count, Kept> holder = log.takeOver(1, "a");
+        holder.commit(new Count(1), List.of(), List.of());
+        bucket.delete(log.linkKey(holder.tail().index()));
+        written.clear();
+
+        assertThatThrownBy(() -> holder.commit(new Count(2), List.of(), List.of()))
+                .hasMessageContaining("gone back");
+
+        assertThat(written).as("links that it might die before removing").isEmpty();
+    }
+
+    @Test
     void aChangedByteOrAnUnknownVersionIsRefused() {
         StoredForm<Count> form = StoredForm.of(Count.class);
         byte[] good = form.encode(new Count(5));

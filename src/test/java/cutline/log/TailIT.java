@@ -1,5 +1,14 @@
 package cutline.log;
 
+import cutline.run.Cursor;
+import cutline.run.Version;
+import cutline.run.Key;
+import cutline.bson.SortKey;
+import cutline.bson.Fields;
+import cutline.bson.RawDocument;
+import org.bson.BsonDocument;
+import cutline.mongo.Server;
+import cutline.kit.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -59,6 +68,7 @@ class TailIT {
     private final List<RawBsonDocument> read = new ArrayList<>();
     private Node own;
     private Oplog oplog;
+    private Server primary;
 
     @BeforeAll
     static void start() {
@@ -83,6 +93,7 @@ class TailIT {
         own = group.secondaries().getFirst();
         Member member = Member.at(LAB.closing(new Connector(new ConnectionString(own.uri()), login)), own.address());
         Member.Place place = member.locate().orElseThrow();
+        primary = place.primary();
         AgentContext context = new AgentContext(
                 member,
                 place,
@@ -168,6 +179,39 @@ class TailIT {
 
     @Test
     void itFindsNoGapUntilAMemberThatIsRebootingHasAnswered() {
+        assertNoGapWhileAMemberIsAway(Duration.ofMinutes(5));
+    }
+
+    @Test
+    @ExpectedFailure("The log takes a gap if the only member that has its entries is away for 10 minutes")
+    void norWhileOneIsAwayForLonger() {
+        assertNoGapWhileAMemberIsAway(Duration.ofMinutes(11));
+    }
+
+    @Test
+    @ExpectedFailure("An ambiguous update among more than 50,000 in one slice is stored without a look at it")
+    void theLastOfVeryManyUpdatesIsLookedAtToo() {
+        tailOwnMember();
+        MongoCollection<RawBsonDocument> odd = group.primary().client().getDatabase("test")
+                .getCollection("odd", RawBsonDocument.class).withWriteConcern(WriteConcern.MAJORITY);
+        odd.insertOne(RawBsonDocument.parse("{_id: 50000, a: 1, a: 2}"));
+        UUID collection = new RawBsonDocument(primary.open("test", BsonDocument.parse("{listCollections: 1, filter: {name: 'odd'}}")).batch().getFirst())
+                .getDocument("info").getBinary("uuid").asUuid();
+        ClusterTime time = write("many updates");
+        AmbiguousUpdates ambiguous = new AmbiguousUpdates(() -> primary, () -> primary);
+        byte[] unset = RawDocument.of(BsonDocument.parse("{d: {a: false}}")).copy();
+        List<Version> slice = new ArrayList<>();
+        for (int id = 0; id <= 50_000; id++) {
+            RawDocument target = RawDocument.of(Fields.of("_id", id));
+            slice.add(new Version(Key.of(collection, SortKey.ofId(target)), time, id, Version.Kind.DIFF, unset));
+            ambiguous.accept(slice.getLast(), "test.odd", target);
+        }
+
+        assertThat(ambiguous.endSlice().apply(Cursor.of(slice)).toList().getLast().kind())
+                .isEqualTo(Version.Kind.REPLACE);
+    }
+
+    private void assertNoGapWhileAMemberIsAway(Duration away) {
         tailOwnMember();
         Node rebooting = group.secondaries().stream()
                 .filter(member -> !member.equals(own))
@@ -175,7 +219,7 @@ class TailIT {
                 .orElseThrow();
         rebooting.stop();
         Deque<Runnable> meanwhile =
-                new ArrayDeque<>(List.of(() -> clock.skip(Duration.ofMinutes(5)), rebooting::start));
+                new ArrayDeque<>(List.of(() -> clock.skip(away), rebooting::start));
         clock.atEachSleep = () -> Optional.ofNullable(meanwhile.poll()).ifPresent(Runnable::run);
         try {
             assertThatThrownBy(() -> oplog.tailFrom(ClusterTime.of(1, 1))).isInstanceOf(Gap.class);

@@ -1,10 +1,15 @@
 package cutline.owner;
 
+import com.mongodb.ConnectionString;
+import cutline.mongo.SnapshotHistory;
+import cutline.mongo.Connector;
+import cutline.kit.ExpectedFailure;
+import cutline.lab.sandbox.ReplicaSet;
+import cutline.lab.judge.Snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import cutline.base.ClusterTime;
-import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
 import cutline.lab.sandbox.AgentSpec;
 import cutline.lab.sandbox.Await;
@@ -50,11 +55,38 @@ class ChangedTopologyIT {
     }
 
     @Test
-    @ExpectedFailure("The seconds between addShard and the new shard's first image cannot be restored")
-    void theMomentAfterAnEmptyShardHasJoinedCanBeRestored() {
+    void everyMomentAfterAShardHasJoinedCanBeRestored() {
+        Shop shop = Shop.open(LAB.sandbox(ClusterSpec.sharded(1).members(1).withoutLogins()), "--exclude", "shop.cache");
+        LocalCluster cluster = shop.sandbox().cluster();
+        ReplicaSet joined = cluster.addShard();
+        Snapshot empty = shop.judge().now();
+        cluster.admin(new Document("movePrimary", Shop.DATABASE).append("to", joined.name()));
+        shop.order("before the shard has an agent");
+        Snapshot filled = shop.judge().now();
+        Shop.orders(cluster.client()).drop();
+        shop.order("in another collection of that name");
+        shop.sandbox().startAgent(joined.primary(), AgentSpec.beside(joined.primary()));
+
+        shop.backUp();
+
+        assertThat(shop.archive().view().window().spans()).hasSize(1);
+        shop.assertRestores(filled);
+        shop.assertRestores(empty);
+    }
+
+    @Test
+    @ExpectedFailure("The seconds after addShard are lost if the shard's copy begins after its snapshot history has moved on")
+    void soCanOneThatTheShardsSnapshotsNoLongerReach() {
         Shop shop = Shop.open(LAB.sandbox(ClusterSpec.sharded(1).members(1).withoutLogins()));
         Node joined = shop.sandbox().cluster().addShard().primary();
         ClusterTime justAfter = ClusterTime.of(shop.judge().time());
+        joined.admin(Document.parse("{setParameter: 1, minSnapshotHistoryWindowInSeconds: 1}"));
+        try (Connector connector = new Connector(new ConnectionString(joined.uri()))) {
+            Await.until("its history to move on", () -> {
+                joined.admin(Document.parse("{appendOplogNote: 1, data: {}}"));
+                return !SnapshotHistory.reaches(connector.direct(joined.address()), justAfter);
+            });
+        }
         shop.sandbox().startAgent(joined, AgentSpec.beside(joined));
 
         shop.backUp();

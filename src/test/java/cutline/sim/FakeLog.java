@@ -1,5 +1,6 @@
 package cutline.sim;
 
+import cutline.log.LogHole;
 import cutline.archive.Epoch;
 import cutline.archive.Group;
 import cutline.archive.LogState;
@@ -26,7 +27,7 @@ record FakeLog(World world, FakeGroup source, SimProcess process, Supplier<Opera
     @Override
     public void run(HeldLease heldLease) {
         process.archive.ledger().register(source.group);
-        ChainWriter<LogState, RunRef> chain = heldLease.takeOver(process.archive.log(source.group.id()));
+        ChainWriter<LogState, RunRef> chain = LogHole.takeOverBefore(process.archive, source.group, heldLease::takeOver);
         while (true) {
             if (!source.isDown() && !process.isCutOff()) {
                 step(chain);

@@ -33,10 +33,8 @@ public final class HistorySimulation {
     private static final int MEMBERS = 2;
     private static final int OLD_DISKS = 2;
     private static final Duration SECOND = Duration.ofSeconds(1);
-    /** From a writer's look at the store until its write has landed. */
-    private static final Duration IN_FLIGHT = Duration.ofMillis(250);
     /** From a sweep's listing until its first deletion. */
-    private static final Duration SWEEP = Duration.ofMillis(1500);
+    private static final Duration SWEEP = Duration.ofMillis(1750);
 
     private static final Duration LONGEST_RECOVERY = Duration.ofMinutes(4);
     /** Longer than the groups' clocks differ, and than a request can be late. */
@@ -166,13 +164,11 @@ public final class HistorySimulation {
         observe(5 + world.random.nextInt(10));
         store.list("").forEach(object -> store.delete(object.key()));
         earlier.forEach(store::putIfAbsent);
-        world.sleep(IN_FLIGHT);
-        boolean raced = store.list("").stream().anyMatch(object -> !earlier.containsKey(object.key()));
         world.sleep(SWEEP);
-        raced |= earlier.keySet().stream().anyMatch(key -> store.get(key).isEmpty());
-        world.sleep(Duration.ofSeconds(15).minus(IN_FLIGHT).minus(SWEEP));
+        boolean raced = earlier.keySet().stream().anyMatch(key -> store.get(key).isEmpty());
+        world.sleep(Duration.ofSeconds(15).minus(SWEEP));
         requireBackup();
-        // Only a write or a sweep that was under way may leave a hole. The oplogs still hold all the rest.
+        // Only a sweep that was under way may leave a hole. The oplogs still hold all the rest.
         Violation.unless(raced || world.archive.view().withdrawn().isEmpty(), this, "times were lost with the bucket");
     }
 

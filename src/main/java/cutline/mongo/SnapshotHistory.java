@@ -1,0 +1,23 @@
+package cutline.mongo;
+
+import com.mongodb.MongoException;
+import cutline.base.ClusterTime;
+import org.bson.BsonDocument;
+
+/** How far back a member can be read: five minutes by default, and less after it has synced. */
+public final class SnapshotHistory {
+    private SnapshotHistory() {}
+
+    public static boolean reaches(Server member, ClusterTime time) {
+        BsonDocument find = BsonDocument.parse("{find: 'system.version', limit: 1, projection: {_id: 1}, maxTimeMS: 3000}")
+                .append("readConcern", Server.snapshotAt(time));
+        try (RawCursor _ = member.open(Server.ADMIN, find)) {
+            return true;
+        } catch (MongoException e) {
+            if (e.getCode() == ErrorCodes.SNAPSHOT_TOO_OLD || e.getCode() == ErrorCodes.SNAPSHOT_UNAVAILABLE) {
+                return false;
+            }
+            throw e;
+        }
+    }
+}
