@@ -1,6 +1,5 @@
 package cutline.agent;
 
-import java.util.function.Supplier;
 import com.google.common.collect.Sets;
 import com.mongodb.MongoException;
 import cutline.base.Parallel;
@@ -11,6 +10,7 @@ import java.util.Collections;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;

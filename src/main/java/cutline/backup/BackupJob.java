@@ -113,11 +113,16 @@ public record BackupJob(Operation operation, Source source, Control control, Arc
                     .max(badUntil.map(ClusterTime::next).orElse(ClusterTime.MIN));
             heldLease.note("copying");
             // A copy that is to overrule the log must be of the present.
-            boolean onlyStartsLog = bases.isEmpty() && !request.full() && notBefore.equals(epoch.start())
-                    && AwaitedBase.in(ledger).stream().noneMatch(awaited -> awaited.group().equals(source.group().id()));
+            boolean onlyStartsLog = bases.isEmpty()
+                    && !request.full()
+                    && notBefore.equals(epoch.start())
+                    && AwaitedBase.in(ledger).stream()
+                            .noneMatch(awaited ->
+                                    awaited.group().equals(source.group().id()));
             Base base = source.copy(
                     new ImageRequest(operation.id(), epoch.number(), notBefore, request.bytesPerSecond())
-                            .atNotBefore(onlyStartsLog && source.joinedAt(notBefore)), heldLease);
+                            .atNotBefore(onlyStartsLog && source.joinedAt(notBefore)),
+                    heldLease);
             source.requireRestorable(heldLease); // A copy can take hours.
             check(heldLease, () -> missingSince(base));
             heldLease.note("copied");

@@ -1,14 +1,5 @@
 package cutline.backup;
 
-import cutline.fold.CatalogEdit;
-import cutline.run.RunReader;
-import cutline.run.Cursor;
-import cutline.run.RunRef;
-import cutline.run.KeyRange;
-import cutline.run.Key;
-import cutline.run.Version;
-import java.util.Optional;
-import cutline.log.Joining;
 import cutline.archive.Archive;
 import cutline.archive.Base;
 import cutline.archive.Group;
@@ -17,11 +8,13 @@ import cutline.archive.LogPosition;
 import cutline.archive.LogState;
 import cutline.base.ClusterTime;
 import cutline.bson.Fields;
+import cutline.fold.CatalogEdit;
 import cutline.image.ImageCopy;
 import cutline.image.ImageRequest;
 import cutline.job.AgentContext;
 import cutline.job.HeldLease;
 import cutline.job.PollBackoff;
+import cutline.log.Joining;
 import cutline.mongo.NoOp;
 import cutline.mongo.RawCursor;
 import cutline.mongo.Release;
@@ -31,9 +24,16 @@ import cutline.oplog.ExcludedNames;
 import cutline.oplog.Unsupported;
 import cutline.owner.Lineage;
 import cutline.past.GroupAt;
+import cutline.run.Cursor;
+import cutline.run.Key;
+import cutline.run.KeyRange;
+import cutline.run.RunReader;
+import cutline.run.RunRef;
+import cutline.run.Version;
 import cutline.selfcheck.CatalogCheck;
 import cutline.store.StoreUnavailable;
 import java.util.List;
+import java.util.Optional;
 import org.bson.BsonDocument;
 import org.bson.RawBsonDocument;
 
@@ -86,7 +86,8 @@ public record MongoSource(AgentContext context, Archive archive) implements Sour
             ExcludedNames excluded = archive.exclusions().read();
             boolean goesBack = request.atNotBefore()
                     && (excluded.version() == 0 || hasLoggedAllSince(request.notBefore(), heldLease));
-            Base base = ImageCopy.run(context, archive, heldLease, request.excluding(excluded).atNotBefore(goesBack));
+            Base base = ImageCopy.run(
+                    context, archive, heldLease, request.excluding(excluded).atNotBefore(goesBack));
             awaitLogged(base, heldLease);
             // The image is sound only if the log followed the same list while it was read.
             if (archive.exclusions().read().equals(excluded)) {
@@ -105,8 +106,11 @@ public record MongoSource(AgentContext context, Archive archive) implements Sour
     private boolean hasLoggedAllSince(ClusterTime time, HeldLease heldLease) {
         awaitSettled(freshTime(), heldLease);
         KeyRange catalog = KeyRange.of(Key.CATALOG);
-        List<RunRef> runs = archive.group(group(), archive.contents()).logRuns(time, ClusterTime.MAX).in(catalog);
-        try (Cursor<Version> marks = new RunReader(archive.store()).scan(runs, catalog).filter(CatalogEdit::isExclusion)) {
+        List<RunRef> runs = archive.group(group(), archive.contents())
+                .logRuns(time, ClusterTime.MAX)
+                .in(catalog);
+        try (Cursor<Version> marks =
+                new RunReader(archive.store()).scan(runs, catalog).filter(CatalogEdit::isExclusion)) {
             return !marks.hasNext();
         }
     }

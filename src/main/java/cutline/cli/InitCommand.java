@@ -90,7 +90,8 @@ final class InitCommand implements Runnable {
 
     @Option(
             names = "--take-over",
-            description = "Confirm that this cluster, perhaps on old disks or other hosts, is the store's own and not a copy of it.")
+            description =
+                    "Confirm that this cluster, perhaps on old disks or other hosts, is the store's own and not a copy of it.")
     boolean takeOver;
 
     @Option(

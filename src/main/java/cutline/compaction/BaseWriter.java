@@ -89,7 +89,8 @@ public final class BaseWriter {
                         : planByRule(needs, view, withdrawn).or(() -> planAtFloor(ledger.floor(), view)))
                 // A base folded from bad history would be of no use, and an older release would read it.
                 .filter(_ -> Withdrawals.awaitingImage(withdrawn.get(), view).stream()
-                        .allMatch(bad -> pending.filter(awaited -> awaited.mends(bad)).isPresent()));
+                        .allMatch(bad ->
+                                pending.filter(awaited -> awaited.mends(bad)).isPresent()));
         if (plan.isEmpty()) {
             rewrite = null;
             writer.commit(state -> state.withBaseDraft(null), List.of());

@@ -1,12 +1,5 @@
 package cutline.compaction;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import cutline.selfcheck.FillSourceCheck;
-import cutline.archive.Withdrawal;
-import java.time.Instant;
-import java.util.HashSet;
-import java.util.Set;
 import cutline.archive.Archive;
 import cutline.archive.AwaitedBase;
 import cutline.archive.Base;
@@ -14,23 +7,30 @@ import cutline.archive.Fill;
 import cutline.archive.GroupView;
 import cutline.archive.LedgerState;
 import cutline.archive.Pin;
+import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.past.GroupAt;
 import cutline.run.RunReader;
+import cutline.selfcheck.FillSourceCheck;
 import cutline.store.StoreAddress;
 import cutline.store.StoreUnavailable;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides when one group's {@link AwaitedBase}s are written, and lets go of their sources afterwards. Each is for the first
@@ -110,7 +110,8 @@ final class BasesAfterRestores {
                 .findFirst();
         if (outage.isPresent()) {
             outageBegan = Objects.requireNonNullElse(outageBegan, now);
-            if (resumed.contains(pending.awaited()) || now.instant().isAfter(outageBegan.instant().plus(LONGEST_OUTAGE))) {
+            if (resumed.contains(pending.awaited())
+                    || now.instant().isAfter(outageBegan.instant().plus(LONGEST_OUTAGE))) {
                 outageBegan = null;
                 giveUp(pending, outage.get());
             }
@@ -186,7 +187,8 @@ final class BasesAfterRestores {
         }
         boolean wasResumed = resumed.remove(awaited);
         try {
-            List<Fill.Logged> fills = Fill.Logged.in(view, awaited.operation(), before.get().from(), reader);
+            List<Fill.Logged> fills =
+                    Fill.Logged.in(view, awaited.operation(), before.get().from(), reader);
             if (fills.isEmpty()) {
                 return Optional.empty();
             }
@@ -209,7 +211,8 @@ final class BasesAfterRestores {
         if (last != null && now.isBefore(last.from().plus(last.length()))) {
             return false;
         }
-        rests.put(awaited, new Rest(now, last == null ? FIRST_REST : last.length().multipliedBy(2)));
+        rests.put(
+                awaited, new Rest(now, last == null ? FIRST_REST : last.length().multipliedBy(2)));
         return true;
     }
 
@@ -217,7 +220,8 @@ final class BasesAfterRestores {
         Archive origin = fill.from() == null ? archive : otherStores.apply(fill.from());
         LedgerState ledger = origin.contents();
         return fill.groups().stream()
-                .allMatch(source -> FillSourceCheck.absentIn(origin, origin.group(source, ledger), fill.time()).isEmpty());
+                .allMatch(source -> FillSourceCheck.absentIn(origin, origin.group(source, ledger), fill.time())
+                        .isEmpty());
     }
 
     private static boolean isToCome(ClusterTime time, GroupView view) {

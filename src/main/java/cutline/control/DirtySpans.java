@@ -73,7 +73,8 @@ public final class DirtySpans {
     public void leaveStoredHistory(LedgerState ledger, ClusterTime settled) {
         Map<String, DirtySpan> stored = byOperation(ledger.dirty());
         update(spans -> {
-            spans.replaceAll((operation, span) -> stored.containsKey(operation) || !span.until().isAfter(ledger.floor())
+            spans.replaceAll((operation, span) -> stored.containsKey(operation)
+                            || !span.until().isAfter(ledger.floor())
                     ? span
                     : new DirtySpan(
                             operation, span.after().max(settled), span.until().max(settled.next())));

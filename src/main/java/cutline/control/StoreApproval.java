@@ -1,10 +1,10 @@
 package cutline.control;
 
-import java.util.function.Predicate;
-import java.util.function.BooleanSupplier;
 import cutline.base.Refused;
 import cutline.store.StoreAddress;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +43,8 @@ public final class StoreApproval {
 
     /** For approving a new endpoint alone, which must not approve a bucket that an operator has put into the settings. */
     public void requireFolderOf(StoreAddress store) {
-        if (!isApproved(approved -> approved.bucket().equals(store.bucket()) && approved.prefix().equals(store.prefix()))) {
+        if (!isApproved(approved ->
+                approved.bucket().equals(store.bucket()) && approved.prefix().equals(store.prefix()))) {
             throw new Refused("the settings name " + store + ", which has not been approved; give --store too");
         }
     }

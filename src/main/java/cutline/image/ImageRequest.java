@@ -11,7 +11,12 @@ import cutline.oplog.ExcludedNames;
  *     must have left nothing out since
  */
 public record ImageRequest(
-        String backup, long epoch, ClusterTime notBefore, long bytesPerSecond, ExcludedNames excluded, boolean atNotBefore) {
+        String backup,
+        long epoch,
+        ClusterTime notBefore,
+        long bytesPerSecond,
+        ExcludedNames excluded,
+        boolean atNotBefore) {
     public ImageRequest(String backup, long epoch, ClusterTime notBefore, long bytesPerSecond) {
         this(backup, epoch, notBefore, bytesPerSecond, ExcludedNames.NONE, false);
     }

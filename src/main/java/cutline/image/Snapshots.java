@@ -1,6 +1,5 @@
 package cutline.image;
 
-import cutline.mongo.SnapshotHistory;
 import com.mongodb.MongoException;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
@@ -10,6 +9,7 @@ import cutline.mongo.OpenTransactions;
 import cutline.mongo.RawCursor;
 import cutline.mongo.ReplyBuffer;
 import cutline.mongo.Server;
+import cutline.mongo.SnapshotHistory;
 import cutline.oplog.Namespaces;
 import cutline.oplog.PreparedTransaction;
 import java.time.Duration;
@@ -121,7 +121,8 @@ final class Snapshots {
 
     private boolean canReadAtFloor() {
         return SnapshotHistory.reaches(server, floor)
-                && OpenTransactions.prepared(server).stream().allMatch(transaction -> transaction.prepared().isAfter(floor));
+                && OpenTransactions.prepared(server).stream()
+                        .allMatch(transaction -> transaction.prepared().isAfter(floor));
     }
 
     /** Opens {@code query} on the collection, under whatever name it has now. Ask {@link #timeOf} before using it. */

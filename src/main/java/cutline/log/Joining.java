@@ -16,14 +16,12 @@ public final class Joining {
 
     /** Empty if the log does not list the shard yet, and {@link ClusterTime#MIN} if it joined before that log's epoch. */
     public static Optional<ClusterTime> timeOf(Group shard, Archive archive) {
-        Optional<Epoch> config = archive.ledger()
-                .read()
-                .leadingGroup()
-                .flatMap(leader -> openEpoch(leader, archive));
+        Optional<Epoch> config = archive.ledger().read().leadingGroup().flatMap(leader -> openEpoch(leader, archive));
         return config.isEmpty()
                 ? Optional.of(ClusterTime.MIN)
                 : config.get().shards().stream()
-                        .filter(member -> member.shard().equals(shard.shard()) && member.until().equals(ClusterTime.MAX))
+                        .filter(member -> member.shard().equals(shard.shard())
+                                && member.until().equals(ClusterTime.MAX))
                         .map(Membership::since)
                         .findAny();
     }
@@ -32,7 +30,8 @@ public final class Joining {
     static boolean isUnloggedSince(ClusterTime joined, Group shard, Archive archive) {
         return archive.ledger().read().groups().stream()
                 .filter(group -> group.shard().equals(shard.shard()))
-                .allMatch(group -> archive.log(group.id()).tail().state().settled().isBefore(joined));
+                .allMatch(group ->
+                        archive.log(group.id()).tail().state().settled().isBefore(joined));
     }
 
     /**

@@ -1,6 +1,5 @@
 package cutline.log;
 
-import java.util.Optional;
 import com.google.common.primitives.Bytes;
 import com.mongodb.MongoException;
 import cutline.archive.Archive;
@@ -27,6 +26,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -73,8 +73,7 @@ public final class LogJob implements Job {
             context.cluster().erasures().copyTo(archive);
         }
         heldLease.progressed();
-        ChainWriter<LogState, RunRef> chain =
-                LogHole.takeOverBefore(archive, context.group(), heldLease::takeOver);
+        ChainWriter<LogState, RunRef> chain = LogHole.takeOverBefore(archive, context.group(), heldLease::takeOver);
         while (true) {
             try {
                 LogPosition position = chain.state().position();
@@ -130,7 +129,8 @@ public final class LogJob implements Job {
             heldLease.pause(BETWEEN_EPOCHS);
             joined = Joining.timeOf(context.group(), archive);
         }
-        return joined.filter(time -> time.isAfter(ClusterTime.MIN) && Joining.isUnloggedSince(time, context.group(), archive));
+        return joined.filter(
+                time -> time.isAfter(ClusterTime.MIN) && Joining.isUnloggedSince(time, context.group(), archive));
     }
 
     private void follow(

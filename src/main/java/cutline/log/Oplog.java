@@ -1,6 +1,5 @@
 package cutline.log;
 
-import cutline.mongo.SnapshotHistory;
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
 import cutline.base.Units;
@@ -11,6 +10,7 @@ import cutline.mongo.MajorityPoint;
 import cutline.mongo.OpenTransactions;
 import cutline.mongo.RawCursor;
 import cutline.mongo.Server;
+import cutline.mongo.SnapshotHistory;
 import java.time.Duration;
 import java.util.Optional;
 import org.bson.BsonDocument;

@@ -71,7 +71,9 @@ public final class Cluster implements AutoCloseable {
     }
 
     public StoreApproval storeApproval() {
-        return new StoreApproval(new MongoTable(config, "cutline.approvals"), () -> !Login.on(config).anonymous());
+        return new StoreApproval(
+                new MongoTable(config, "cutline.approvals"),
+                () -> !Login.on(config).anonymous());
     }
 
     public ClusterErasures erasures() {

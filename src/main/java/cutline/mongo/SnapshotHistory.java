@@ -9,7 +9,8 @@ public final class SnapshotHistory {
     private SnapshotHistory() {}
 
     public static boolean reaches(Server member, ClusterTime time) {
-        BsonDocument find = BsonDocument.parse("{find: 'system.version', limit: 1, projection: {_id: 1}, maxTimeMS: 3000}")
+        BsonDocument find = BsonDocument.parse(
+                        "{find: 'system.version', limit: 1, projection: {_id: 1}, maxTimeMS: 3000}")
                 .append("readConcern", Server.snapshotAt(time));
         try (RawCursor _ = member.open(Server.ADMIN, find)) {
             return true;

@@ -1,6 +1,5 @@
 package cutline.monitor;
 
-import cutline.owner.Standing;
 import cutline.agent.AgentState;
 import cutline.archive.Archive;
 import cutline.archive.Group;
@@ -12,6 +11,7 @@ import cutline.control.Lease;
 import cutline.control.Row;
 import cutline.control.Settings;
 import cutline.job.AgentContext;
+import cutline.owner.Standing;
 import cutline.selfcheck.CheckProgress;
 import java.time.Duration;
 import java.util.Comparator;

@@ -242,7 +242,10 @@ public final class Metrics {
 
     private void addCluster(WholeCluster cluster) {
         gauge("groups_without_log", "How many groups have no agent that stores their log.", cluster.groupsWithoutLog());
-        flag("stands_back", "Whether the cluster stands back from its store, which may be another's.", cluster.standsBack());
+        flag(
+                "stands_back",
+                "Whether the cluster stands back from its store, which may be another's.",
+                cluster.standsBack());
         cluster.copyLag()
                 .ifPresent(lag -> gauge(
                         "copy_lag_seconds",

@@ -1,10 +1,10 @@
 package cutline.owner;
 
-import cutline.chain.Chain;
 import cutline.archive.Archive;
 import cutline.archive.LogPosition;
 import cutline.archive.LogState;
 import cutline.base.ClusterTime;
+import cutline.chain.Chain;
 import cutline.chain.Link;
 import cutline.control.Control;
 import cutline.run.RunRef;

@@ -1,11 +1,11 @@
 package cutline.owner;
 
-import cutline.control.Row;
 import cutline.archive.LogPosition;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.control.Control;
 import cutline.control.Operation;
+import cutline.control.Row;
 import cutline.control.Rows;
 import cutline.owner.OwnerCheck.Evidence;
 import cutline.owner.OwnerCheck.Verdict;
@@ -109,7 +109,8 @@ public final class OwnerWatch {
                 decide(
                         seen,
                         new Standing(check.address, null, false, appends, stale),
-                        "nothing else writes to " + check.address + ", so its log goes on from this cluster after a gap");
+                        "nothing else writes to " + check.address
+                                + ", so its log goes on from this cluster after a gap");
             } else {
                 // Lasting, or a copy would only have to wait until its oplog no longer reached back to the log's end.
                 standBack(seen, describeSilence(), true, stale);
@@ -130,8 +131,10 @@ public final class OwnerWatch {
             return false;
         }
         Standing before = Standing.toward(seen.map(Row::value), check.address);
-        if (!before.lasting() && (lasting || before.refusal() == null)
-                && !decide(seen, new Standing(check.address, reason, lasting, null, stale), "standing back: " + reason)) {
+        if (!before.lasting()
+                && (lasting || before.refusal() == null)
+                && !decide(
+                        seen, new Standing(check.address, reason, lasting, null, stale), "standing back: " + reason)) {
             return false;
         }
         control.operations()

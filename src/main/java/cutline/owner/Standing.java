@@ -1,7 +1,7 @@
 package cutline.owner;
 
-import cutline.chain.Link;
 import cutline.base.Refused;
+import cutline.chain.Link;
 import cutline.control.Control;
 import cutline.control.Operation;
 import cutline.control.Result;

@@ -62,7 +62,13 @@ public record StoreOwnership(Cluster cluster, StoreAddress address, Archive arch
         recordTakeOver(control, address, archive, owner, tail, members());
     }
 
-    static void recordTakeOver(Control control, StoreAddress address, Archive archive, StoreOwner owner, Link<LogState, RunRef> tail, List<String> members) {
+    static void recordTakeOver(
+            Control control,
+            StoreAddress address,
+            Archive archive,
+            StoreOwner owner,
+            Link<LogState, RunRef> tail,
+            List<String> members) {
         new DirtySpans(control)
                 .leaveStoredHistory(archive.ledger().read(), tail.state().settled());
         // The agents record their deployment's name again, if they have one.

@@ -62,7 +62,7 @@ class SplitWatchTest {
 
     private SplitWatch newWatch() {
         return new SplitWatch(
-            "a", host -> Optional.ofNullable(running.get(host)).orElseThrow(() -> new MongoException("no answer")));
+                "a", host -> Optional.ofNullable(running.get(host)).orElseThrow(() -> new MongoException("no answer")));
     }
 
     private void configure(boolean forced, String... hosts) {

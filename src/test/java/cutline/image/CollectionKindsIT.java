@@ -1,7 +1,5 @@
 package cutline.image;
 
-import cutline.run.RunRef;
-import cutline.archive.Manifest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,10 +12,12 @@ import com.mongodb.client.model.Indexes;
 import com.mongodb.client.model.RenameCollectionOptions;
 import com.mongodb.client.model.Updates;
 import cutline.archive.Base;
+import cutline.archive.Manifest;
 import cutline.base.Failure;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalCluster;
 import cutline.lab.sandbox.Node;
+import cutline.run.RunRef;
 import cutline.store.StoreUnavailable;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -129,24 +129,27 @@ class CollectionKindsIT {
         Truth.assertExact(node, store, rig.copy(node, store, backup, 0));
     }
 
+    /** It is too large to share a run with its neighbours. */
     @Test
     void aTakeoverContinuesACappedCollectionThatIsBeingUpdated() {
         MongoCollection<Document> capped = create("capped", "capped: true, size: 100000000");
-        Data.load(capped, 5000, Data::randomId, 1);
+        Data.load(capped, COUNT, Data::randomId, 1);
         String backup = UUID.randomUUID().toString();
         Base base = Data.during(
-                random -> capped.updateOne(Filters.eq(Data.randomId(random.nextInt(5000))), Updates.inc("n", 1)),
+                random -> capped.updateOne(Filters.eq(Data.randomId(random.nextInt(COUNT))), Updates.inc("n", 1)),
                 () -> {
                     store.failFromUpload(4);
-                    assertThatThrownBy(() -> rig.copy(node, store, backup, 500_000)).isInstanceOf(StoreUnavailable.class);
+                    assertThatThrownBy(() -> rig.copy(node, store, backup, 1_000_000))
+                            .isInstanceOf(StoreUnavailable.class);
                     store.heal();
                     return rig.copy(node, store, backup, 0);
                 });
 
         Truth.assertExact(node, store, base);
-        assertThat(new Manifest(store, base.manifest()).runs().stream().mapToLong(RunRef::versions).sum())
+        assertThat(new Manifest(store, base.manifest())
+                        .runs().stream().mapToLong(RunRef::versions).sum())
                 .as("documents stored, with the catalog and the server's own")
-                .isLessThan(5100);
+                .isLessThan(COUNT + 100);
     }
 
     @Test

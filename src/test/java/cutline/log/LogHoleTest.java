@@ -45,7 +45,8 @@ class LogHoleTest {
 
     @Test
     void soIsASealThatLandsBeyondTheHole() {
-        List<Runnable> once = new ArrayList<>(List.of(() -> loseLinksBefore(log.tail().index())));
+        List<Runnable> once =
+                new ArrayList<>(List.of(() -> loseLinksBefore(log.tail().index())));
 
         ChainWriter<LogState, RunRef> writer = LogHole.takeOverBefore(archive, PLAIN, chain -> {
             ChainWriter<LogState, RunRef> sealed = chain.takeOver(9, "successor");

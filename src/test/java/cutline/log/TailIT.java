@@ -1,14 +1,5 @@
 package cutline.log;
 
-import cutline.run.Cursor;
-import cutline.run.Version;
-import cutline.run.Key;
-import cutline.bson.SortKey;
-import cutline.bson.Fields;
-import cutline.bson.RawDocument;
-import org.bson.BsonDocument;
-import cutline.mongo.Server;
-import cutline.kit.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,9 +12,13 @@ import com.mongodb.client.model.Filters;
 import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.SystemClock;
+import cutline.bson.Fields;
+import cutline.bson.RawDocument;
+import cutline.bson.SortKey;
 import cutline.control.Lease;
 import cutline.job.AgentContext;
 import cutline.job.HeldLease;
+import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.ClusterSpec;
@@ -33,6 +28,10 @@ import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.ReplicaSet;
 import cutline.mongo.Connector;
 import cutline.mongo.Member;
+import cutline.mongo.Server;
+import cutline.run.Cursor;
+import cutline.run.Key;
+import cutline.run.Version;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -41,6 +40,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import org.bson.BsonDocument;
 import org.bson.BsonString;
 import org.bson.BsonTimestamp;
 import org.bson.Document;
@@ -192,11 +192,19 @@ class TailIT {
     @ExpectedFailure("An ambiguous update among more than 50,000 in one slice is stored without a look at it")
     void theLastOfVeryManyUpdatesIsLookedAtToo() {
         tailOwnMember();
-        MongoCollection<RawBsonDocument> odd = group.primary().client().getDatabase("test")
-                .getCollection("odd", RawBsonDocument.class).withWriteConcern(WriteConcern.MAJORITY);
+        MongoCollection<RawBsonDocument> odd = group.primary()
+                .client()
+                .getDatabase("test")
+                .getCollection("odd", RawBsonDocument.class)
+                .withWriteConcern(WriteConcern.MAJORITY);
         odd.insertOne(RawBsonDocument.parse("{_id: 50000, a: 1, a: 2}"));
-        UUID collection = new RawBsonDocument(primary.open("test", BsonDocument.parse("{listCollections: 1, filter: {name: 'odd'}}")).batch().getFirst())
-                .getDocument("info").getBinary("uuid").asUuid();
+        UUID collection = new RawBsonDocument(
+                        primary.open("test", BsonDocument.parse("{listCollections: 1, filter: {name: 'odd'}}"))
+                                .batch()
+                                .getFirst())
+                .getDocument("info")
+                .getBinary("uuid")
+                .asUuid();
         ClusterTime time = write("many updates");
         AmbiguousUpdates ambiguous = new AmbiguousUpdates(() -> primary, () -> primary);
         byte[] unset = RawDocument.of(BsonDocument.parse("{d: {a: false}}")).copy();
@@ -207,7 +215,12 @@ class TailIT {
             ambiguous.accept(slice.getLast(), "test.odd", target);
         }
 
-        assertThat(ambiguous.endSlice().apply(Cursor.of(slice)).toList().getLast().kind())
+        assertThat(ambiguous
+                        .endSlice()
+                        .apply(Cursor.of(slice))
+                        .toList()
+                        .getLast()
+                        .kind())
                 .isEqualTo(Version.Kind.REPLACE);
     }
 
@@ -218,8 +231,7 @@ class TailIT {
                 .findAny()
                 .orElseThrow();
         rebooting.stop();
-        Deque<Runnable> meanwhile =
-                new ArrayDeque<>(List.of(() -> clock.skip(away), rebooting::start));
+        Deque<Runnable> meanwhile = new ArrayDeque<>(List.of(() -> clock.skip(away), rebooting::start));
         clock.atEachSleep = () -> Optional.ofNullable(meanwhile.poll()).ifPresent(Runnable::run);
         try {
             assertThatThrownBy(() -> oplog.tailFrom(ClusterTime.of(1, 1))).isInstanceOf(Gap.class);

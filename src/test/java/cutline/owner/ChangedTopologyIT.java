@@ -1,23 +1,23 @@
 package cutline.owner;
 
-import com.mongodb.ConnectionString;
-import cutline.mongo.SnapshotHistory;
-import cutline.mongo.Connector;
-import cutline.kit.ExpectedFailure;
-import cutline.lab.sandbox.ReplicaSet;
-import cutline.lab.judge.Snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.mongodb.ConnectionString;
 import cutline.base.ClusterTime;
+import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
+import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.AgentSpec;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Child;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalCluster;
 import cutline.lab.sandbox.Node;
+import cutline.lab.sandbox.ReplicaSet;
 import cutline.lab.sandbox.Sandbox;
+import cutline.mongo.Connector;
+import cutline.mongo.SnapshotHistory;
 import java.time.Duration;
 import java.util.List;
 import org.bson.BsonTimestamp;
@@ -56,7 +56,8 @@ class ChangedTopologyIT {
 
     @Test
     void everyMomentAfterAShardHasJoinedCanBeRestored() {
-        Shop shop = Shop.open(LAB.sandbox(ClusterSpec.sharded(1).members(1).withoutLogins()), "--exclude", "shop.cache");
+        Shop shop =
+                Shop.open(LAB.sandbox(ClusterSpec.sharded(1).members(1).withoutLogins()), "--exclude", "shop.cache");
         LocalCluster cluster = shop.sandbox().cluster();
         ReplicaSet joined = cluster.addShard();
         Snapshot empty = shop.judge().now();
@@ -75,7 +76,8 @@ class ChangedTopologyIT {
     }
 
     @Test
-    @ExpectedFailure("The seconds after addShard are lost if the shard's copy begins after its snapshot history has moved on")
+    @ExpectedFailure(
+            "The seconds after addShard are lost if the shard's copy begins after its snapshot history has moved on")
     void soCanOneThatTheShardsSnapshotsNoLongerReach() {
         Shop shop = Shop.open(LAB.sandbox(ClusterSpec.sharded(1).members(1).withoutLogins()));
         Node joined = shop.sandbox().cluster().addShard().primary();

@@ -1,12 +1,5 @@
 package cutline.owner;
 
-import org.bson.BsonDocument;
-import cutline.control.Rows;
-import cutline.control.Operation;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.jspecify.annotations.Nullable;
-import cutline.owner.OwnerCheck.Kind;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.archive.Archive;
@@ -18,14 +11,21 @@ import cutline.compaction.ModelGroup;
 import cutline.control.Control;
 import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
+import cutline.control.Operation;
+import cutline.control.Rows;
 import cutline.control.Silence;
+import cutline.owner.OwnerCheck.Kind;
 import cutline.run.RunRef;
 import cutline.store.MemoryStore;
 import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A cluster with the owner's id and host names, whose oplog lacks the end of the stored log. */
 class OwnerWatchTest {
@@ -102,7 +102,8 @@ class OwnerWatchTest {
 
     @Test
     void aRestoreFromAnotherStoreThatCameWithTheDisksDoesNotRunAgain() {
-        Operation restore = new Operation("lost", Operation.Kind.RESTORE, "client", clock.now(), new BsonDocument(), null);
+        Operation restore =
+                new Operation("lost", Operation.Kind.RESTORE, "client", clock.now(), new BsonDocument(), null);
         control.operations().lock().put(Rows.ONLY, restore);
         LogPosition later = new LogPosition(ClusterTime.of(clock.now().getEpochSecond() + 1, 1), 1, 1, original.now());
         log.commit(log.state().with(log.state().epochs().getLast(), later, 0), List.of(), List.of());
@@ -114,7 +115,8 @@ class OwnerWatchTest {
 
     private ChainWriter<LogState, RunRef> backUp() {
         original.done("first", original.copy("first", 1));
-        ChainWriter<LogState, RunRef> writer = archive.log(ModelGroup.PLAIN.id()).takeOver(2, "log");
+        ChainWriter<LogState, RunRef> writer =
+                archive.log(ModelGroup.PLAIN.id()).takeOver(2, "log");
         LogPosition end = new LogPosition(original.now(), 1, 1, original.now());
         writer.commit(writer.state().with(writer.state().epochs().getLast(), end, 0), List.of(), List.of());
         return writer;
@@ -160,7 +162,11 @@ class OwnerWatchTest {
         @Override
         public ClusterTime advance() {
             whileJudging.run();
-            return archive.log(ModelGroup.PLAIN.id()).tail().state().readThrough().next();
+            return archive.log(ModelGroup.PLAIN.id())
+                    .tail()
+                    .state()
+                    .readThrough()
+                    .next();
         }
     }
 }

@@ -81,7 +81,8 @@ record Shop(Sandbox sandbox) {
 
     /** The cluster has lost the end of its stored log. It must stop, say so, and go on when it is told to. */
     void takeOverWhenAsked() {
-        Await.until("status to ask for a take-over", () -> cli().run("status").out().contains("init --take-over"));
+        Await.until(
+                "status to ask for a take-over", () -> cli().run("status").out().contains("init --take-over"));
         assertRefused(cli().run("backup"), "has writes that this cluster lacks");
         cli().run("init", "--take-over").succeeded();
     }

@@ -19,6 +19,12 @@ public final class TakeOvers {
     /** What {@code init --take-over} writes. */
     public static void give(Control control, StoreAddress address, Archive archive, LeadingGroup leading) {
         StoreOwner owner = StoreOwner.of(archive).orElseThrow();
-        StoreOwnership.recordTakeOver(control, address, archive, owner, archive.log(owner.group()).tail(), leading.identity().hosts());
+        StoreOwnership.recordTakeOver(
+                control,
+                address,
+                archive,
+                owner,
+                archive.log(owner.group()).tail(),
+                leading.identity().hosts());
     }
 }

@@ -1,6 +1,5 @@
 package cutline.sim;
 
-import cutline.log.LogHole;
 import cutline.archive.Epoch;
 import cutline.archive.Group;
 import cutline.archive.LogState;
@@ -11,6 +10,7 @@ import cutline.control.DirtySpans;
 import cutline.control.Operation;
 import cutline.job.HeldLease;
 import cutline.job.Job;
+import cutline.log.LogHole;
 import cutline.owner.Lineage;
 import cutline.run.RunRef;
 import cutline.run.RunWriter;
@@ -27,7 +27,8 @@ record FakeLog(World world, FakeGroup source, SimProcess process, Supplier<Opera
     @Override
     public void run(HeldLease heldLease) {
         process.archive.ledger().register(source.group);
-        ChainWriter<LogState, RunRef> chain = LogHole.takeOverBefore(process.archive, source.group, heldLease::takeOver);
+        ChainWriter<LogState, RunRef> chain =
+                LogHole.takeOverBefore(process.archive, source.group, heldLease::takeOver);
         while (true) {
             if (!source.isDown() && !process.isCutOff()) {
                 step(chain);

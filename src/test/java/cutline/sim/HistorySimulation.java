@@ -1,6 +1,5 @@
 package cutline.sim;
 
-import cutline.owner.TakeOvers;
 import cutline.archive.ArchiveView;
 import cutline.archive.Span;
 import cutline.backup.BackupRequest;
@@ -12,6 +11,7 @@ import cutline.control.Result;
 import cutline.control.Rows;
 import cutline.control.Settings;
 import cutline.owner.Standing;
+import cutline.owner.TakeOvers;
 import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
 import java.time.Duration;
@@ -127,14 +127,21 @@ public final class HistorySimulation {
 
     private void awaitLogBeyond(World snapshot) {
         String config = world.config().group.id();
-        while (!world.archive.log(config).tail().state().readThrough().isAfter(snapshot.config().committed())) {
+        while (!world.archive
+                .log(config)
+                .tail()
+                .state()
+                .readThrough()
+                .isAfter(snapshot.config().committed())) {
             world.sleep(SECOND);
         }
     }
 
     private void takeOverWhenAsked() {
         Duration began = world.uptime();
-        while (Standing.refusal(world.control).filter(why -> why.contains("init --take-over")).isEmpty()) {
+        while (Standing.refusal(world.control)
+                .filter(why -> why.contains("init --take-over"))
+                .isEmpty()) {
             Violation.unless(world.since(began).compareTo(LONGEST_RECOVERY) < 0, this, "no take-over is asked for");
             world.sleep(SECOND);
         }

@@ -1,9 +1,9 @@
 package cutline.sim;
 
-import com.google.common.collect.Range;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Range;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.archive.Base;
@@ -139,7 +139,9 @@ public final class KeepSimulation {
         }
         ClusterTime time = config().now();
         boolean firstOfDay = time.instant().atZone(ZoneOffset.UTC).getHour() < 24 / STEPS_A_DAY;
-        if (PLANNED.contains(step) ? firstOfDay && step < PLANNED.upperEndpoint() : step > 0 && story.nextInt(12) == 0) {
+        if (PLANNED.contains(step)
+                ? firstOfDay && step < PLANNED.upperEndpoint()
+                : step > 0 && story.nextInt(12) == 0) {
             withdraw(time);
         } else {
             note(time);

@@ -76,7 +76,11 @@ public record Timelines(Backups backups, Restores restores, Clients clients, Pla
             putBack.run();
             history().add(new Era(restores.camera().now().mark()));
             clients.start();
-            terminal().until("a take-over to be asked for", () -> terminal().run("status"), status -> status.json().toJson().contains("init --take-over"));
+            terminal()
+                    .until(
+                            "a take-over to be asked for",
+                            () -> terminal().run("status"),
+                            status -> status.json().toJson().contains("init --take-over"));
             terminal().insist("init", "--take-over");
             recover(Loss.Kind.OLD_DISKS, from, stored, List.of(), dice);
         });
