@@ -11,6 +11,6 @@ Found by a model that wrote none of the code.
 **Test.** `PartialSwitchIT.undoingItBringsBackEveryWriteThatItDiscarded`.
 
 The first fix searched only discarded collections, and missed a write that a rewind overwrote in place. It also took the restore's own
-writes to `system.views` for a client's, and blocked for nothing. `--id` still prints a time from just before its transaction.
+writes to `system.views` for a client's, and blocked for nothing.
 
 An abandoned span now lies before the ledger's open one, and would not have closed it. `DirtySpans.copyTo` allows for that.

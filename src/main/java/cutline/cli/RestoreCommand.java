@@ -101,7 +101,7 @@ final class RestoreCommand implements Callable<Integer> {
     @Option(names = "--keep-ttl-paused", description = "Let no restored document expire until 'cutline resume-ttl'.")
     boolean keepTtlPaused;
 
-    @Option(names = "--no-undo", description = "Do not wait until the state being replaced can itself be restored.")
+    @Option(names = "--no-undo", description = "Go ahead even if the state being replaced cannot itself be restored.")
     boolean noUndo;
 
     @Option(

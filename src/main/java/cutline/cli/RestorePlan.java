@@ -109,13 +109,14 @@ record RestorePlan(
             return "";
         }
         if (stored.isEmpty()) {
-            return "No undo: this cluster has no store of its own that can give back what is discarded.\n";
+            return "No undo: this cluster has no store of its own that can give back what is discarded."
+ + " If it has been given one, the restore needs --no-undo to discard anything.\n";
         }
         return stored.get().instant().isAfter(Instant.now().minus(USUAL_LAG))
                 ? ""
                 : "Undo in doubt: this cluster's own store reaches only to "
                         + stored.get().describe()
-                        + ". Unless it catches up, nothing can give back what was written since; see 'cutline status'.\n";
+                        + ". Unless it catches up, nothing can give back what was written since, and the restore needs --no-undo; see 'cutline status'.\n";
     }
 
     private String restarts() {

@@ -96,6 +96,7 @@ class ClockJumpIT {
                                 .run("init", "--store", old + "-2", "--endpoint", endpoint, "--schedule", "off")
                                 .status()
                         == 0);
+        assertRefused(shop.restore(early, "--from", old, "--endpoint", endpoint), "no backup", "--no-undo");
         shop.assertBacksUpExactly();
         shop.assertRestores(early, "--from", old, "--endpoint", endpoint);
     }

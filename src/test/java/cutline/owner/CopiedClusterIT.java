@@ -59,7 +59,8 @@ class CopiedClusterIT {
         assertRefused(copy.restore(wanted), COPY);
         assertRefused(copy.cli().run("init", "--take-over"), "is still writing");
         assertThat(copy.cli().run("status").out()).contains(COPY);
-        copy.assertRestores(wanted, "--from", store.url(), "--endpoint", store.endpoint());
+        assertRefused(copy.restore(wanted, "--from", store.url(), "--endpoint", store.endpoint()), "--no-undo");
+        copy.assertRestores(wanted, "--from", store.url(), "--endpoint", store.endpoint(), "--no-undo");
 
         Snapshot last = production.remember();
         assertThat(production.spans()).as("no gap, and no restore's hole").hasSize(1);

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.client.ClientSession;
 import cutline.base.ClusterTime;
-import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Cli;
@@ -134,7 +133,6 @@ class PartialSwitchIT {
     }
 
     @Test
-    @ExpectedFailure("undoing a restore of single documents loses what was written to them just before its commit")
     void undoingSingleDocumentsBringsBackTheLastWriteBeforeTheCommit() {
         Rewinding db = Rewinding.in(sandbox, "last");
         db.insert("orders", 1, _ -> "{_id: 7}");

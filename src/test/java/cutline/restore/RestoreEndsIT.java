@@ -1,5 +1,6 @@
 package cutline.restore;
 
+import com.google.common.collect.ObjectArrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.client.ClientSession;
@@ -110,9 +111,12 @@ class RestoreEndsIT {
         try (FaultyStoreProxy.Rule _ = full
                 ? ownStore.inject(StoreCall::isPut, Fault.FULL)
                 : ownStore.inject(_ -> true, new Fault.Answer(404, "NoSuchBucket"))) {
+            Cli.Result refused = cluster.attempt(good, cluster.asSource());
+            assertThat(refused.status()).as(refused.toString()).isEqualTo(3);
+            assertThat(refused.err()).contains("cannot be written to", "--no-undo", "No live data was changed");
             Cli.Running restore;
             try (Trap rename = Trap.on(sandbox.cluster().shard(0).primary().client(), "renameCollection")) {
-                restore = cluster.start(good, cluster.asSource());
+                restore = cluster.start(good, ObjectArrays.concat(cluster.asSource(), "--no-undo"));
                 rename.awaitHits(1);
                 mixed = ClusterTime.of(cluster.judge().time());
             }
@@ -128,6 +132,18 @@ class RestoreEndsIT {
             cluster.restore(time);
             cluster.assertHolds(time);
         }
+    }
+
+    @Test
+    void whatIsGoneComesBackWithoutTheOwnStoreAndWithNoFlag() {
+        Snapshot before = cluster.remember();
+        Menagerie.run(cluster.client(), "left", "{dropDatabase: 1}");
+
+        try (FaultyStoreProxy.Rule _ = ownStore.inject(_ -> true, new Fault.Answer(404, "NoSuchBucket"))) {
+            cluster.restore(before, ObjectArrays.concat(cluster.asSource(), "--only=left"));
+        }
+
+        cluster.assertHolds(before);
     }
 
     @Test

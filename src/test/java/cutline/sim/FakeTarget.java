@@ -1,5 +1,6 @@
 package cutline.sim;
 
+import cutline.restore.plan.Scope;
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
@@ -77,6 +78,11 @@ record FakeTarget(World world, SimProcess process, String restore) implements Ta
     }
 
     @Override
+    public Optional<Name> anyIn(Scope scope) {
+        return collections(scope::touches).keySet().stream().filter(scope::covers).findFirst();
+    }
+
+    @Override
     public void rename(Name from, UUID incoming, Name to, UUID outgoing) {
         mayBeRefused();
         write(
@@ -127,8 +133,8 @@ record FakeTarget(World world, SimProcess process, String restore) implements Ta
     }
 
     @Override
-    public boolean closeTicket(String operation) {
-        return false;
+    public Optional<ClusterTime> closeTicket(String operation) {
+        return Optional.empty();
     }
 
     @Override

@@ -8,7 +8,6 @@ import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.bson.Ids;
 import cutline.bson.RawDocument;
-import cutline.control.Control;
 import cutline.mongo.Endpoint;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
@@ -22,7 +21,6 @@ import cutline.restore.protocol.Route;
 import cutline.restore.protocol.Swap;
 import cutline.restore.protocol.TaskDispatcher;
 import cutline.restore.protocol.TaskRun;
-import cutline.restore.protocol.UndoPoint;
 import cutline.restore.route.MongoTarget;
 import cutline.restore.route.RestoreContext;
 import cutline.restore.route.Ticket;
@@ -32,7 +30,6 @@ import cutline.restore.ttl.DueDocuments;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
-import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
 
@@ -136,7 +133,7 @@ public final class DocumentsRoute implements Route {
 
     @Override
     public List<Swap> plan(TaskDispatcher dispatcher, ClusterTime blockedAt) {
-        exchange = planExchange(blockedAt, blockedAt);
+        exchange = planExchange(blockedAt);
         job.requireTimeOffered();
         return List.of(Swap.keep(collection.name(), liveUuid(job.hosts(), collection.name())));
     }
@@ -151,9 +148,9 @@ public final class DocumentsRoute implements Route {
                         + "; pause them, or name fewer documents at a time");
             }
             Exchange due =
-                    exchange == null ? planExchange(blockedAt, job.target().now()) : exchange;
+                    exchange == null ? planExchange(job.target().now()) : exchange;
             ExchangeTransaction.Outcome outcome =
-                    job.heldLease().waiting(new ExchangeTransaction(job.hosts(), collection, ticket, due)::attempt);
+                    job.heldLease().waiting(new ExchangeTransaction(job.hosts(), job.request().scope(), collection, ticket, due)::attempt);
             if (outcome == ExchangeTransaction.Outcome.COMMITTED) {
                 return;
             }
@@ -177,24 +174,13 @@ public final class DocumentsRoute implements Route {
         throw new IllegalStateException("this route gives out no task");
     }
 
-    /** The time for undoing stays, so the keys that an earlier plan saw are still needed. */
-    private Exchange planExchange(ClusterTime blockedAt, ClusterTime now) {
-        Exchange planned = new Exchange(
+    private Exchange planExchange(ClusterTime now) {
+        return new Exchange(
                 job.hosts(),
                 job.desired().past(),
                 collection.source(),
                 job.request().ids(),
                 () -> job.history().awaitLogged(job.operation(), now, job.heldLease()));
-        Control control = job.context().control();
-        Stream<BsonDocument> earlier = UndoPoint.at(control, blockedAt).stream().flatMap(point -> point.ids().stream());
-        new UndoPoint(
-                        blockedAt,
-                        job.request().scope(),
-                        Stream.concat(earlier, planned.undo().stream())
-                                .distinct()
-                                .toList())
-                .save(control);
-        return planned;
     }
 
     private static UUID liveUuid(Hosts hosts, Name name) {

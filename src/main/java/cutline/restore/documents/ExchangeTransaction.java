@@ -1,5 +1,8 @@
 package cutline.restore.documents;
 
+import cutline.restore.protocol.UndoPoint;
+import cutline.restore.plan.Scope;
+import cutline.base.ClusterTime;
 import com.google.common.collect.Lists;
 import com.mongodb.MongoException;
 import com.mongodb.client.ClientSession;
@@ -21,8 +24,10 @@ import org.bson.RawBsonDocument;
 /**
  * The transaction that carries out an {@link Exchange}, if the live documents are still those that it saw. It deletes and
  * inserts, as an update could neither change the shard key nor keep every odd field name.
+ *
+ * @param scope what to name in order to undo it
  */
-record ExchangeTransaction(Hosts hosts, Planned collection, Ticket ticket, Exchange due) {
+record ExchangeTransaction(Hosts hosts, Scope scope, Planned collection, Ticket ticket, Exchange due) {
 
     enum Outcome {
         COMMITTED,
@@ -38,6 +43,7 @@ record ExchangeTransaction(Hosts hosts, Planned collection, Ticket ticket, Excha
             Endpoint.startTransaction(session);
             Outcome outcome = write(router, session);
             if (outcome == Outcome.COMMITTED) {
+                recordUndoPoint(router, session);
                 session.commitTransaction();
             } else {
                 session.abortTransaction();
@@ -66,6 +72,13 @@ record ExchangeTransaction(Hosts hosts, Planned collection, Ticket ticket, Excha
             }
             return Outcome.CONFLICT;
         }
+    }
+
+    /** The documents are locked by now, so the session's time is after every other write to them, and before the commit. */
+    private void recordUndoPoint(Endpoint router, ClientSession session) {
+        ClusterTime time = ClusterTime.of(session.getClusterTime().getTimestamp("clusterTime"));
+        ticket.stamp(router, session, time);
+        new UndoPoint(time, scope, due.undo()).save(hosts.control());
     }
 
     private boolean delete(Endpoint router, ClientSession session) {

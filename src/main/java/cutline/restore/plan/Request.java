@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param ids for {@link Method#DOCUMENTS}, each as {@code {_id: value}}
  * @param users whether users and roles are restored too
  * @param keepTtlPaused whether documents still do not expire after the restore; always so for a copy under a new name
- * @param undoable whether to wait until the state that is replaced can itself be restored
+ * @param undoable whether to go ahead only once the state that is replaced can itself be restored
  * @param routers the addresses that the command was given, which the agents try first
  */
 public record Request(

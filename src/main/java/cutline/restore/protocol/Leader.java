@@ -40,7 +40,7 @@ public final class Leader {
         this.dispatcher = new TaskDispatcher(control, heldLease, history.clock(), leadership, route, this::blockLate);
         this.clients = new OtherClients(target, heldLease, history.clock());
         this.writableHistory = Suppliers.memoize(() -> history.provenWritable(state(), target.now(), heldLease));
-        this.wayBack = new WayBack(writableHistory, heldLease);
+        this.wayBack = new WayBack(target, writableHistory, heldLease);
     }
 
     /**
@@ -118,6 +118,7 @@ public final class Leader {
             // While a failed restore's staging exists, a late rename could still put it in place.
             RestoreFinisher.discardLeftovers(target, state().operation(), dispatcher);
         }
+        wayBack.checkAtStart(state(), history);
         ClusterTime began = route.blocksWrites() ? ClusterTime.MIN : target.now();
         route.prepare(dispatcher);
         // A store that takes no writes is found out before clients' are blocked.
@@ -134,7 +135,7 @@ public final class Leader {
         }
         if (blocking && WayBack.isWanted(state())) {
             // A log that is behind catches up now, and not while writes are blocked.
-            writableHistory.get().awaitRestorable(state().operation(), history.justLoggedOr(target.now()), heldLease);
+            wayBack.awaitLogged(state(), history.justLoggedOr(target.now()));
         }
         if (state().canLeaveMixture()) {
             clients.awaitPreparedTransactions();
@@ -171,7 +172,7 @@ public final class Leader {
             new WriteBlock(control, target).apply();
         }
         if (block.at() == null) {
-            State.Block timed = new State.Block(block.byOperator(), block.asked(), block.since(), target.now());
+            State.Block timed = block.at(target.now());
             leadership.advance(state -> state.with(timed));
         }
 
@@ -212,7 +213,7 @@ public final class Leader {
         if (state().isOneTransaction()) {
             // Its commit is the proof, so no other group has a say in the outcome.
             route.change(dispatcher, blockedAt());
-            leadership.advance(state -> RestoreFinisher.committed(target, state));
+            leadership.advance(state -> RestoreFinisher.committed(target, state).orElseThrow());
             return;
         }
         Dirty dirty = state().dirty();

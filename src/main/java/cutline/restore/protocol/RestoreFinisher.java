@@ -54,15 +54,16 @@ public final class RestoreFinisher {
         if (!state.isOneTransaction() || !state.phase().changesLiveData()) {
             return state.failed(reason, refusal);
         }
-        return target.closeTicket(state.operation())
-                ? committed(target, state)
-                : state.in(Phase.BLOCKING).failed(reason, refusal);
+        return committed(target, state).orElseGet(() -> state.in(Phase.BLOCKING).failed(reason, refusal));
     }
 
-    /** The outcome of a restore of single documents whose transaction has committed. */
-    static State committed(Target target, State state) {
-        ClusterTime cleanAt = target.leadingTime();
-        return state.switched(cleanAt, Remarks.onSuccess(state, cleanAt, List.of(), Optional.empty()), null);
+    /** The outcome of a restore of single documents, if its transaction has committed. */
+    static Optional<State> committed(Target target, State state) {
+        return target.closeTicket(state.operation()).map(undoAt -> {
+            State timed = state.with(state.block().at(undoAt));
+            ClusterTime cleanAt = target.leadingTime();
+            return timed.switched(cleanAt, Remarks.onSuccess(timed, cleanAt, List.of(), Optional.empty()), null);
+        });
     }
 
     /** Mends what a holder that died or was replaced has left. The leading group's agents call it every few seconds. */

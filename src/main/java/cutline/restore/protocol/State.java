@@ -42,6 +42,10 @@ public record State(
             ClusterTime since,
             @Nullable ClusterTime at) {
         public static final Block NONE = new Block(false, false, ClusterTime.MIN, null);
+
+        Block at(ClusterTime time) {
+            return new Block(byOperator, asked, since, time);
+        }
     }
 
     /**

@@ -1,5 +1,6 @@
 package cutline.restore.protocol;
 
+import cutline.restore.plan.Scope;
 import cutline.base.ClusterTime;
 import cutline.past.Name;
 import java.time.Duration;
@@ -51,6 +52,9 @@ public interface Target {
     /** The collections, staging ones included, of the user databases that pass {@code databases}. */
     Map<Name, UUID> collections(Predicate<String> databases);
 
+    /** One of the collections, views and tables of scripts that {@code scope} has now, if it has any. */
+    Optional<Name> anyIn(Scope scope);
+
     /** Does nothing unless {@code from} is {@code incoming} and {@code to} is {@code outgoing}, or free if that is null. */
     void rename(Name from, UUID incoming, Name to, @Nullable UUID outgoing);
 
@@ -75,8 +79,8 @@ public interface Target {
     /** Like {@link #clientWriteSince}, for transactions alone. */
     Optional<String> clientTransactionSince(ClusterTime time, Set<UUID> collections);
 
-    /** Whether the transaction of a restore of single documents has committed. If not, it never will. */
-    boolean closeTicket(String operation);
+    /** The time that undoes a restore of single documents, if its transaction has committed. If not, it never will. */
+    Optional<ClusterTime> closeTicket(String operation);
 
     /** Whether the oplogs show a write after {@code time} by a user whom the write block does not stop. */
     boolean privilegedClientWroteSince(ClusterTime time);

@@ -26,10 +26,15 @@ public record TargetArchive(Control control, Optional<Archive> archive, Clock cl
     private static final Duration LOG_PATIENCE = Duration.ofMinutes(2);
     private static final long A_MOMENT_SECONDS = 4;
 
-    /** Waits until {@code time} can be restored. False if it never will be, because a log or image is missing or bad. */
-    boolean awaitRestorable(String operation, ClusterTime time, HeldLease heldLease) {
-        return awaitLogged(operation, time, heldLease)
-                .filter(view -> isOffered(view, time))
+    /** Whether the target has been given a store, even one that it cannot use now. */
+    boolean isSetUp() {
+        return archive.isPresent() || control.settings().get(Rows.ONLY).isPresent();
+    }
+
+    /** False if {@code time} will never be stored, because a log or an image is missing. */
+    boolean willLog(ClusterTime time) {
+        return archive.map(own -> own.viewWithDirtySpans().window())
+                .filter(window -> window.contains(time) || willCover(window, time))
                 .isPresent();
     }
 
@@ -94,8 +99,7 @@ public record TargetArchive(Control control, Optional<Archive> archive, Clock cl
             if (state.request().from() == null) {
                 throw e;
             }
-            heldLease.post(
-                    "going on without this cluster's own store, so the restore may not be undoable: " + e.getMessage());
+            heldLease.post("this cluster's own store cannot be used: " + e.getMessage());
             return new TargetArchive(control, Optional.empty(), clock);
         }
     }

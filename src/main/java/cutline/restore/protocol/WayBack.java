@@ -1,5 +1,7 @@
 package cutline.restore.protocol;
 
+import cutline.past.Name;
+import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
@@ -9,35 +11,70 @@ import cutline.restore.plan.Unstored;
 import java.util.Optional;
 import java.util.function.Supplier;
 
-/** Makes sure, just before the first live change, that the target's own store can give back what a restore replaces. */
-record WayBack(Supplier<TargetArchive> history, HeldLease heldLease) {
+/** Refuses a restore that would replace what the target's own store cannot give back, unless the operator has allowed that. */
+record WayBack(Target target, Supplier<TargetArchive> history, HeldLease heldLease) {
+    private static final String NO_STORE = "cannot be written to";
+    private static final String NO_LOG = "has a gap in its log, or no backup";
+
     /** A mixed state is not worth going back to. */
     static boolean isWanted(State state) {
         return state.request().undoable() && state.dirty() == null;
     }
 
-    /** Whether {@code time} can be restored. Refuses if the store lacks a collection then that would be changed. */
-    boolean confirm(State state, ClusterTime time) {
-        if (!isWanted(state)) {
-            return false;
+    /** Spares a restore that would be refused in the end its preparation. It waits for no log. */
+    void checkAtStart(State state, TargetArchive own) {
+        if (wouldLose(state, own).isEmpty()) {
+            return;
         }
+        ClusterTime now = target.now();
+        TargetArchive writable = state.request().from() == null ? own : own.provenWritable(state, now, heldLease);
+        if (!heldLease.waiting(() -> writable.willLog(now))) {
+            requireNothingToLose(state, writable, writable.archive().isEmpty() ? NO_STORE : NO_LOG);
+        }
+    }
+
+    /** Waits for the log to reach {@code time}. Empty if it never will, and nothing is lost by that. */
+    Optional<ArchiveView> awaitLogged(State state, ClusterTime time) {
         TargetArchive own = history.get();
         Optional<ArchiveView> logged = own.awaitLogged(state.operation(), time, heldLease);
+        if (logged.isEmpty()) {
+            requireNothingToLose(state, own, own.archive().isEmpty() ? NO_STORE : NO_LOG);
+        } else if (logged.get().withdrawnOnRecord().stream()
+                .anyMatch(withdrawn -> withdrawn.contains(time)
+                        && withdrawn.concerns(state.request().scope().only()))) {
+            requireNothingToLose(state, own, "has the present withdrawn");
+        }
+        return logged;
+    }
+
+    /** Whether {@code time} can be restored. Refuses if the store lacks something then that would be changed. */
+    boolean confirm(State state, ClusterTime time) {
+        Optional<ArchiveView> logged = isWanted(state) ? awaitLogged(state, time) : Optional.empty();
         if (logged.isEmpty()) {
             return false;
         }
         ArchiveView view = logged.get();
-        if (!state.isCopy()
-                && heldLease
-                                .waiting(() ->
-                                        own.archive().orElseThrow().exclusions().read())
-                                .version()
-                        > 0) {
+        Archive own = history.get().archive().orElseThrow();
+        if (!state.isCopy() && heldLease.waiting(() -> own.exclusions().read()).version() > 0) {
             Unstored.requireNoneIn(
                     state.request().scope(),
                     heldLease.waiting(() -> ClusterAt.of(view, time).excluded()));
         }
         return TargetArchive.isOffered(view, time);
+    }
+
+    private void requireNothingToLose(State state, TargetArchive own, String trouble) {
+        wouldLose(state, own).ifPresent(name -> {
+            throw new Refused("this cluster's own store " + trouble + ", so nothing could give back " + name.visible()
+                    + " or whatever else this replaces; see 'cutline status', or pass --no-undo");
+        });
+    }
+
+    /** A cluster that was never given a store keeps no history, and its operator expects none. */
+    private Optional<Name> wouldLose(State state, TargetArchive own) {
+        return isWanted(state) && !state.isCopy() && own.isSetUp()
+                ? target.anyIn(state.request().scope())
+                : Optional.empty();
     }
 
     /** An earlier leader may have begun the span before this one had to take a later time for undoing. */

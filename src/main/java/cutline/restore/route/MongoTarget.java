@@ -1,5 +1,8 @@
 package cutline.restore.route;
 
+import java.util.stream.Stream;
+import cutline.restore.schema.Views;
+import cutline.restore.plan.Scope;
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
@@ -129,6 +132,15 @@ public record MongoTarget(Hosts hosts) implements Target {
     }
 
     @Override
+    public Optional<Name> anyIn(Scope scope) {
+        LiveCatalog live = LiveCatalog.read(hosts, scope::touches);
+        // The restore's own trials leave a table of views behind.
+        return Stream.concat(live.collections().keySet().stream(), live.views().keySet().stream())
+                .filter(name -> scope.covers(name) && !name.collection().equals(Views.TABLE))
+                .findFirst();
+    }
+
+    @Override
     public void rename(Name from, UUID incoming, Name to, @Nullable UUID outgoing) {
         // The server will not rename over a name that has zone ranges.
         new Zones(hosts).clear(to, () -> LiveCatalog.holds(hosts.router(), from, incoming));
@@ -214,7 +226,7 @@ public record MongoTarget(Hosts hosts) implements Target {
     }
 
     @Override
-    public boolean closeTicket(String operation) {
+    public Optional<ClusterTime> closeTicket(String operation) {
         return new Ticket(hosts, operation).close();
     }
 

@@ -1,5 +1,7 @@
 package cutline.restore.route;
 
+import java.util.Optional;
+import cutline.base.ClusterTime;
 import com.mongodb.client.ClientSession;
 import cutline.bson.Fields;
 import cutline.mongo.Endpoint;
@@ -15,6 +17,7 @@ public record Ticket(Hosts hosts, String operation) {
     private static final String TABLE = "cutline.tickets";
     private static final String OPEN = "open";
     private static final String USED = "used";
+    private static final String UNDO_AT = "undoAt";
 
     public void issue() {
         BsonDocument insert = Fields.of("insert", TABLE, "documents", List.of(in(OPEN)));
@@ -26,22 +29,34 @@ public record Ticket(Hosts hosts, String operation) {
         return router.writeIn(transaction, Server.ADMIN, turnInto(USED)) == 1;
     }
 
+    /** Records the time for undoing, which then commits with the transaction. */
+    public void stamp(Endpoint router, ClientSession transaction, ClusterTime undoAt) {
+        router.writeIn(transaction, Server.ADMIN, set(USED, Fields.of(UNDO_AT, undoAt.bson())));
+    }
+
     public boolean isOpen() {
-        return is(OPEN);
+        return !find(OPEN).isEmpty();
     }
 
-    /** Voids it unless it was used, and says whether it was. The write waits for a majority, so the answer cannot be rolled back. */
-    public boolean close() {
+    /**
+     * Voids it unless it was used, and gives the time for undoing if it was. The write waits for a majority, so the answer
+     * cannot be rolled back.
+     */
+    public Optional<ClusterTime> close() {
         hosts.leading().configure(Server.ADMIN, turnInto("void"));
-        return is(USED);
+        return find(USED).stream().findAny().map(used -> ClusterTime.of(used.getTimestamp(UNDO_AT)));
     }
 
-    private boolean is(String state) {
-        return !hosts.leading().find(Server.ADMIN, TABLE, in(state)).isEmpty();
+    private List<BsonDocument> find(String state) {
+        return hosts.leading().find(Server.ADMIN, TABLE, in(state));
     }
 
     private BsonDocument turnInto(String state) {
-        BsonDocument update = Fields.of("q", in(OPEN), "u", Fields.of("$set", Fields.of("state", state)));
+        return set(OPEN, Fields.of("state", state));
+    }
+
+    private BsonDocument set(String ifIn, BsonDocument fields) {
+        BsonDocument update = Fields.of("q", in(ifIn), "u", Fields.of("$set", fields));
         return Fields.of("update", TABLE, "updates", List.of(update));
     }
 

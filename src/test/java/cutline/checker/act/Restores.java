@@ -263,6 +263,9 @@ public record Restores(
                 target.backup() == null
                         ? List.of("--time", Times.spell(target.mark().time()))
                         : List.of("--backup", target.backup()));
+        if (plan.fromStore()) {
+            arguments.add("--no-undo"); // Its own store is full.
+        }
         Scope scope = plan.scope();
         if (scope.only() != null) {
             arguments.addAll(List.of("--only", scope.only()));
