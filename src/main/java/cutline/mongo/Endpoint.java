@@ -1,5 +1,6 @@
 package cutline.mongo;
 
+import java.util.Optional;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Suppliers;
 import com.mongodb.MongoCommandException;
@@ -29,7 +30,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -42,7 +43,8 @@ import org.bson.types.ObjectId;
 
 /**
  * A router or a group's primary, as a restore talks to it. Commands must be safe to repeat: passing errors are retried
- * for a while, and the rest are {@link Rejected}. A command may take any time while its server still answers.
+ * for a while, and the rest are {@link Rejected}. A command may take any time while its server still answers, and
+ * completes other writes.
  */
 public final class Endpoint {
     private static final BsonDocument MAJORITY = Fields.of("w", "majority");
@@ -51,7 +53,7 @@ public final class Endpoint {
             .writeConcern(WriteConcern.MAJORITY)
             .build();
     private static final Duration WATCH_EVERY = Duration.ofSeconds(1);
-    private static final int WATCHES_BETWEEN_ELECTION_CHECKS = 10;
+    private static final int WATCHES_BETWEEN_LOOKS_BEHIND = 10;
     private static final Duration HELLO_LIMIT = Duration.ofSeconds(4);
     private static final RetryPolicy<Object> RETRY = RetryPolicy.builder()
             .handleIf(ServerErrors::passes)
@@ -62,22 +64,23 @@ public final class Endpoint {
 
     private final Server server;
     private final Runnable keepAlive;
-    private final Predicate<Duration> hasElectedWithin;
+    private final Function<Duration, Optional<String>> behindRouter;
+    private final WriteWatch writes = new WriteWatch();
     private final Supplier<Boolean> anonymous = Suppliers.memoize(this::isAnonymous);
 
     /** {@code keepAlive} runs before each command and during long ones, and may throw to stop them. */
     public Endpoint(Server server, Runnable keepAlive) {
-        this(server, keepAlive, _ -> false);
+        this(server, keepAlive, _ -> Optional.empty());
     }
 
     /**
      * For a router. It waits five minutes for a primary that lost power, and for ever for a frozen one, so a call ends if
-     * {@code hasElectedWithin} says that a group has had an election since it began.
+     * {@code behindRouter}, given how long the call has lasted, names a group's {@link #obstacleSince obstacle}.
      */
-    public Endpoint(Server server, Runnable keepAlive, Predicate<Duration> hasElectedWithin) {
+    public Endpoint(Server server, Runnable keepAlive, Function<Duration, Optional<String>> behindRouter) {
         this.server = server;
         this.keepAlive = keepAlive;
-        this.hasElectedWithin = hasElectedWithin;
+        this.behindRouter = behindRouter;
     }
 
     public Server server() {
@@ -173,6 +176,18 @@ public final class Endpoint {
                     .anyMatch(member -> member.getDateTime("electionDate").getValue() + 1000 > since);
         } catch (MongoException unanswered) {
             return false;
+        }
+    }
+
+    /** Why a router's call that has lasted for {@code span} may be waiting for this group in vain, if it may. */
+    public Optional<String> obstacleSince(Duration span) {
+        if (wasElectedWithin(span)) {
+            return Optional.of("the router may be waiting for a primary that has been replaced");
+        }
+        try {
+            return writes.stallIn(hello());
+        } catch (MongoException unanswered) {
+            return Optional.empty();
         }
     }
 
@@ -289,13 +304,15 @@ public final class Endpoint {
                 try {
                     return task.get(WATCH_EVERY.toMillis(), TimeUnit.MILLISECONDS);
                 } catch (TimeoutException stillRunning) {
-                    if (!addressees.contains(process())) {
+                    BsonDocument hello = hello();
+                    if (!addressees.contains(process(hello))) {
                         throw new MongoException("another server has taken the place of the one that was asked");
                     }
-                    if (watches % WATCHES_BETWEEN_ELECTION_CHECKS == 0
-                            && hasElectedWithin.test(waited.elapsed())
-                            && !task.isDone()) {
-                        throw new MongoException("the router may be waiting for a primary that has been replaced");
+                    Optional<String> obstacle = watches % WATCHES_BETWEEN_LOOKS_BEHIND == 0
+                            ? behindRouter.apply(waited.elapsed()).or(() -> writes.stallIn(hello))
+                            : writes.stallIn(hello);
+                    if (obstacle.isPresent() && !task.isDone()) {
+                        throw new MongoException(obstacle.get());
                     }
                     keepAlive.run();
                 }
@@ -316,14 +333,15 @@ public final class Endpoint {
                 .flatMap(primary -> Stream.ofNullable(primary.getTopologyVersion()))
                 .map(TopologyVersion::getProcessId)
                 .collect(Collectors.toSet());
-        return known.isEmpty() ? Set.of(process()) : known;
+        return known.isEmpty() ? Set.of(process(hello())) : known;
     }
 
-    private ObjectId process() {
-        return server.run(Server.ADMIN, Server.command("hello"), HELLO_LIMIT)
-                .getDocument("topologyVersion")
-                .getObjectId("processId")
-                .getValue();
+    private BsonDocument hello() {
+        return server.run(Server.ADMIN, Server.command("hello"), HELLO_LIMIT);
+    }
+
+    private static ObjectId process(BsonDocument hello) {
+        return hello.getDocument("topologyVersion").getObjectId("processId").getValue();
     }
 
     private boolean isAnonymous() {

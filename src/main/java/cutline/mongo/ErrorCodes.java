@@ -21,6 +21,7 @@ public final class ErrorCodes {
     public static final int QUERY_PLAN_KILLED = 175;
     public static final int SNAPSHOT_TOO_OLD = 239;
     public static final int SNAPSHOT_UNAVAILABLE = 246;
+    public static final int MOVE_PRIMARY_IN_PROGRESS = 319;
     public static final int UUID_MISMATCH = 361;
     public static final int CANNOT_DROP_SHARD_KEY_INDEX = 370;
     public static final int TOO_LARGE_FOR_CACHE = 388;

@@ -1,9 +1,12 @@
 package cutline.mongo;
 
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import java.util.List;
+import cutline.restore.fence.Hosts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.ConnectionString;
-import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalCluster;
@@ -21,20 +24,30 @@ class EndpointIT {
     /** The 2 minutes that a restore may make no progress, and some slack. */
     private static final Duration STATED_TIME = Duration.ofSeconds(135);
 
+    private static final BsonDocument INSERT = BsonDocument.parse("{insert: 'orders', documents: [{}]}");
+
+    /** One test, so that the three share their wait. */
     @Test
-    @ExpectedFailure("A restore waits without limit for a primary that answers and completes no write")
-    void aWriteThatNeverCompletesIsGivenUp() {
-        LocalCluster server = LAB.cluster(ClusterSpec.replicaSet().members(1).withoutLogins());
-        Cluster cluster = LAB.closing(Cluster.connect(new ConnectionString(server.uri())));
-        server.admin(Document.parse("{fsync: 1, lock: true}"));
+    void aWriteThatNeverCompletesIsGivenUpAndALongCommandIsNot() {
+        LocalCluster servers = LAB.cluster(ClusterSpec.sharded(1).members(1).withoutLogins().testCommands());
+        Hosts hosts = new Hosts(LAB.closing(Cluster.connect(new ConnectionString(servers.uri()))), List.of(), () -> {});
+        Endpoint shard = hosts.dataGroups().getFirst();
+        hosts.router().change("shop", INSERT);
+        CompletableFuture<BsonDocument> slow =
+                start(() -> hosts.leadingPrimary().run("admin", BsonDocument.parse("{sleep: 1, lock: 'none', secs: 600}")));
+        servers.shard(0).primary().admin(Document.parse("{fsync: 1, lock: true}"));
 
-        CompletableFuture<BsonDocument> write = CompletableFuture.supplyAsync(
-                () -> new Endpoint(cluster.config(), () -> {})
-                        .change("shop", BsonDocument.parse("{insert: 'orders', documents: [{}]}")),
-                Thread::startVirtualThread);
+        List<CompletableFuture<BsonDocument>> writes = Stream.of(shard, hosts.router())
+                .map(endpoint -> start(() -> endpoint.change("shop", INSERT)))
+                .toList();
 
-        assertThat(write.handle((_, thrown) -> thrown))
-                .succeedsWithin(STATED_TIME)
-                .isNotNull();
+        for (CompletableFuture<BsonDocument> write : writes) {
+            assertThat(write).failsWithin(STATED_TIME).withThrowableThat().withMessageContaining("completed no write");
+        }
+        assertThat(slow).isNotDone();
+    }
+
+    private static CompletableFuture<BsonDocument> start(Supplier<BsonDocument> command) {
+        return CompletableFuture.supplyAsync(command, Thread::startVirtualThread);
     }
 }

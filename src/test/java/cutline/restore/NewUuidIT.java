@@ -1,8 +1,9 @@
 package cutline.restore;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Await;
@@ -12,14 +13,10 @@ import cutline.lab.sandbox.Sandbox;
 import java.util.List;
 import org.bson.Document;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.MethodOrderer;
-import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** A client's command copies a restored collection under a new UUID. */
-@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 final class NewUuidIT {
     @RegisterExtension
     static final Lab LAB = new Lab();
@@ -64,29 +61,33 @@ final class NewUuidIT {
         assertThat(indexes(app, "recreated") + indexes(app, "replaced")).doesNotContain(EXPIRY);
     }
 
-    /** It comes last, as it leaves the cluster dirty. */
-    @Test
-    @Order(Integer.MAX_VALUE)
-    @ExpectedFailure("a movePrimary during the switch of a whole restore leaves the cluster dirty, with writes blocked")
-    void aMovePrimaryDuringTheSwitchLeavesNoWritesBlocked() {
-        Rewinding shop = Rewinding.in(sandbox, "shop");
+    /** The rename of {@code slow.orders} is held, as only a sharded collection's goes through a router. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aMovePrimaryDuringTheSwitchLeavesTheClusterRestoredAndInUse(boolean alreadySwitched) {
+        Rewinding shop = Rewinding.in(sandbox, "shop" + alreadySwitched);
         shop.insert("orders", 2, i -> "{_id: %d}".formatted(i));
-        Rewinding slow = Rewinding.in(sandbox, "slow");
+        shop.run(INDEX.formatted("orders", ", expireAfterSeconds: 86400"));
+        shop.run("{create: 'all', viewOn: 'orders', pipeline: []}");
+        Rewinding slow = Rewinding.in(sandbox, "slow" + alreadySwitched);
         slow.shardByK("orders");
         Snapshot good = shop.remember();
         shop.delete("orders", "{_id: 1}");
+        if (!alreadySwitched) {
+            slow.shardByK("surplus"); // Drops come before any rename.
+        }
         Cli.Running restore;
-        // Only a sharded collection is renamed through a router.
-        try (Trap renaming = Trap.on(sandbox.cluster().routers().getFirst().client(), "renameCollection")) {
+        try (Trap held = Trap.on(
+                sandbox.cluster().routers().getFirst().client(), alreadySwitched ? "renameCollection" : "drop")) {
             restore = shop.restoring().start(good);
-            renaming.awaitHits(1);
-            Await.until("the other rename", () -> shop.collection("orders").countDocuments() == 2);
-            shop.admin("{movePrimary: 'shop', to: '%s'}".formatted(shop.shard(1)));
+            held.awaitHits(1);
+            Await.until("the other rename", () -> shop.collection("orders").countDocuments() == (alreadySwitched ? 2 : 1));
+            shop.admin("{movePrimary: '%s', to: '%s'}".formatted(shop.db(), shop.shard(1)));
         }
 
-        restore.await();
-
-        assertThat(shop.restoring().config("user_writes_critical_sections")).isEmpty();
+        assertThat(restore.await().json().getString("reason")).startsWith("every document is restored").contains("movePrimary");
+        shop.admin("{movePrimary: '%s', to: '%s'}".formatted(shop.db(), shop.shard(0)));
+        shop.restoring().assertHolds(good);
     }
 
     private static String indexes(Rewinding db, String collection) {

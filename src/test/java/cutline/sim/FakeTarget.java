@@ -100,6 +100,11 @@ record FakeTarget(World world, SimProcess process, String restore) implements Ta
     }
 
     @Override
+    public Map<UUID, UUID> movedSince(ClusterTime time, Set<UUID> collections) {
+        return Map.of();
+    }
+
+    @Override
     public Optional<String> stagingChangeSince(ClusterTime time, Set<UUID> collections) {
         return Optional.empty();
     }

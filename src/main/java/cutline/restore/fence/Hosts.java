@@ -55,22 +55,23 @@ public final class Hosts {
                         cluster.connector().primary(cluster.leadingSeeds().toString()), keepAlive)
                 : leading);
         this.router =
-                Suppliers.memoize(() -> new Endpoint(cluster.router(routerHints), keepAlive, this::hasElectedWithin));
+                Suppliers.memoize(() -> new Endpoint(cluster.router(routerHints), keepAlive, this::obstacleSince));
         this.shards = Suppliers.memoize(cluster::shards);
     }
 
-    private boolean hasElectedWithin(Duration span) {
+    private Optional<String> obstacleSince(Duration span) {
         if (!isSharded()) {
-            return false;
+            return Optional.empty();
         }
         try {
             List<Endpoint> groups = Stream.concat(Stream.of(leadingPrimary()), dataGroups().stream())
                     .toList();
-            return Parallel.map(groups.size(), groups, group -> group.wasElectedWithin(span))
-                    .contains(true);
+            return Parallel.map(groups.size(), groups, group -> group.obstacleSince(span)).stream()
+                    .flatMap(Optional::stream)
+                    .findFirst();
         } catch (MongoSecurityException _) {
             // A login that only the router knows cannot ask the shards, which is no reason to give its command up.
-            return false;
+            return Optional.empty();
         }
     }
 

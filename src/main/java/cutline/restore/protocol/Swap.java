@@ -30,6 +30,15 @@ public record Swap(
         return new Swap(name, uuid, uuid, null);
     }
 
+    /** The same for the collections that {@code copies} gives in place of its own. */
+    Swap following(Map<UUID, UUID> copies) {
+        return new Swap(
+                name,
+                outgoing == null ? null : copies.getOrDefault(outgoing, outgoing),
+                incoming == null ? null : copies.getOrDefault(incoming, incoming),
+                staging);
+    }
+
     /** Puts each of {@code staged} in place, and drops the rest of {@code live}. */
     public static List<Swap> replacing(Map<Name, UUID> live, List<Staged> staged) {
         Map<Name, UUID> left = new HashMap<>(live);

@@ -80,6 +80,13 @@ public record Switch(Target target, Scope scope, List<Swap> swaps, Set<Name> vie
         return revised.equals(swaps) ? Optional.empty() : Optional.of(new Switch(target, scope, revised, views, send));
     }
 
+    /** The plan for the copies that a {@code movePrimary} has made of its collections. Empty if there is none. */
+    Optional<Switch> followingMoves(ClusterTime since) {
+        Map<UUID, UUID> copies = target.movedSince(since, known());
+        List<Swap> revised = swaps.stream().map(swap -> swap.following(copies)).toList();
+        return copies.isEmpty() ? Optional.empty() : Optional.of(new Switch(target, scope, revised, views, send));
+    }
+
     /** Fails on a change to staging or to an index. A write to a document that has its live name is only described. */
     Optional<String> laterWrite(State.Frozen frozen) {
         Set<UUID> switchedIn = switchedIn();

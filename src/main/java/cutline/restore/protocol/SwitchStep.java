@@ -1,5 +1,7 @@
 package cutline.restore.protocol;
 
+import cutline.mongo.ErrorCodes;
+import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import java.util.Optional;
@@ -15,29 +17,56 @@ record SwitchStep(Target target, Route route, TaskDispatcher dispatcher, Leaders
 
     private static final int MOST_TRIES = 5;
 
+    private static final String MOVED = "every document is restored, but a client's movePrimary copied collections during"
+            + " the switch, and nothing proves the copies exact; for that proof, restore again";
+
     /**
      * @param laterWrite what a client has written on top of the restored state
      * @param lostWrite what a client wrote after the time for undoing, and the restore has discarded
      * @param splitTransaction such a write whose transaction may be kept in another collection
+     * @param moved whether a client's {@code movePrimary} has copied collections, which leaves those unproved
      */
     record Proved(
             ClusterTime cleanAt,
             Optional<String> laterWrite,
             Optional<String> lostWrite,
-            Optional<String> splitTransaction) {}
+            Optional<String> splitTransaction,
+            boolean moved) {}
 
+    /** Nothing can keep a {@code movePrimary} out, so it is waited for, and the switch goes on with its copies. */
     Proved run(Switch planned, State.Frozen frozen) {
-        Switch swaps = perform(planned);
+        Switch current = planned;
+        while (true) {
+            try {
+                return runOnce(planned, current, frozen);
+            } catch (Failure failure) {
+                current = current.followingMoves(blockedAt).orElseThrow(() -> failure);
+            } catch (MongoException e) {
+                if (e.getCode() != ErrorCodes.MOVE_PRIMARY_IN_PROGRESS) {
+                    throw e;
+                }
+            }
+            // A copy that was made after the restore's end is the clients'.
+            leadership.advance(UnaryOperator.identity());
+        }
+    }
+
+    private Proved runOnce(Switch planned, Switch current, State.Frozen frozen) {
+        boolean moved = !current.equals(planned);
+        Switch performed = perform(current);
+        // The oplog does not tell the writes that made a copy from a client's.
+        Switch swaps = moved ? planned : performed;
         target.revokeCommands();
         ClusterTime cleanAt = target.now();
         Optional<String> rewritten = route.laterWrite(dispatcher);
         route.prove(dispatcher, blockedAt);
         if (!route.blocksWrites()) {
             swaps.requireNoWritesToStaging(frozen);
-            return new Proved(cleanAt, rewritten, lostWrite(swaps), splitTransaction(swaps, frozen));
+            return new Proved(cleanAt, rewritten, lostWrite(swaps), splitTransaction(swaps, frozen), moved);
         }
-        swaps.requireNames();
-        return new Proved(cleanAt, swaps.laterWrite(frozen).or(() -> rewritten), lostWrite(swaps), Optional.empty());
+        performed.requireNames();
+        Optional<String> laterWrite = swaps.laterWrite(frozen).or(() -> rewritten);
+        return new Proved(cleanAt, laterWrite, lostWrite(swaps), Optional.empty(), moved);
     }
 
     private Optional<String> lostWrite(Switch swaps) {
@@ -73,7 +102,7 @@ record SwitchStep(Target target, Route route, TaskDispatcher dispatcher, Leaders
                                                 "every document is restored, but a client's transaction ran during the switch ("
                                                         + write
                                                         + "), and part of it may have stayed; for the exact state, stop that client and restore again"))
-                .orElse(null);
+                .orElse(proved.moved() ? MOVED : null);
     }
 
     /** Returns the plan as it was carried out. Where writes go on, a client's insert can take a name first. */
@@ -84,7 +113,7 @@ record SwitchStep(Target target, Route route, TaskDispatcher dispatcher, Leaders
                 performOnce(swaps);
                 return swaps;
             } catch (Failure failure) {
-                if (route.blocksWrites() || tries == MOST_TRIES) {
+                if (route.blocksWrites() || tries == MOST_TRIES || swaps.followingMoves(blockedAt).isPresent()) {
                     throw failure;
                 }
                 if (tries == TRIES_WITHOUT_BLOCK && swaps.removingNewcomers().isPresent()) {

@@ -61,6 +61,9 @@ public interface Target {
     /** Does nothing unless {@code name} is {@code uuid}. */
     void drop(Name name, UUID uuid);
 
+    /** For each of {@code collections} that a {@code movePrimary} has copied after {@code time}, the UUID of its copy. */
+    Map<UUID, UUID> movedSince(ClusterTime time, Set<UUID> collections);
+
     /** Describes a write to a document or an index of one of {@code collections} after {@code time}, if there was one. */
     Optional<String> writeSince(ClusterTime time, Set<UUID> collections);
 

@@ -127,15 +127,17 @@ public final class TaskDispatcher {
             }
             requireAttended(behind, leases, lastHeld);
             progress.note(leases);
+            if (heldShards(leases).containsAll(behind)) {
+                // Those holders count their own attempts, and an index build shows no bytes.
+                heldLease.advanced();
+            }
             backoff.pause("waiting for " + Units.some(behind) + " to " + task);
             leadership.check();
         }
     }
 
     private void requireAttended(List<String> shards, List<Row<Lease>> leases, Map<String, Duration> lastHeld) {
-        leases.stream()
-                .filter(row -> !Leases.isFree(row))
-                .forEach(row -> lastHeld.put(row.value().group().shard(), clock.uptime()));
+        heldShards(leases).forEach(shard -> lastHeld.put(shard, clock.uptime()));
         for (String shard : shards) {
             Duration unheld = clock.since(lastHeld.computeIfAbsent(shard, _ -> clock.uptime()));
             if (unheld.compareTo(UNATTENDED) > 0) {
@@ -143,6 +145,13 @@ public final class TaskDispatcher {
                         + "; see 'cutline status'");
             }
         }
+    }
+
+    private static List<String> heldShards(List<Row<Lease>> leases) {
+        return leases.stream()
+                .filter(row -> !Leases.isFree(row))
+                .map(row -> row.value().group().shard())
+                .toList();
     }
 
     private Map<String, Report> reports(List<Row<Lease>> leases) {

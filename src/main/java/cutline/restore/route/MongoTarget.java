@@ -1,5 +1,6 @@
 package cutline.restore.route;
 
+import cutline.restore.audit.PrimaryMoves;
 import java.util.stream.Stream;
 import cutline.restore.schema.Views;
 import cutline.restore.plan.Scope;
@@ -187,6 +188,11 @@ public record MongoTarget(Hosts hosts) implements Target {
 
     private void dropIfPresent(Name name, BsonDocument drop) {
         ddlEndpoint(name).changeUnlessDone(name.db(), drop, ErrorCodes.UUID_MISMATCH, ErrorCodes.NAMESPACE_NOT_FOUND);
+    }
+
+    @Override
+    public Map<UUID, UUID> movedSince(ClusterTime time, Set<UUID> collections) {
+        return new PrimaryMoves(hosts).copiesSince(time, collections);
     }
 
     @Override

@@ -1,0 +1,70 @@
+package cutline.restore.audit;
+
+import cutline.base.ClusterTime;
+import cutline.base.Parallel;
+import cutline.bson.Fields;
+import cutline.mongo.Endpoint;
+import cutline.past.Name;
+import cutline.restore.fence.Hosts;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import org.bson.BsonDocument;
+
+/**
+ * Finds the copies that {@code movePrimary} has made, which passes the write block. It creates each unsharded collection on
+ * another shard, under a new UUID, and only then drops the original. No other command gives two collections one name.
+ */
+public record PrimaryMoves(Hosts hosts) {
+    private static final String CREATE = "create";
+    private static final String DROP = "drop";
+
+    private record Command(Endpoint group, ClusterTime time, String verb, Name name, UUID collection) {
+        boolean makesCopyOf(Command drop) {
+            return verb.equals(CREATE)
+                    && name.equals(drop.name)
+                    && time.isBefore(drop.time)
+                    && !group.equals(drop.group)
+                    && !collection.equals(drop.collection);
+        }
+    }
+
+    /** For each of {@code collections} that was moved after {@code time}, its copy. */
+    public Map<UUID, UUID> copiesSince(ClusterTime time, Set<UUID> collections) {
+        List<Command> latestFirst =
+                Parallel.map(Hosts.SIDE_BY_SIDE, hosts.dataGroups(), group -> commandsOn(group, time)).stream()
+                        .flatMap(List::stream)
+                        .sorted(Comparator.comparing(Command::time).reversed())
+                        .toList();
+        Map<UUID, UUID> copies = new HashMap<>();
+        for (Command drop : latestFirst) {
+            if (drop.verb().equals(DROP) && collections.contains(drop.collection())) {
+                latestFirst.stream()
+                        .filter(command -> command.makesCopyOf(drop))
+                        .findFirst()
+                        .ifPresent(create -> copies.put(drop.collection(), create.collection()));
+            }
+        }
+        return copies;
+    }
+
+    private static List<Command> commandsOn(Endpoint group, ClusterTime since) {
+        BsonDocument present = Fields.of("$exists", true);
+        List<BsonDocument> kinds = List.of(Fields.of("o." + CREATE, present), Fields.of("o." + DROP, present));
+        BsonDocument filter = Fields.of("ts", Fields.of("$gt", since.bson()), "op", "c", "ui", present, "$or", kinds);
+        return group.find(OplogSince.LOCAL, OplogSince.OPLOG, filter).stream()
+                .map(entry -> read(group, entry))
+                .toList();
+    }
+
+    private static Command read(Endpoint group, BsonDocument entry) {
+        BsonDocument body = entry.getDocument("o");
+        String verb = body.containsKey(DROP) ? DROP : CREATE;
+        Name name = new Name(Name.parse(Fields.text(entry, "ns")).db(), Fields.text(body, verb));
+        return new Command(
+                group, OplogSince.timeOf(entry), verb, name, entry.getBinary("ui").asUuid());
+    }
+}
