@@ -1,5 +1,11 @@
 package cutline.cli;
 
+import java.util.function.Supplier;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.FutureTask;
+import cutline.base.Parallel;
 import cutline.agent.RequiredJobs;
 import cutline.archive.Archive;
 import cutline.archive.Outcome;
@@ -34,6 +40,8 @@ import picocli.CommandLine.Parameters;
         },
         footer = {"%nExample:", "  cutline cancel"})
 final class CancelCommand implements Runnable {
+    private static final int STORE_PATIENCE_SECONDS = 25;
+
     @Parameters(paramLabel = "ID", arity = "0..1", description = "Cancel only if this is what is running.")
     @Nullable
     String id;
@@ -91,11 +99,11 @@ final class CancelCommand implements Runnable {
         Control control = connected.control();
         StoreAddress own = control.requireSettings().store();
         try {
-            return new StoreOwnership(connected, own, stores.apply(own))
+            return unlessStoreHangs(own, () -> new StoreOwnership(connected, own, stores.apply(own))
                             .refusal()
                             .isPresent()
                     ? Standing.refuseBackup(control, id, "cancelled by " + User.on(connected))
-                    : cancelInStore(id, connected, stores.apply(own));
+                    : cancelInStore(id, connected, stores.apply(own)));
         } catch (StoreUnavailable away) {
             return new AbandonedBackups(control)
                     .abandon(Outcome.cancelledBy(id, User.on(connected), Instant.now()))
@@ -103,6 +111,23 @@ final class CancelCommand implements Runnable {
                             id,
                             "it is stopped and the lock is free, but it had reached its cut, and only the store can"
                                     + " tell whether it finished first: " + away.getMessage()));
+        }
+    }
+
+    /** A store's own patience is minutes, and a restore from another store may be waiting for the lock. */
+    private static Result unlessStoreHangs(StoreAddress store, Supplier<Result> work) {
+        FutureTask<Result> task = new FutureTask<>(work::get);
+        Thread.startVirtualThread(task);
+        try {
+            return task.get(STORE_PATIENCE_SECONDS, TimeUnit.SECONDS);
+        } catch (TimeoutException e) {
+            throw new StoreUnavailable(store.describe() + " did not answer in " + STORE_PATIENCE_SECONDS + " s", e);
+        } catch (ExecutionException e) {
+            throw Parallel.thrownBy(e);
+        } catch (InterruptedException e) {
+            throw Parallel.cancelled();
+        } finally {
+            task.cancel(true);
         }
     }
 

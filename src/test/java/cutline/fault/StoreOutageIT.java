@@ -1,5 +1,9 @@
 package cutline.fault;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.time.Duration;
+import com.google.common.base.Stopwatch;
 import static cutline.fault.Drill.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -51,13 +55,16 @@ class StoreOutageIT {
         drill.requireExact(beforeTheLogResumes);
     }
 
-    @Test
-    void cancelFreesTheLockWhileTheStoreIsAway() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cancelFreesTheLockWhileTheStoreIsAway(boolean hangs) {
         String backup = drill.startSlowBackup();
         drill.awaitHalfCopied(backup, SHARD);
 
-        try (Rule _ = drill.store.inject(_ -> true, Fault.FORBIDDEN)) {
+        try (Rule _ = drill.store.inject(_ -> true, hangs ? Fault.HOLD : Fault.FORBIDDEN)) {
+            Stopwatch cancelling = Stopwatch.createStarted();
             assertThat(drill.cli().json("cancel")).containsEntry("id", backup).containsEntry("state", "failed");
+            assertThat(cancelling.elapsed()).isLessThan(Duration.ofMinutes(1));
             assertThat(drill.cli().run("cancel").err()).contains("no backup or restore is running");
         }
 
