@@ -7,6 +7,7 @@ Found by a model that wrote none of the code.
   happened before an agent had looked, the block passed for an operator's.
 - **Fix.** The agents also ask the other members after an election, and then `config.system.sessions`. That table says when a session was stored and not when it was used,
   so only a change in the 30 s before counts. `status` and `doctor` warn of any block that no restore needs.
+- **Wrong guess.** I read that table through a router, which passed on a replica set. A router that is older than the table's sharding found it empty, so the shards are asked.
 - **Not chosen.** Lifting every block while a request is unanswered would lift an operator's. Neither the block's document nor its coordinator's names the request.
 - **Left.** A request that is over an hour late, or whose only witness dies, still passes for an operator's. `status` shows it.
 - **Test.** `BlockRequestsIT`, and `FrozenSenderIT.aLateBlockLeavesTheOperatorsInPlace` for the warning.

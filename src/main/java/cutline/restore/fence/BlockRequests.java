@@ -1,5 +1,7 @@
 package cutline.restore.fence;
 
+import cutline.base.Parallel;
+import java.util.function.Function;
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
 import cutline.bson.Fields;
@@ -45,7 +47,7 @@ public record BlockRequests(Hosts hosts) {
     public Optional<Delivery> delivery(UUID session) {
         return arrival(session)
                 .map(arrival -> new Delivery(hasEnded(session), lastChange(arrival, null)))
-                .or(() -> ifAnswered(() -> stored(session)).map(this::justBefore));
+                .or(() -> stored(session).map(this::justBefore));
     }
 
     /** A member keeps a session in memory for up to five minutes, also once it has stepped down. */
@@ -78,7 +80,16 @@ public record BlockRequests(Hosts hosts) {
         // A session's key is its id and then its user's. A range of keys spares a scan of the table.
         BsonDocument keys =
                 Fields.of("$gt", Fields.of("id", session), "$lt", Fields.of("id", session, "uid", new BsonMaxKey()));
-        return lastUse(hosts.router(), Server.CONFIG, "system.sessions", "$listSessions", Fields.of("_id", keys));
+        Function<Endpoint, Optional<Instant>> ask =
+                group -> lastUse(group, Server.CONFIG, "system.sessions", "$listSessions", Fields.of("_id", keys));
+        if (!hosts.isSharded()) {
+            return ask.apply(hosts.leading());
+        }
+        // A router that started before the table was sharded may find it empty.
+        return Parallel.map(Hosts.SIDE_BY_SIDE, hosts.shards(), shard -> ifAnswered(() -> ask.apply(hosts.shard(shard.name()))))
+                .stream()
+                .flatMap(Optional::stream)
+                .findFirst();
     }
 
     /**

@@ -27,7 +27,7 @@ final class BlockRequestsIT {
 
     @BeforeAll
     static void start() {
-        servers = LAB.cluster(ClusterSpec.replicaSet().members(2).testCommands());
+        servers = LAB.cluster(ClusterSpec.sharded(1).members(2).testCommands());
         hosts = new Hosts(LAB.closing(Cluster.connect(new ConnectionString(servers.uri()))), List.of(), () -> {});
     }
 
@@ -39,10 +39,10 @@ final class BlockRequestsIT {
     @Test
     void aRequestIsStillKnownOnceThePrimaryHasStoredItsSessions() {
         UUID request = UUID.randomUUID();
-        ClusterTime before = hosts.leading().awaitMajority();
+        ClusterTime before = hosts.leadingPrimary().awaitMajority();
         new MongoTarget(hosts).blockWrites(true, request);
 
-        servers.admin(new Document("refreshLogicalSessionCacheNow", 1));
+        servers.config().primary().admin(new Document("refreshLogicalSessionCacheNow", 1));
 
         assertChangedTheBlock(request, before);
         assertThat(new BlockRequests(hosts).delivery(UUID.randomUUID())).isEmpty();
@@ -51,7 +51,7 @@ final class BlockRequestsIT {
     @Test
     void aRequestIsStillKnownAfterAnElection() {
         UUID request = UUID.randomUUID();
-        ClusterTime before = hosts.leading().awaitMajority();
+        ClusterTime before = hosts.leadingPrimary().awaitMajority();
         new MongoTarget(hosts).blockWrites(true, request);
 
         servers.config().stepUp(servers.config().secondaries().getFirst());
