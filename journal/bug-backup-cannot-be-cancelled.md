@@ -7,4 +7,6 @@ Found by a model that wrote none of the code.
 - **Fix.** Without the store, the lock row is deleted by compare-and-set. A leader needs that row to publish its cut, so a backup that had none has failed for good. Otherwise the lock is freed and the store decides later. A backup that nobody can lead ends this way after 30 minutes.
 - **Test.** `BackupEndingTest`, `StoreOutageIT.cancelFreesTheLockWhileTheStoreIsAway`.
 
+A store that hangs, and does not refuse, still held `cancel` for 2 minutes. It now gets 25 s.
+
 Recording "failed" at once in every case is wrong: a leader's "done" may be on its way to the store.

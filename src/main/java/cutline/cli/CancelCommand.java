@@ -1,17 +1,12 @@
 package cutline.cli;
 
-import java.util.function.Supplier;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.FutureTask;
-import cutline.base.Parallel;
 import cutline.agent.RequiredJobs;
 import cutline.archive.Archive;
 import cutline.archive.Outcome;
 import cutline.backup.AbandonedBackups;
 import cutline.backup.Backups;
 import cutline.base.NewerRelease;
+import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.base.SystemClock;
 import cutline.cli.output.Output;
@@ -27,6 +22,11 @@ import cutline.store.StoreAddress;
 import cutline.store.StoreUnavailable;
 import cutline.undo.Undos;
 import java.time.Instant;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -99,11 +99,13 @@ final class CancelCommand implements Runnable {
         Control control = connected.control();
         StoreAddress own = control.requireSettings().store();
         try {
-            return unlessStoreHangs(own, () -> new StoreOwnership(connected, own, stores.apply(own))
-                            .refusal()
-                            .isPresent()
-                    ? Standing.refuseBackup(control, id, "cancelled by " + User.on(connected))
-                    : cancelInStore(id, connected, stores.apply(own)));
+            return unlessStoreHangs(
+                    own,
+                    () -> new StoreOwnership(connected, own, stores.apply(own))
+                                    .refusal()
+                                    .isPresent()
+                            ? Standing.refuseBackup(control, id, "cancelled by " + User.on(connected))
+                            : cancelInStore(id, connected, stores.apply(own)));
         } catch (StoreUnavailable away) {
             return new AbandonedBackups(control)
                     .abandon(Outcome.cancelledBy(id, User.on(connected), Instant.now()))

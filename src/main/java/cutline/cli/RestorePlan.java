@@ -110,7 +110,7 @@ record RestorePlan(
         }
         if (stored.isEmpty()) {
             return "No undo: this cluster has no store of its own that can give back what is discarded."
- + " If it has been given one, the restore needs --no-undo to discard anything.\n";
+                    + " If it has been given one, the restore needs --no-undo to discard anything.\n";
         }
         return stored.get().instant().isAfter(Instant.now().minus(USUAL_LAG))
                 ? ""

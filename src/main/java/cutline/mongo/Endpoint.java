@@ -1,6 +1,5 @@
 package cutline.mongo;
 
-import java.util.Optional;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Suppliers;
 import com.mongodb.MongoCommandException;
@@ -22,6 +21,7 @@ import dev.failsafe.RetryPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;

@@ -1,17 +1,17 @@
 package cutline.mongo;
 
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import java.util.List;
-import cutline.restore.fence.Hosts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.ConnectionString;
 import cutline.kit.Lab;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalCluster;
+import cutline.restore.fence.Hosts;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.Document;
 import org.junit.jupiter.api.Test;
@@ -29,12 +29,13 @@ class EndpointIT {
     /** One test, so that the three share their wait. */
     @Test
     void aWriteThatNeverCompletesIsGivenUpAndALongCommandIsNot() {
-        LocalCluster servers = LAB.cluster(ClusterSpec.sharded(1).members(1).withoutLogins().testCommands());
+        LocalCluster servers =
+                LAB.cluster(ClusterSpec.sharded(1).members(1).withoutLogins().testCommands());
         Hosts hosts = new Hosts(LAB.closing(Cluster.connect(new ConnectionString(servers.uri()))), List.of(), () -> {});
         Endpoint shard = hosts.dataGroups().getFirst();
         hosts.router().change("shop", INSERT);
-        CompletableFuture<BsonDocument> slow =
-                start(() -> hosts.leadingPrimary().run("admin", BsonDocument.parse("{sleep: 1, lock: 'none', secs: 600}")));
+        CompletableFuture<BsonDocument> slow = start(
+                () -> hosts.leadingPrimary().run("admin", BsonDocument.parse("{sleep: 1, lock: 'none', secs: 600}")));
         servers.shard(0).primary().admin(Document.parse("{fsync: 1, lock: true}"));
 
         List<CompletableFuture<BsonDocument>> writes = Stream.of(shard, hosts.router())

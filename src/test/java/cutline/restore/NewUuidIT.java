@@ -1,7 +1,5 @@
 package cutline.restore;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.kit.Lab;
@@ -15,6 +13,8 @@ import org.bson.Document;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client's command copies a restored collection under a new UUID. */
 final class NewUuidIT {
@@ -81,11 +81,14 @@ final class NewUuidIT {
                 sandbox.cluster().routers().getFirst().client(), alreadySwitched ? "renameCollection" : "drop")) {
             restore = shop.restoring().start(good);
             held.awaitHits(1);
-            Await.until("the other rename", () -> shop.collection("orders").countDocuments() == (alreadySwitched ? 2 : 1));
+            Await.until(
+                    "the other rename", () -> shop.collection("orders").countDocuments() == (alreadySwitched ? 2 : 1));
             shop.admin("{movePrimary: '%s', to: '%s'}".formatted(shop.db(), shop.shard(1)));
         }
 
-        assertThat(restore.await().json().getString("reason")).startsWith("every document is restored").contains("movePrimary");
+        assertThat(restore.await().json().getString("reason"))
+                .startsWith("every document is restored")
+                .contains("movePrimary");
         shop.admin("{movePrimary: '%s', to: '%s'}".formatted(shop.db(), shop.shard(0)));
         shop.restoring().assertHolds(good);
     }

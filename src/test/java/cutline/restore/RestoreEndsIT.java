@@ -1,8 +1,8 @@
 package cutline.restore;
 
-import com.google.common.collect.ObjectArrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ObjectArrays;
 import com.mongodb.client.ClientSession;
 import cutline.base.ClusterTime;
 import cutline.kit.Lab;

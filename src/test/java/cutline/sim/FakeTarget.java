@@ -1,10 +1,10 @@
 package cutline.sim;
 
-import cutline.restore.plan.Scope;
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.past.Name;
+import cutline.restore.plan.Scope;
 import cutline.restore.protocol.Target;
 import java.time.Duration;
 import java.util.List;
@@ -79,7 +79,9 @@ record FakeTarget(World world, SimProcess process, String restore) implements Ta
 
     @Override
     public Optional<Name> anyIn(Scope scope) {
-        return collections(scope::touches).keySet().stream().filter(scope::covers).findFirst();
+        return collections(scope::touches).keySet().stream()
+                .filter(scope::covers)
+                .findFirst();
     }
 
     @Override

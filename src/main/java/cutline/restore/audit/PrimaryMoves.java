@@ -65,6 +65,10 @@ public record PrimaryMoves(Hosts hosts) {
         String verb = body.containsKey(DROP) ? DROP : CREATE;
         Name name = new Name(Name.parse(Fields.text(entry, "ns")).db(), Fields.text(body, verb));
         return new Command(
-                group, OplogSince.timeOf(entry), verb, name, entry.getBinary("ui").asUuid());
+                group,
+                OplogSince.timeOf(entry),
+                verb,
+                name,
+                entry.getBinary("ui").asUuid());
     }
 }

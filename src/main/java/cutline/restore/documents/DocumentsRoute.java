@@ -147,10 +147,11 @@ public final class DocumentsRoute implements Route {
                 throw new Failure("clients have kept writing to the documents for " + Units.span(PATIENCE)
                         + "; pause them, or name fewer documents at a time");
             }
-            Exchange due =
-                    exchange == null ? planExchange(job.target().now()) : exchange;
-            ExchangeTransaction.Outcome outcome =
-                    job.heldLease().waiting(new ExchangeTransaction(job.hosts(), job.request().scope(), collection, ticket, due)::attempt);
+            Exchange due = exchange == null ? planExchange(job.target().now()) : exchange;
+            ExchangeTransaction.Outcome outcome = job.heldLease()
+                    .waiting(
+                            new ExchangeTransaction(job.hosts(), job.request().scope(), collection, ticket, due)
+                                    ::attempt);
             if (outcome == ExchangeTransaction.Outcome.COMMITTED) {
                 return;
             }

@@ -1,11 +1,9 @@
 package cutline.restore.documents;
 
-import cutline.restore.protocol.UndoPoint;
-import cutline.restore.plan.Scope;
-import cutline.base.ClusterTime;
 import com.google.common.collect.Lists;
 import com.mongodb.MongoException;
 import com.mongodb.client.ClientSession;
+import cutline.base.ClusterTime;
 import cutline.base.Refused;
 import cutline.bson.Fields;
 import cutline.mongo.Endpoint;
@@ -14,6 +12,8 @@ import cutline.mongo.Rejected;
 import cutline.past.Name;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.Planned;
+import cutline.restore.plan.Scope;
+import cutline.restore.protocol.UndoPoint;
 import cutline.restore.route.Ticket;
 import cutline.restore.schema.InsertOptions;
 import java.util.List;

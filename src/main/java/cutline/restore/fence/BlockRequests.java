@@ -1,9 +1,8 @@
 package cutline.restore.fence;
 
-import cutline.base.Parallel;
-import java.util.function.Function;
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
+import cutline.base.Parallel;
 import cutline.bson.Fields;
 import cutline.mongo.Endpoint;
 import cutline.mongo.Rejected;
@@ -16,6 +15,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.bson.BsonDateTime;
 import org.bson.BsonDocument;
@@ -86,7 +86,10 @@ public record BlockRequests(Hosts hosts) {
             return ask.apply(hosts.leading());
         }
         // A router that started before the table was sharded may find it empty.
-        return Parallel.map(Hosts.SIDE_BY_SIDE, hosts.shards(), shard -> ifAnswered(() -> ask.apply(hosts.shard(shard.name()))))
+        return Parallel.map(
+                        Hosts.SIDE_BY_SIDE,
+                        hosts.shards(),
+                        shard -> ifAnswered(() -> ask.apply(hosts.shard(shard.name()))))
                 .stream()
                 .flatMap(Optional::stream)
                 .findFirst();

@@ -1,9 +1,9 @@
 package cutline.restore.protocol;
 
-import cutline.mongo.ErrorCodes;
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
+import cutline.mongo.ErrorCodes;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -17,8 +17,9 @@ record SwitchStep(Target target, Route route, TaskDispatcher dispatcher, Leaders
 
     private static final int MOST_TRIES = 5;
 
-    private static final String MOVED = "every document is restored, but a client's movePrimary copied collections during"
-            + " the switch, and nothing proves the copies exact; for that proof, restore again";
+    private static final String MOVED =
+            "every document is restored, but a client's movePrimary copied collections during"
+                    + " the switch, and nothing proves the copies exact; for that proof, restore again";
 
     /**
      * @param laterWrite what a client has written on top of the restored state
@@ -113,7 +114,9 @@ record SwitchStep(Target target, Route route, TaskDispatcher dispatcher, Leaders
                 performOnce(swaps);
                 return swaps;
             } catch (Failure failure) {
-                if (route.blocksWrites() || tries == MOST_TRIES || swaps.followingMoves(blockedAt).isPresent()) {
+                if (route.blocksWrites()
+                        || tries == MOST_TRIES
+                        || swaps.followingMoves(blockedAt).isPresent()) {
                     throw failure;
                 }
                 if (tries == TRIES_WITHOUT_BLOCK && swaps.removingNewcomers().isPresent()) {

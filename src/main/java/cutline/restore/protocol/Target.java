@@ -1,8 +1,8 @@
 package cutline.restore.protocol;
 
-import cutline.restore.plan.Scope;
 import cutline.base.ClusterTime;
 import cutline.past.Name;
+import cutline.restore.plan.Scope;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -1,12 +1,12 @@
 package cutline.restore.protocol;
 
-import cutline.past.Name;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
 import cutline.job.HeldLease;
 import cutline.past.ClusterAt;
+import cutline.past.Name;
 import cutline.restore.plan.Unstored;
 import java.util.Optional;
 import java.util.function.Supplier;

@@ -1,9 +1,5 @@
 package cutline.restore.route;
 
-import cutline.restore.audit.PrimaryMoves;
-import java.util.stream.Stream;
-import cutline.restore.schema.Views;
-import cutline.restore.plan.Scope;
 import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
@@ -18,6 +14,7 @@ import cutline.mongo.Sessions;
 import cutline.past.Name;
 import cutline.restore.audit.OplogSince;
 import cutline.restore.audit.OplogWrites;
+import cutline.restore.audit.PrimaryMoves;
 import cutline.restore.audit.PrivilegedClients;
 import cutline.restore.fence.BlockRequests;
 import cutline.restore.fence.CommandFence;
@@ -26,9 +23,11 @@ import cutline.restore.fence.Hosts;
 import cutline.restore.fence.TransactionDrainer;
 import cutline.restore.fence.TransactionFence;
 import cutline.restore.files.Tripwire;
+import cutline.restore.plan.Scope;
 import cutline.restore.protocol.Target;
 import cutline.restore.schema.BuildAborter;
 import cutline.restore.schema.LiveCatalog;
+import cutline.restore.schema.Views;
 import cutline.restore.schema.Zones;
 import cutline.restore.ttl.TtlResumption;
 import dev.failsafe.Failsafe;
@@ -42,6 +41,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,7 @@
 package cutline.restore.route;
 
-import java.util.Optional;
-import cutline.base.ClusterTime;
 import com.mongodb.client.ClientSession;
+import cutline.base.ClusterTime;
 import cutline.bson.Fields;
 import cutline.mongo.Endpoint;
 import cutline.mongo.ErrorCodes;
@@ -10,6 +9,7 @@ import cutline.mongo.Rejected;
 import cutline.mongo.Server;
 import cutline.restore.fence.Hosts;
 import java.util.List;
+import java.util.Optional;
 import org.bson.BsonDocument;
 
 /** A row that a transaction uses up. However many leaders try that transaction, it commits at most once, and the row says if it has. */

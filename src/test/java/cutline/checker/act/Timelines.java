@@ -135,8 +135,8 @@ public record Timelines(Backups backups, Restores restores, Clients clients, Pla
         Picture target = restores.camera().now();
         restores.awaitRestorable(target);
         String time = Times.spell(target.mark().time());
-        Operation restore =
-                staging.follow(staging.run(staging.withStore("--from", "restore", "--time", time, "--yes", "--no-undo")), false);
+        Operation restore = staging.follow(
+                staging.run(staging.withStore("--from", "restore", "--time", time, "--yes", "--no-undo")), false);
         history().add(new Elsewhere(restore, target, new Camera(database, history()).nowOffTheRecord()));
     }
 
