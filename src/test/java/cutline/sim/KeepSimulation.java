@@ -71,6 +71,7 @@ public final class KeepSimulation {
     private final Map<Group, ModelGroup> groups = new LinkedHashMap<>();
     private final Map<Group, Compactor> holders = new LinkedHashMap<>();
     private final List<Compactor> stale = new ArrayList<>();
+    private final List<Compactor> ofLeaving = new ArrayList<>();
 
     /** The oracle: until when each backup must be kept, by its time. */
     private final NavigableMap<ClusterTime, Instant> owed = new TreeMap<>();
@@ -171,6 +172,9 @@ public final class KeepSimulation {
                 removedAt = config().now().next();
                 holders.remove(LEAVING);
             }
+            // Before the floor reaches the last weekly backup that has that shard, whose base the leader must then
+            // write.
+            case 22 -> stale.removeAll(ofLeaving);
             case 25 -> withdraw(owed.firstKey());
             case 40 -> {
                 // A restore of the daily backup that is next to expire, which lasts until after that.
@@ -238,6 +242,9 @@ public final class KeepSimulation {
 
     private void replaceHolder(Group group) {
         holders.put(group, new Compactor(archive, group, ++token, PIECE_BYTES));
+        if (group.equals(LEAVING)) {
+            ofLeaving.add(holders.get(group));
+        }
     }
 
     private void requireKept(boolean readAll) {
