@@ -39,6 +39,10 @@ public final class ShellJson {
         if (name.equals("Date") && call.group("new") == null) {
             throw new JsonParseException("Date(...) is the present time as a string; a date is new Date(...)");
         }
+        if (name.equals("Date") && given.size() > 1) {
+            throw new JsonParseException(
+                    "new Date(year, month, ...) is in the shell's time zone; write new Date('2027-01-05T00:00:00Z')");
+        }
         return switch (name + "/" + given.size()) {
             case "Long/1", "Long.fromString/1" -> "NumberLong(" + first + ")";
             case "Int32/1" -> "NumberInt(" + first + ")";

@@ -96,7 +96,9 @@ final class HistoryCommand implements Runnable {
             throw new NoSuchDocument("that document of " + name + " was erased, as 'cutline forget' has recorded");
         }
         if (shown.newest.total() == 0) {
-            throw document.missing("at any time kept", replay(view, name, id.nearMisses()).ids);
+            boolean narrowed = since.isAfter(ClusterTime.MIN) || until.isBefore(ClusterTime.MAX);
+            String when = narrowed ? "in that range (without --since and --until, all times are searched)" : "at any time kept";
+            throw document.missing(when, replay(view, name, id.nearMisses()).ids);
         }
         document.requireOneMeaning(shown.ids);
         return shown;
