@@ -5,4 +5,5 @@ document of the year 1 expired before the proof, which took that for a client's 
 
 **Fix.** A partial rewind whose survey finds such a document to put back has the collection loaded instead. In staging a TTL index is plain.
 
-**Test.** `PartialRestoreIT.aRewindOutlastsTheExpiryOfWhatItPutsBack`.
+**Test.** `PartialRestoreIT.aRewindOutlastsTheExpiryOfWhatItPutsBack`. A live document that expires meanwhile ends in the same load:
+`RewindAmidOthersIT.aLiveDocumentThatExpiresMeanwhileComesBackByALoad`.

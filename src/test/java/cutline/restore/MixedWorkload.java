@@ -6,7 +6,9 @@ import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.MongoException;
+import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
+import com.mongodb.client.model.Sorts;
 import cutline.base.ClusterTime;
 import cutline.bson.RandomValues;
 import cutline.lab.judge.Judge;
@@ -170,12 +172,24 @@ final class MixedWorkload {
                 .map(Place::namespace)
                 .toList();
         return sandbox.cluster().shards().stream()
-                .flatMap(shard -> capped.stream()
-                        .map(namespace -> Menagerie.collection(shard.primary().client(), "local", "oplog.rs")
-                                .find(Filters.and(Filters.gt("ts", time), Filters.eq("ns", namespace)))
-                                .first()))
-                .anyMatch(
-                        next -> next != null && next.getString("op").getValue().equals("d"));
+                .map(shard -> Menagerie.collection(shard.primary().client(), "local", "oplog.rs"))
+                .anyMatch(oplog -> capped.stream().anyMatch(namespace -> splitsAnEviction(time, oplog, namespace)));
+    }
+
+    /** One insert may evict several documents, so other deletes can lie between it and the next. */
+    private static boolean splitsAnEviction(BsonTimestamp time, MongoCollection<BsonDocument> oplog, String namespace) {
+        BsonDocument next = oplog.find(Filters.and(Filters.gt("ts", time), Filters.eq("ns", namespace)))
+                .first();
+        if (next == null || !next.getString("op").getValue().equals("d")) {
+            return false;
+        }
+        BsonDocument cause = oplog.find(
+                        Filters.and(Filters.lte("ts", time), Filters.eq("ns", namespace), Filters.ne("op", "d")))
+                .sort(Sorts.descending("$natural"))
+                .first();
+        return cause != null
+                && cause.getString("op").getValue().equals("i")
+                && next.getTimestamp("ts").getTime() - cause.getTimestamp("ts").getTime() <= 1;
     }
 
     private void migrate(RandomValues values) {

@@ -46,7 +46,7 @@ final class RewindAmidOthersIT {
     @BeforeAll
     static void start() {
         sandbox =
-                Rewinding.backedUp(LAB.sandbox(ClusterSpec.sharded(2).members(1).testCommands()));
+                Rewinding.backedUp(LAB.sandbox(ClusterSpec.sharded(2).members(1).testCommands().mongodArguments("--setParameter", "ttlMonitorSleepSecs=1")));
         sandbox.cluster().admin(new Document("balancerStop", 1));
         first = sandbox.cluster().shard(0).primary();
         second = sandbox.cluster().shard(1).primary();
@@ -163,6 +163,46 @@ final class RewindAmidOthersIT {
     }
 
     @Test
+    void aChangeStreamSeesNoWriteWithoutItsShardKey() {
+        shop.shardByK("orders");
+        first.admin(Document.parse("{applyOps: [{op: 'i', ns: 'shop.orders', o: {k: 1, _id: 1}}]}"));
+        Snapshot good = shop.remember();
+        shop.delete("orders", "{k: 1}");
+
+        try (MongoCursor<BsonDocument> events = shop.collection("orders")
+                .watch()
+                .withDocumentClass(BsonDocument.class)
+                .cursor()) {
+            shop.rewindTo(good, ONLY);
+
+            assertThat(events.next()).doesNotContainKey("documentKey");
+        }
+        assertThat(shop.collection("orders").find().first().getFirstKey()).isEqualTo("k");
+    }
+
+    /** A TTL index can be held at 68 years at most, so the proof finds such a document missing, and no rewind could keep it. */
+    @Test
+    void aLiveDocumentThatExpiresMeanwhileComesBackByALoad() {
+        setTtlMonitor(false);
+        shop.run("{createIndexes: 'orders', indexes: [{key: {at: 1}, name: 'ttl', expireAfterSeconds: 1}]}");
+        shop.insert("orders", 2, i -> i == 0 ? "{_id: 0, at: {$date: '0001-01-01T00:00:00Z'}}" : "{_id: 1}");
+        Snapshot good = shop.remember();
+        shop.delete("orders", "{_id: 1}");
+        Cli.Running rewind;
+        try (Trap rewriting = Trap.on(first.client(), "insert")) {
+            rewind = shop.start(good, ONLY);
+            rewriting.awaitHits(1);
+            setTtlMonitor(true);
+            Await.until("the document to expire", () -> shop.collection("orders").countDocuments() == 0);
+            setTtlMonitor(false);
+        }
+
+        assertThat(rewind.await().succeeded().json().getString("reason")).contains("loaded 1 collection anew");
+        assertThat(shop.collection("orders").countDocuments()).isEqualTo(2);
+        setTtlMonitor(true);
+    }
+
+    @Test
     void aDocumentThatAMigrationLeftBehindComesBack() {
         shop.shardByK("orders");
         shop.insert("orders", 2, i -> i == 0 ? "{_id: 0, k: 200}" : "{_id: 1, k: {$maxKey: 1}}");
@@ -235,6 +275,10 @@ final class RewindAmidOthersIT {
         shop.shardByK("orders");
         shop.move("orders", 200, 2000, 1, true);
         shop.insert("orders", 300, i -> "{_id: %d, k: %d}".formatted(i, i));
+    }
+
+    private static void setTtlMonitor(boolean enabled) {
+        first.admin(new Document("setParameter", 1).append("ttlMonitorEnabled", enabled));
     }
 
     private static void changeKey(int id, int key) {

@@ -66,7 +66,7 @@ final class RewindOverlapIT {
 
         shop.restoring().assertHolds(good);
         assertThat(result.getString("reason")).contains("Rewound 250,309 documents in place.");
-        assertThat(events(result)).doesNotContain("going round again");
+        assertThat(events(result)).contains("once writes are blocked").doesNotContain("going round again");
     }
 
     @Test

@@ -2,6 +2,7 @@ package cutline.restore.rewind;
 
 import com.google.common.collect.Sets;
 import cutline.base.ClusterTime;
+import cutline.base.Units;
 import cutline.diff.BodyFile;
 import cutline.diff.CollectionPair;
 import cutline.diff.Damage;
@@ -19,6 +20,9 @@ import cutline.restore.staging.Staging;
 import cutline.restore.ttl.DueDocuments;
 import cutline.run.RunRef;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.stream.Collectors;
+import cutline.restore.schema.VerbatimInserts;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -76,13 +80,31 @@ final class ShardWork implements AutoCloseable {
     }
 
     private Damage damageOf(TaskRun taskRun, ShardDiff survey) {
-        if (!job.request().scope().whole()) {
-            job.heldLease().waiting(() -> {
-                loadWhatWouldExpire(new Reloads(taskRun), survey);
-                return survey;
-            });
-        }
+        job.heldLease().waiting(() -> {
+            Reloads reloads = new Reloads(taskRun);
+            loadWhatWouldLackItsShardKey(reloads, survey);
+            if (!job.request().scope().whole()) {
+                loadWhatWouldExpire(reloads, survey);
+            }
+            return survey;
+        });
         return survey.damage();
+    }
+
+    /** {@code applyOps} takes no shard version, so its change events have no shard key and would mislead a mirror. */
+    private static void loadWhatWouldLackItsShardKey(Reloads reloads, ShardDiff survey) {
+        Set<UUID> sharded = survey.damage().collections().stream()
+                .filter(uuid -> survey.collection(uuid).now().sharding() != null)
+                .collect(Collectors.toCollection(HashSet::new));
+        if (sharded.isEmpty()) {
+            return;
+        }
+        survey.visitWrong(repair -> {
+            UUID uuid = repair.key().collection();
+            if (repair.wanted() && VerbatimInserts.isNeededFor(repair.body()) && sharded.remove(uuid)) {
+                reloads.add(survey.collection(uuid), "a document's _id is not its first field");
+            }
+        });
     }
 
     /** Only the write block stops expiry altogether. A held index would delete such a document as soon as it is back. */
@@ -145,6 +167,11 @@ final class ShardWork implements AutoCloseable {
             deferred = job.heldLease()
                     .waiting(() -> Optional.ofNullable(estimate(order)))
                     .orElse(null);
+            if (deferred != null) {
+                job.heldLease()
+                        .post("will look up about " + Units.count(deferred.damage().documents(), "document") + " of "
+                                + job.shard() + " once writes are blocked");
+            }
         }
         return Optional.ofNullable(deferred).map(Estimate::damage);
     }
