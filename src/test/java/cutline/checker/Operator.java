@@ -63,11 +63,9 @@ record Operator(
         FORGET
     }
 
-    /** With {@code only}, every step is one of those. */
-    void work(Instant deadline, List<Step> only, Dice dice) {
-        if (only.isEmpty()) {
-            OPENING.forEach(step -> take(step, dice.split()));
-        }
+    /** With {@code only}, every step after the opening is one of those. */
+    void work(List<Step> opening, Instant deadline, List<Step> only, Dice dice) {
+        (opening.isEmpty() && only.isEmpty() ? OPENING : opening).forEach(step -> take(step, dice.split()));
         Deque<Step> deck = new ArrayDeque<>();
         while (Instant.now().isBefore(deadline)) {
             if (deck.isEmpty()) {

@@ -38,6 +38,12 @@ final class Options {
     @Option(names = "--steps", split = ",", description = "Take only these steps: ${COMPLETION-CANDIDATES}.")
     List<Operator.Step> steps = List.of();
 
+    @Option(
+            names = "--opening",
+            split = ",",
+            description = "Take these steps first, however long they last. Without --steps: full,contest,load,rewind.")
+    List<Operator.Step> opening = List.of();
+
     @Option(names = "--methods", split = ",", description = "Those of the restores whose step names none.")
     List<String> methods = List.of("auto", "load", "rewind", "files");
 

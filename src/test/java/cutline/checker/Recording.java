@@ -122,7 +122,7 @@ final class Recording {
                                             ? null
                                             : new PlannedFaults(rig, nemesis, options.swapFaults, history),
                                     history)
-                            .work(Instant.now().plus(options.length), options.steps, dice.split());
+                            .work(options.opening, Instant.now().plus(options.length), options.steps, dice.split());
                 }
                 clients.close();
                 members.compare();

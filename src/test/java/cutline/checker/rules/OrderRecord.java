@@ -28,7 +28,8 @@ record OrderRecord(
         Map<String, Object> found,
         @Nullable String conflict,
         boolean counter) {
-    private static final String TOO_BUSY = "clients never left it alone";
+    /** No orphan and no busy client is an excuse. */
+    private static final Set<String> RIVALS = Set.of("written since", "deleted since");
 
     /** Whether an acknowledged good write is missing, or any is there twice. */
     boolean lostAWrite() {
@@ -71,8 +72,7 @@ record OrderRecord(
             boolean same = List.copyOf(good.entrySet()).equals(List.copyOf(found.entrySet()));
             return same ? Optional.empty() : Optional.of("is not listed, and should be " + good);
         }
-        boolean busy = conflict.startsWith(TOO_BUSY);
-        if ((busy ? later() : rivals).isEmpty()) {
+        if (rivals.isEmpty() || !RIVALS.contains(conflict)) {
             return Optional.of("is listed for a reason that its writes do not give");
         }
         boolean wasInserted = damage().orElseThrow().kind() == Kind.BAD_INSERT;
@@ -81,7 +81,7 @@ record OrderRecord(
         boolean stockMayStay = !counter && rivals.stream().anyMatch(write -> write.adds() != 0);
         return Sets.union(good.keySet(), found.keySet()).stream()
                 .filter(path -> !Objects.equals(found.get(path), good.get(path)))
-                .filter(path -> !((busy || (stockMayStay && path.equals(Order.STOCK)))
+                .filter(path -> !(stockMayStay && path.equals(Order.STOCK)
                         && Objects.equals(found.get(path), spoiled.get(path))))
                 .findFirst()
                 .map(path -> "should have " + path + " " + good.get(path));

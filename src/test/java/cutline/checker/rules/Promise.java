@@ -25,6 +25,7 @@ public enum Promise {
     VERIFY("verify finds nothing in an undamaged store"),
     ENDS("Under a fault that lasts, a restore ends by itself and leaves no writes blocked without need"),
     GREEN("What is offered can be read, and status tells when it cannot"),
+    READS("A read fails only for a fault of what it needs, and names that"),
     OWN_HISTORY("A copy of the cluster stands back from the original's store"),
     TIME_OF_DAY("A time of day that a wrong clock skipped is refused"),
     INTERFACE("Exit statuses and JSON are as documented");

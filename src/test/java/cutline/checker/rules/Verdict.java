@@ -1,6 +1,7 @@
 package cutline.checker.rules;
 
 import cutline.checker.record.History;
+import cutline.checker.record.Outage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -31,6 +32,10 @@ public final class Verdict {
         new FenceRules(history, verdict).check();
         new StallRules(history, verdict).check();
         new TimelineRules(history, verdict).check();
+        // The history has none of another's faults.
+        if (!history.all(Outage.class).isEmpty()) {
+            new FailedReadRules(history, verdict).check();
+        }
         return verdict;
     }
 
