@@ -8,6 +8,6 @@ A model that wrote none of the code found this.
 
 **Fix.** A request records whether its end was named. An open-ended one without `--bad` ends where the same line ended before (`SecondRun`), and is settled before any wait. A failure prints the exact times.
 
-**Test.** `UndoRequestTest`, and `UndoIT.theSameLineAgainLeavesLaterWrites`.
+**Test.** `UndoRequestTest`, `UndoIT.theSameLineAgainLeavesLaterWrites` and `linesThatWaitForTheLockLeaveTheWritesOfThatTime`.
 
 Lines with `--bad` are not clipped: what newly matches the filter is damage by definition. A relative `--since` that has moved past the whole first run cannot be told from a new undo.

@@ -97,7 +97,9 @@ final class HistoryCommand implements Runnable {
         }
         if (shown.newest.total() == 0) {
             boolean narrowed = since.isAfter(ClusterTime.MIN) || until.isBefore(ClusterTime.MAX);
-            String when = narrowed ? "in that range (without --since and --until, all times are searched)" : "at any time kept";
+            String when = narrowed
+                    ? "in that range (without --since and --until, all times are searched)"
+                    : "at any time kept";
             throw document.missing(when, replay(view, name, id.nearMisses()).ids);
         }
         document.requireOneMeaning(shown.ids);

@@ -29,6 +29,7 @@ final class EntryChanges {
     private static final byte[] NO_BODY = {};
     private static final int DIFF_FORMAT = 2;
     private static final String UNDO_FENCE = "admin." + Namespaces.UNDO_FENCE;
+    private static final String TICKETS = "admin." + Namespaces.TICKETS;
     private static final String TRIPWIRE = "admin." + Namespaces.TRIPWIRE_PREFIX;
 
     /** These change neither documents nor finished indexes. A dropped database's collections are logged one by one. */
@@ -84,6 +85,8 @@ final class EntryChanges {
                     }
                 } else if (entry.namespace().equals(UNDO_FENCE)) {
                     noteUndo(entry.object());
+                } else if (entry.op().equals("u") && entry.namespace().equals(TICKETS)) {
+                    undo = LoggedTransaction.RESTORE;
                 } else if (entry.op().equals("u") && entry.namespace().startsWith(TRIPWIRE)) {
                     addFills(entry.object());
                 }

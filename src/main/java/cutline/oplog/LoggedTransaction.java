@@ -23,14 +23,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The documents that one transaction wrote, or some of them. Each group logs its own, under the same {@code time} and {@code id}.
- * A transaction with a single write is logged only if it is an undo's.
+ * A transaction with a single write is logged only if it is an undo's or a restore's.
  *
  * @param time when it took effect
- * @param operation the undo that it belongs to
+ * @param operation the undo that it belongs to, or {@link #RESTORE}
  * @param keys each cut to its {@link Key#floor}
  */
 public record LoggedTransaction(
         ClusterTime time, long id, @Nullable String operation, List<Key> keys) {
+    /** Stands for any restore of single documents. */
+    public static final String RESTORE = "restore";
+
     private static final UUID COLLECTION = new UUID(0, 1);
     private static final int KEYS_IN_A_VERSION = 500;
 

@@ -20,6 +20,9 @@ public final class Namespaces {
     /** That write sets this field to the undo's id, a slash and anything. The log keeps the id. */
     public static final String UNDO_FIELD = "undo";
 
+    /** The transaction of a restore of single documents writes to this collection of {@code admin}. */
+    public static final String TICKETS = "cutline.tickets";
+
     /** Starts the name of the collection that holds a time series. */
     public static final String BUCKETS_PREFIX = "system.buckets.";
 

@@ -34,7 +34,10 @@ final class Authorship {
     /** What a write that came after the writes of {@code damage} is to them. */
     Author of(JudgedWrite later, Span damage) {
         Author author = later.author() == null ? Author.CLIENT : of(later.author(), damage);
-        return author == Author.CLIENT && (later.damages() || later.duringRestore()) ? Author.RELAPSE : author;
+        if (author != Author.CLIENT) {
+            return author;
+        }
+        return later.duringRestore() ? Author.RESTORE : later.damages() ? Author.RELAPSE : author;
     }
 
     private Author of(UndoState undo, Span damage) {
@@ -58,7 +61,7 @@ final class Authorship {
         boolean tookAll = other.covers(damage.from()) && other.covers(damage.to());
         boolean tookNothingElse =
                 request.takesWholeSpan() && !other.since().isBefore(request.since()) && request.covers(other.until());
-        return tookAll || tookNothingElse ? Author.UNDO : Author.OVERLAPPING_UNDO;
+        return tookAll ? Author.UNDO : tookNothingElse ? Author.PARTIAL_UNDO : Author.OVERLAPPING_UNDO;
     }
 
     private static boolean isAmong(@Nullable ClusterTime write, Span damage) {

@@ -35,6 +35,7 @@ final class DamageCursor extends AbstractIterator<Found> implements Cursor<Found
     private static final int BATCH_BYTES = 2 << 20;
 
     private final DamageRules rules;
+    private final Set<ClusterTime> documentRestores;
     private final Cursor<Write> writes;
     private final Cursor<Version> undoWrites;
     private final PeekingIterator<Version> nextUndoWrite;
@@ -44,8 +45,14 @@ final class DamageCursor extends AbstractIterator<Found> implements Cursor<Found
     private @Nullable Key authorsAreOf;
 
     /** @param undoWrites from {@link EarlierUndos#writes} */
-    DamageCursor(DamageRules rules, Cursor<Write> writes, Cursor<Version> undoWrites, Runnable pulse) {
+    DamageCursor(
+            DamageRules rules,
+            Set<ClusterTime> documentRestores,
+            Cursor<Write> writes,
+            Cursor<Version> undoWrites,
+            Runnable pulse) {
         this.rules = rules;
+        this.documentRestores = documentRestores;
         this.writes = writes;
         this.undoWrites = undoWrites;
         this.nextUndoWrite = Iterators.peekingIterator(undoWrites);
@@ -121,7 +128,8 @@ final class DamageCursor extends AbstractIterator<Found> implements Cursor<Found
                             ? Set.of()
                             : Maps.filterValues(earlier, found -> found.get(place))
                                     .keySet(),
-                    Iterables.any(rules.restores(), restore -> restore.contains(write.time())),
+                    documentRestores.contains(write.time())
+                            || Iterables.any(rules.restores(), restore -> restore.contains(write.time())),
                     authorOf(write)));
         }
     }

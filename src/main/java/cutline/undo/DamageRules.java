@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * A request made ready to tell damage from other writes.
  *
  * @param earlierBad the {@code --bad} of each earlier undo that had one
- * @param restores when restores were changing the cluster
+ * @param restores when restores were changing the cluster, apart from those of single documents
  */
 record DamageRules(
         UndoRequest request,

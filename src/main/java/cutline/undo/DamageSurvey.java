@@ -1,5 +1,6 @@
 package cutline.undo;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
@@ -25,12 +26,15 @@ import cutline.run.KeyRange;
 import cutline.run.RunReader;
 import cutline.undo.write.DamagedDocument;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -55,6 +59,7 @@ public final class DamageSurvey {
     private final RunReader reader;
     private final DocumentWrites writes;
     private final DamageRules rules;
+    private final Supplier<Set<ClusterTime>> documentRestores = Suppliers.memoize(this::findDocumentRestores);
 
     /** @param changedAFieldTwice see {@link DamageTracker#changedAFieldTwice} */
     record Found(DamagedDocument document, boolean changedAFieldTwice) {}
@@ -192,6 +197,7 @@ public final class DamageSurvey {
         try {
             return new DamageCursor(
                     rules,
+                    waiting.until(documentRestores),
                     written,
                     waiting.until(() -> rules.earlier().writes(range, this::transactions)),
                     waiting::pulse);
@@ -199,6 +205,18 @@ public final class DamageSurvey {
             written.close();
             throw e;
         }
+    }
+
+    /** When a {@code restore --id} committed. It opens no dirty span, and only counters and second runs need to know. */
+    private Set<ClusterTime> findDocumentRestores() {
+        Set<ClusterTime> times = new HashSet<>();
+        if (!request.counters().isEmpty() || !rules.earlier().runs().isEmpty()) {
+            try (Cursor<LoggedTransaction> logged = transactions(writes.span())) {
+                logged.filter(transaction -> LoggedTransaction.RESTORE.equals(transaction.operation()))
+                        .forEachRemaining(transaction -> times.add(transaction.time()));
+            }
+        }
+        return times;
     }
 
     SplitFinder splitFinder() {

@@ -137,7 +137,7 @@ final class UndoLeader {
         }
     }
 
-    /** Two documents that swapped a unique value may be with different workers, so only now can both be written. */
+    /** Two documents that swapped a unique value may be with different workers, so only now can both be written. Nor does waiting hold up any other. */
     private void writePostponed(UndoState state) {
         Scope scope = Objects.requireNonNull(state.scope());
         NavigableSet<Key> keys = new ConcurrentSkipListSet<>();
@@ -152,7 +152,6 @@ final class UndoLeader {
         if (keys.isEmpty()) {
             return;
         }
-        lease.note("putting unique values back");
         context.seal(state, scope.leader());
         keys.removeAll(context.doneBy(state, scope.leader(), keys.first()));
         if (keys.isEmpty()) {
@@ -162,13 +161,14 @@ final class UndoLeader {
         try (LiveHistory recent = context.liveHistory(
                         new KeyRange(keys.first(), keys.last().next()));
                 Cursor<Found> found = context.survey(recent.horizon()).read(List.copyOf(keys), context)) {
+            lease.note("writing postponed documents");
             BatchWriter writer = context.writer(state, collection, recent, scope.leader());
-            OrphanWait orphans = new OrphanWait(context);
+            ObstacleWait obstacles = new ObstacleWait(context);
             while (found.hasNext()) {
                 List<DamagedDocument> some = take(found);
                 recent.forgetBefore(some.getFirst().key());
                 UniqueValues.resolve(
-                        collection, writer, some, () -> context.state().isWriting(), orphans::pause);
+                        collection, writer, some, () -> context.state().isWriting(), obstacles::pause);
                 lease.advanced();
             }
         }

@@ -80,13 +80,13 @@ final class UndoWorker {
     private void run() {
         context.seal(state, number);
         lease.activate();
-        lease.note("undoing");
         KeyRange whole = scope.parts().get(number).range();
         KeyRange left = lease.saved(Position.class)
                 .map(saved -> new KeyRange(saved.next(), whole.to()))
                 .orElse(whole);
         Set<Key> done = context.doneBy(state, number, left.from());
         try (LiveHistory recent = context.liveHistory(left)) {
+            lease.note("undoing");
             DamageSurvey survey = context.survey(recent.horizon());
             long total = survey.bytes(whole);
             bytesDone = total - survey.bytes(left);

@@ -186,7 +186,8 @@ class RecordsIT {
                 .extracting(each -> each.getString("change"))
                 .containsExactly("inserted", "updated", "deleted");
         assertThat(cutline("history", "a.parcels", "--id", "9").status()).isEqualTo(4);
-        assertThat(cutline("history", "a.parcels", "--id", "7", "--since", end.toString()).err())
+        assertThat(cutline("history", "a.parcels", "--id", "7", "--since", end.toString())
+                        .err())
                 .contains("in that range")
                 .doesNotContain("at any time");
     }

@@ -45,8 +45,10 @@ final class RewindAmidOthersIT {
 
     @BeforeAll
     static void start() {
-        sandbox =
-                Rewinding.backedUp(LAB.sandbox(ClusterSpec.sharded(2).members(1).testCommands().mongodArguments("--setParameter", "ttlMonitorSleepSecs=1")));
+        sandbox = Rewinding.backedUp(LAB.sandbox(ClusterSpec.sharded(2)
+                .members(1)
+                .testCommands()
+                .mongodArguments("--setParameter", "ttlMonitorSleepSecs=1")));
         sandbox.cluster().admin(new Document("balancerStop", 1));
         first = sandbox.cluster().shard(0).primary();
         second = sandbox.cluster().shard(1).primary();
@@ -193,7 +195,8 @@ final class RewindAmidOthersIT {
             rewind = shop.start(good, ONLY);
             rewriting.awaitHits(1);
             setTtlMonitor(true);
-            Await.until("the document to expire", () -> shop.collection("orders").countDocuments() == 0);
+            Await.until(
+                    "the document to expire", () -> shop.collection("orders").countDocuments() == 0);
             setTtlMonitor(false);
         }
 

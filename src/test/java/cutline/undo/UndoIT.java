@@ -6,15 +6,17 @@ import static org.assertj.core.api.Assertions.tuple;
 import com.google.common.collect.ObjectArrays;
 import com.mongodb.ConnectionString;
 import com.mongodb.client.ClientSession;
+import com.mongodb.client.MongoCursor;
 import com.mongodb.client.model.BulkWriteOptions;
 import com.mongodb.client.model.DeleteOneModel;
 import com.mongodb.client.model.InsertOneModel;
 import com.mongodb.client.model.ReplaceOneModel;
 import com.mongodb.client.model.WriteModel;
+import com.mongodb.client.model.changestream.ChangeStreamDocument;
 import cutline.archive.Archive;
 import cutline.base.ClusterTime;
-import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
+import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Node;
@@ -28,7 +30,10 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.Document;
 import org.bson.RawBsonDocument;
@@ -192,6 +197,58 @@ final class UndoIT {
         orders.assertHolds("{_id: 1}", "{_id: 2}");
     }
 
+    /** No first run is on record when either is typed, so only the time at which the span is settled protects the insert. */
+    @Test
+    void linesThatWaitForTheLockLeaveTheWritesOfThatTime() {
+        Undoing orders = new Undoing(sandbox, "queued");
+        orders.insert(
+                100,
+                i -> "{_id: %d, pad: '%s'}"
+                        .formatted(i, UUID.randomUUID().toString().repeat(10_000)));
+        String since = orders.now().toString();
+        orders.delete("{_id: 0}");
+        sandbox.awaitRestorable(orders.now());
+        sandbox.cli().json("backup", "--full", "--max-rate", "1KB", "--no-wait");
+        String[] line = {"undo", orders.namespace(), "--since", since, "--yes", "--wait-for-lock", "5min"};
+        List<Cli.Running> undos =
+                List.of(sandbox.cli().start(line), sandbox.cli().start(line));
+        undos.forEach(undo -> Await.until("it to wait", () -> undo.errSoFar().contains("Waiting up to")));
+        orders.insert("{_id: 'good'}");
+        sandbox.awaitRestorable(orders.now());
+
+        sandbox.cli().json("cancel");
+        undos.forEach(undo -> undo.await().succeeded());
+
+        assertThat(orders.collection().countDocuments()).isEqualTo(101);
+    }
+
+    @Test
+    void aCounterThatARestoreHasSetIsNotTakenForIncremented() {
+        Undoing orders = new Undoing(sandbox, "restored").sharded();
+        orders.insert(3, "{_id: %d, k: 1, n: 5}"::formatted);
+        ClusterTime since = orders.now();
+        orders.update("{}", "{$inc: {n: 50}}");
+        ClusterTime until = orders.now();
+        orders.update("{}", "{$inc: {n: 1}}");
+        restoreOne(orders, 0, since);
+
+        assertThat(orders.undo(since, until, "--counter", "n"))
+                .containsEntry("undone", 2)
+                .containsEntry("conflicts", 0);
+        restoreOne(orders, 1, until);
+
+        assertThat(orders.listed(orders.undo(since, until, "--counter", "n"), "conflicts"))
+                .extracting(conflict -> conflict.get("_id"))
+                .containsExactly(1);
+        orders.assertHolds("{_id: 0, k: 1, n: 5}", "{_id: 1, k: 1, n: 55}", "{_id: 2, k: 1, n: 6}");
+    }
+
+    private static void restoreOne(Undoing orders, int id, ClusterTime time) {
+        sandbox.awaitRestorable(time);
+        sandbox.cli()
+                .json("restore", "--only", orders.namespace(), "--id", "" + id, "--time", time.toString(), "--yes");
+    }
+
     @Test
     void onlyShardsThatStillExistGetWork() {
         Undoing orders = new Undoing(sandbox, "drained").sharded();
@@ -291,57 +348,115 @@ final class UndoIT {
                 .contains("Left out: 2 ids");
     }
 
-    /** The damage put the document into a range that then left, so its old shard has it as an orphan. */
+    /** The damage put both into a range that then left, so their old shard has them as orphans. */
     @Test
-    void anOrphanInTheWayIsNamedAndALaterRunSucceeds() {
+    void anOrphanThatStaysDoesNotStopTheUndo() {
         Undoing orders = new Undoing(sandbox, "orphaned").sharded();
-        orders.insert("{_id: 1, k: 0}");
+        orders.insert("{_id: 1, k: 0}", "{_id: 2, k: 0}", "{_id: 3, k: 5}");
         ClusterTime since = orders.now();
-        orders.collection().updateOne(Document.parse("{_id: 1, k: 0}"), Document.parse("{$set: {k: 5}}"));
-        ClusterTime until = orders.now();
+        changeShardKey(orders, 1);
+        changeShardKey(orders, 2);
         Node donor = sandbox.cluster().shard(0).primary();
-        donor.admin(Document.parse("{configureFailPoint: 'suspendRangeDeletion', mode: 'alwaysOn'}"));
+        donor.admin(new Document("setParameter", 1).append("orphanCleanupDelaySecs", 900));
         try {
             orders.move(5, 1);
+            orders.delete("{_id: 2, k: 5}");
+            Document result;
+            try (MongoCursor<ChangeStreamDocument<RawBsonDocument>> changes =
+                    orders.collection().watch().iterator()) {
+                result = orders.undo(since, orders.now());
+                orders.insert("{_id: 'end', k: 0}");
 
-            assertThat(orders.listed(orders.undo(since, until), "conflicts"))
-                    .singleElement()
-                    .satisfies(
-                            conflict -> assertThat(conflict.getString("reason")).startsWith("an orphan"));
+                assertThat(Stream.generate(changes::next)
+                                .map(change -> change.getOperationTypeString() + " " + change.getDocumentKey())
+                                .takeWhile(change -> !change.contains("end")))
+                        .containsExactlyInAnyOrder(
+                                "delete {\"k\": 5, \"_id\": 1}",
+                                "insert {\"k\": 0, \"_id\": 1}",
+                                "insert {\"k\": 0, \"_id\": 2}");
+            }
+
+            assertThat(result).containsEntry("undone", 2).containsEntry("conflicts", 0);
+            orders.assertHolds("{_id: 1, k: 0}", "{_id: 2, k: 0}", "{_id: 3, k: 5}", "{_id: 'end', k: 0}");
+            assertThat(heldBy(donor, orders))
+                    .as("the orphan that was in nobody's way")
+                    .containsExactly(3);
+            sandbox.awaitRestorable(orders.now());
+            assertThat(orders.reverse(result)).containsEntry("undone", 2).containsEntry("conflicts", 0);
+            orders.assertHolds("{_id: 1, k: 5}", "{_id: 3, k: 5}", "{_id: 'end', k: 0}");
         } finally {
-            donor.admin(Document.parse("{configureFailPoint: 'suspendRangeDeletion', mode: 'off'}"));
+            donor.admin(new Document("setParameter", 1).append("orphanCleanupDelaySecs", 0));
         }
-        donor.admin(new Document("cleanupOrphaned", orders.namespace()));
+    }
 
-        assertThat(orders.undo(since, until)).containsEntry("undone", 1).containsEntry("conflicts", 0);
+    @Test
+    void theCopyOfARangeThatIsMovingInIsNoOrphan() {
+        Undoing orders = new Undoing(sandbox, "arriving").sharded();
+        orders.move(5, 1);
+        orders.insert("{_id: 1, k: 0}");
+        ClusterTime since = orders.now();
+        changeShardKey(orders, 1);
+        ClusterTime until = orders.now();
+        Node recipient = sandbox.cluster().shard(0).primary();
+        Node donor = sandbox.cluster().shard(1).primary();
+        String hold = "{configureFailPoint: 'moveChunkHangAtStep4', mode: '%s'}";
+        donor.admin(Document.parse(hold.formatted("alwaysOn")));
+        CompletableFuture<Void> move = CompletableFuture.runAsync(() -> orders.move(5, 0), Thread::startVirtualThread);
+        Cli.Running undo;
+        try {
+            Await.until("the copy", () -> !heldBy(recipient, orders).isEmpty());
+            undo = orders.start(since, until);
+            awaitWaiting();
+
+            assertThat(heldBy(recipient, orders)).containsExactly(1);
+        } finally {
+            donor.admin(Document.parse(hold.formatted("off")));
+        }
+        move.join();
+
+        assertThat(undo.await().succeeded().json()).containsEntry("undone", 1);
         orders.assertHolds("{_id: 1, k: 0}");
     }
 
     @Test
-    void anOrphanThatGoesSoonIsWaitedFor() {
-        assertThat(undoPastAnOrphan("soon", 20)).containsEntry("undone", 1);
-    }
-
-    @Test
-    @ExpectedFailure("a document that must return to a shard which keeps its orphan for 15 minutes is only listed")
-    void anOrphanThatStaysDoesNotStopTheUndo() {
-        assertThat(undoPastAnOrphan("late", 900)).containsEntry("undone", 1);
-    }
-
-    private static Document undoPastAnOrphan(String name, int staysSeconds) {
-        Undoing orders = new Undoing(sandbox, name).sharded();
-        orders.insert("{_id: 1, k: 0}");
+    void aLockedDocumentIsWaitedForAndHoldsUpNoOther() {
+        Undoing orders = new Undoing(sandbox, "locked").sharded();
+        orders.insert(3, "{_id: %d, k: 0, price: 10}"::formatted);
         ClusterTime since = orders.now();
-        orders.collection().updateOne(Document.parse("{_id: 1, k: 0}"), Document.parse("{$set: {k: 5}}"));
+        orders.update("{}", "{$set: {price: 0}}");
         ClusterTime until = orders.now();
-        Node donor = sandbox.cluster().shard(0).primary();
-        donor.admin(new Document("setParameter", 1).append("orphanCleanupDelaySecs", staysSeconds));
-        try {
-            orders.move(5, 1);
-            return orders.undo(since, until);
-        } finally {
-            donor.admin(new Document("setParameter", 1).append("orphanCleanupDelaySecs", 0));
+        Cli.Running undo;
+        try (ClientSession session = orders.client().startSession()) {
+            session.startTransaction();
+            orders.collection().updateOne(session, Document.parse("{_id: 0, k: 0}"), Document.parse("{$set: {n: 1}}"));
+            undo = orders.start(since, until);
+            awaitWaiting();
+
+            assertThat(orders.collection().countDocuments(Document.parse(ZERO_PRICE)))
+                    .isOne();
+            session.commitTransaction();
         }
+
+        assertThat(undo.await().succeeded().json()).containsEntry("undone", 3).containsEntry("conflicts", 0);
+        orders.assertHolds("{_id: 0, k: 0, price: 10, n: 1}", "{_id: 1, k: 0, price: 10}", "{_id: 2, k: 0, price: 10}");
+    }
+
+    private static void changeShardKey(Undoing orders, int id) {
+        orders.collection().updateOne(new Document("_id", id).append("k", 0), Document.parse("{$set: {k: 5}}"));
+    }
+
+    /** The ids in the range that moves, whoever owns it. */
+    private static List<Integer> heldBy(Node shard, Undoing orders) {
+        return shard.client()
+                .getDatabase(Undoing.DB)
+                .getCollection(orders.name())
+                .find(new Document("k", 5))
+                .map(order -> order.getInteger("_id"))
+                .into(new ArrayList<>());
+    }
+
+    private static void awaitWaiting() {
+        Await.until("the undo to wait", () -> sandbox.cli().run("status").out().contains("locked or moving"));
     }
 
     @Test

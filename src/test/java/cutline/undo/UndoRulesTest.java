@@ -161,6 +161,49 @@ final class UndoRulesTest {
         }
     }
 
+    /** Each span holds the one before. The judge is the same history without the increments of the last span. */
+    @Test
+    void aWidenedSpanTakesOnlyTheRestOffACounter() {
+        int writes = 5;
+        for (int seed = 0; seed < HISTORIES; seed++) {
+            Random random = new Random(seed);
+            Story story = new Story(List.of(counter(0)));
+            for (int write = 0; write < writes; write++) {
+                story.set("count", count(story) + 1 + random.nextInt(3));
+            }
+            List<Integer> counts =
+                    story.states.stream().map(UndoRulesTest::count).toList();
+            int good = counts.getLast();
+            int since = random.nextInt(writes);
+            int until = since + 1;
+            for (int run = 0; run < 4; run++) {
+                int increment = random.nextInt(3) - 1;
+                good += increment;
+                story.set("count", count(story) + increment);
+
+                Optional<DocumentPlan> plan = story.undo(ofCounter(since, until, null));
+
+                assertThat(plan.map(DocumentPlan::conflict)).as("seed %d", seed).isEmpty();
+                assertThat(count(story)).as("seed %d", seed).isEqualTo(good - counts.get(until) + counts.get(since));
+                since = Math.max(0, since - random.nextInt(2));
+                until = Math.min(writes, until + random.nextInt(2));
+            }
+        }
+    }
+
+    @Test
+    void aCounterThatARestoreHasWrittenKeepsItsValue() {
+        for (int incremented : List.of(56, 5)) {
+            BsonDocument edited = counter(incremented).append("note", BsonBoolean.TRUE);
+            Story story = new Story(List.of(counter(5), counter(55), edited, counter(5)));
+            story.restores.add(3);
+
+            assertThat(story.undo(ofCounter(0, 1, null)).orElseThrow().fate()).isEqualTo(Fate.UNCHANGED);
+            story.set("count", 6);
+            assertThat(story.undo(ofCounter(0, 1, null)).orElseThrow().fate()).isEqualTo(Fate.KEPT);
+        }
+    }
+
     @Test
     void aCounterIsListedIfAnEarlierUndoTookOnlyPartOfTheSpanAndMore() {
         Story story = new Story(List.of(counter(0), counter(10), counter(20), counter(30), counter(31)));
@@ -287,7 +330,11 @@ final class UndoRulesTest {
     }
 
     private static int count(Story story) {
-        return (int) RawDocument.of(Objects.requireNonNull(story.live()))
+        return count(story.live());
+    }
+
+    private static int count(byte @Nullable [] document) {
+        return (int) RawDocument.of(Objects.requireNonNull(document))
                 .require("count")
                 .longValue();
     }
@@ -323,6 +370,7 @@ final class UndoRulesTest {
     private static final class Story {
         final List<byte @Nullable []> states = new ArrayList<>();
         final List<UndoState> undos = new ArrayList<>();
+        final List<Integer> restores = new ArrayList<>();
         final Map<Integer, UndoState> authors = new HashMap<>();
 
         Story(List<? extends @Nullable BsonDocument> documents) {
@@ -380,7 +428,13 @@ final class UndoRulesTest {
                             .map(UndoState::id)
                             .collect(Collectors.toSet());
                     tracker.add(new JudgedWrite(
-                            write, true, true, damages(write, request), damageFor, false, authors.get(time)));
+                            write,
+                            true,
+                            true,
+                            damages(write, request),
+                            damageFor,
+                            restores.contains(time),
+                            authors.get(time)));
                 }
             }
             return tracker;

@@ -48,7 +48,11 @@ public record Cli(
     }
 
     /** A command in the background. */
-    public record Running(Process process, CompletableFuture<Result> result) {
+    public record Running(Process process, CompletableFuture<Result> result, Path errFile) {
+        public String errSoFar() {
+            return Folders.read(errFile);
+        }
+
         public Result await() {
             return result.join();
         }
@@ -111,6 +115,6 @@ public record Cli(
                     }
                     return new Result(command, process.exitValue(), Folders.read(out), Folders.read(err), elapsed);
                 });
-        return new Running(process, result);
+        return new Running(process, result, err);
     }
 }

@@ -16,18 +16,18 @@ import cutline.restore.protocol.TaskRun;
 import cutline.restore.route.RestoreContext;
 import cutline.restore.schema.Indexes;
 import cutline.restore.schema.TtlRules;
+import cutline.restore.schema.VerbatimInserts;
 import cutline.restore.staging.Staging;
 import cutline.restore.ttl.DueDocuments;
 import cutline.run.RunRef;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.stream.Collectors;
-import cutline.restore.schema.VerbatimInserts;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
 
@@ -169,8 +169,9 @@ final class ShardWork implements AutoCloseable {
                     .orElse(null);
             if (deferred != null) {
                 job.heldLease()
-                        .post("will look up about " + Units.count(deferred.damage().documents(), "document") + " of "
-                                + job.shard() + " once writes are blocked");
+                        .post("will look up about "
+                                + Units.count(deferred.damage().documents(), "document") + " of " + job.shard()
+                                + " once writes are blocked");
             }
         }
         return Optional.ofNullable(deferred).map(Estimate::damage);

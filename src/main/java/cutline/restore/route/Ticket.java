@@ -7,6 +7,7 @@ import cutline.mongo.Endpoint;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Rejected;
 import cutline.mongo.Server;
+import cutline.oplog.Namespaces;
 import cutline.restore.fence.Hosts;
 import java.util.List;
 import java.util.Optional;
@@ -14,7 +15,7 @@ import org.bson.BsonDocument;
 
 /** A row that a transaction uses up. However many leaders try that transaction, it commits at most once, and the row says if it has. */
 public record Ticket(Hosts hosts, String operation) {
-    private static final String TABLE = "cutline.tickets";
+    private static final String TABLE = Namespaces.TICKETS;
     private static final String OPEN = "open";
     private static final String USED = "used";
     private static final String UNDO_AT = "undoAt";

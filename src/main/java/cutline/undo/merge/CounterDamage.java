@@ -29,6 +29,10 @@ record CounterDamage(BigDecimal amount, BsonType originalType) {
         return !value.isMissing() && number(value).isPresent();
     }
 
+    CounterDamage plus(BigDecimal more) {
+        return new CounterDamage(amount.add(more), originalType);
+    }
+
     /** Empty if {@code counter} is no number, or its type cannot hold the result. */
     Optional<RawValue> subtractFrom(RawValue counter) {
         int width = Stream.of(originalType, counter.type())

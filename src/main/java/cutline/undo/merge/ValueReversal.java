@@ -42,6 +42,7 @@ final class ValueReversal {
     private RawValue latest;
     private boolean writtenByClient;
     private boolean undoneEarlier;
+    private boolean onlyPartsUndone = true;
     private boolean divisible = true;
 
     private ValueReversal(List<String> path, RawValue original, RawValue damaged, FieldSelection selection) {
@@ -72,17 +73,22 @@ final class ValueReversal {
         copy.latest = latest;
         copy.writtenByClient = writtenByClient;
         copy.undoneEarlier = undoneEarlier;
+        copy.onlyPartsUndone = onlyPartsUndone;
         copy.divisible = divisible;
         return copy;
     }
 
     void noteWrite(RawValue after, Author author) {
+        if (author == Author.RESTORE) {
+            // Even one that it leaves equal: increments may have brought it to its old value by chance.
+            forgetCounters();
+        }
         if (after.equals(latest)) {
             return;
         }
         switch (author) {
-            case UNDO, OVERLAPPING_UNDO -> noteUndo(after, author == Author.UNDO);
-            case CLIENT, RELAPSE -> noteClient(after, author == Author.RELAPSE);
+            case UNDO, PARTIAL_UNDO, OVERLAPPING_UNDO -> noteUndo(after, author);
+            case CLIENT, RELAPSE, RESTORE -> noteClient(after, author != Author.CLIENT);
         }
         latest = after;
         Map<String, ValueReversal> damagedParts = parts();
@@ -94,6 +100,11 @@ final class ValueReversal {
         }
     }
 
+    private void forgetCounters() {
+        counter = null;
+        parts().values().forEach(ValueReversal::forgetCounters);
+    }
+
     private void noteClient(RawValue after, boolean relapse) {
         boolean inDoubt = relapse && undoneEarlier;
         writtenByClient = true;
@@ -101,7 +112,7 @@ final class ValueReversal {
         counter = CounterDamage.isCountable(after) && !inDoubt ? counter : null;
     }
 
-    private void noteUndo(RawValue after, boolean ofThisDamage) {
+    private void noteUndo(RawValue after, Author author) {
         Optional<CounterDamage> change = counter == null ? Optional.empty() : CounterDamage.between(latest, after);
         if (counter == null || change.isEmpty()) {
             counter = null;
@@ -109,10 +120,15 @@ final class ValueReversal {
             return;
         }
         // A double is rounded, so its change need not be exactly the damage.
-        boolean subtracted = addedByUndos.signum() == 0 && counter.isSubtractedBy(latest, after);
+        boolean subtracted = knowsWhatIsLeft() && counter.plus(addedByUndos).isSubtractedBy(latest, after);
+        onlyPartsUndone &= author == Author.PARTIAL_UNDO;
         addedByUndos = addedByUndos.add(change.get().amount());
-        undoneEarlier = ofThisDamage
+        undoneEarlier = author != Author.OVERLAPPING_UNDO
                 && (subtracted || addedByUndos.add(counter.amount()).signum() == 0);
+    }
+
+    private boolean knowsWhatIsLeft() {
+        return onlyPartsUndone || addedByUndos.signum() == 0;
     }
 
     RawValue merge(RawValue live, List<String> kept) {
@@ -120,8 +136,8 @@ final class ValueReversal {
         if (untouched && chosen) {
             return original;
         }
-        if (counter != null && !undoneEarlier && addedByUndos.signum() == 0 && CounterDamage.isCountable(live)) {
-            return counter.subtractFrom(live).orElseGet(() -> keep(live, kept));
+        if (counter != null && !undoneEarlier && knowsWhatIsLeft() && CounterDamage.isCountable(live)) {
+            return counter.plus(addedByUndos).subtractFrom(live).orElseGet(() -> keep(live, kept));
         }
         // A counter can be at its old value by chance, so a document that holds one is judged by its fields.
         boolean asItWas = live.equals(original);

@@ -30,6 +30,9 @@ public final class BatchWriter {
     /** Long enough for an election, or for the end of a migration. */
     private static final Duration PATIENCE = Duration.ofSeconds(20);
 
+    /** A document that clients keep locked for longer is postponed, so that it holds up no others. */
+    private static final Duration PATIENCE_WITH_CLIENTS = Duration.ofSeconds(5);
+
     private static final Duration LONGEST_PAUSE = Duration.ofMillis(200);
 
     /** A transaction cannot queue for a document, so it must try often to meet a gap between clients. */
@@ -74,25 +77,54 @@ public final class BatchWriter {
         });
     }
 
-    /** Writes all of {@code documents} or none, deleting them first. If none, it says why. */
+    /** Writes all of {@code documents} or none. Several are deleted first. If none, it says why. */
     Optional<Obstacle> tryTogether(List<DamagedDocument> documents) {
         return inLane(lane -> {
             Duration began = clock.uptime();
             while (true) {
                 Routes routes = collection.routes();
                 try {
-                    UndoTransaction routed = new UndoTransaction(collection, recent, routes, null, fence, lane);
-                    lease.waiting(() -> routed.run(documents, true));
-                    return Optional.empty();
-                } catch (DocumentRefused refused) {
-                    return Optional.of(lastingObstacle(refused, documents));
+                    Optional<Obstacle> obstacle = lease.waiting(() -> writeTogether(lane, routes, documents));
+                    if (!obstacle.equals(Optional.of(Obstacle.ORPHAN))
+                            || !lease.waiting(() -> deleteOrphans(routes, documents))) {
+                        return obstacle;
+                    }
                 } catch (MongoException e) {
-                    if (!pauseAfter(e, routes, began)) {
+                    if (!pauseAfter(e, routes, began, PATIENCE_WITH_CLIENTS)) {
                         return Optional.of(Obstacle.BUSY);
                     }
                 }
             }
         });
+    }
+
+    private Optional<Obstacle> writeTogether(UndoFence.Lane lane, Routes routes, List<DamagedDocument> documents) {
+        boolean several = documents.size() > 1;
+        try {
+            // Straight to its shard, one document needs a shorter gap between clients, and stays an update.
+            String shard = routes.shardOf(recent.update(documents.getFirst()).placedBy());
+            List<DamagedDocument> forRouter = several
+                    ? documents
+                    : new UndoTransaction(collection, recent, routes, shard, fence, lane).run(documents, false);
+            if (!forRouter.isEmpty()) {
+                new UndoTransaction(collection, recent, routes, null, fence, lane).run(forRouter, several);
+            }
+            return Optional.empty();
+        } catch (DocumentRefused refused) {
+            return Optional.of(lastingObstacle(refused, documents));
+        }
+    }
+
+    /** False if none went. */
+    private boolean deleteOrphans(Routes routes, List<DamagedDocument> documents) {
+        boolean any = false;
+        for (DamagedDocument document : documents) {
+            byte[] wanted = recent.update(document).likelyResult();
+            if (wanted != null && routes instanceof Routes.Chunked chunked) {
+                any |= new Orphans(collection, chunked).delete(routes.shardOf(wanted), document.id());
+            }
+        }
+        return any;
     }
 
     private <T> T inLane(Function<UndoFence.Lane, T> work) {
@@ -133,20 +165,21 @@ public final class BatchWriter {
                 if (ABORTED.contains(e.getCode()) && batch.size() > 1) {
                     return halves(batch, throughRouter);
                 }
-                if (!pauseAfter(e, routes, began)) {
-                    if (batch.getFirst().obstacle() != null) {
+                boolean onlyListed = batch.getFirst().obstacle() != null;
+                if (!pauseAfter(e, routes, began, onlyListed ? PATIENCE : PATIENCE_WITH_CLIENTS)) {
+                    if (onlyListed) {
                         throw e;
                     }
-                    return stopped(batch, Obstacle.BUSY);
+                    return stopped(batch, Obstacle.POSTPONED);
                 }
             }
         }
     }
 
-    /** False once clients have kept the documents busy for too long. Any other error that lasts is thrown. */
-    private boolean pauseAfter(MongoException error, Routes routes, Duration began) {
+    /** False once clients have kept the documents busy for {@code patience}. Any other error that lasts is thrown. */
+    private boolean pauseAfter(MongoException error, Routes routes, Duration began, Duration patience) {
         Duration waited = clock.since(began);
-        boolean tooLong = waited.compareTo(PATIENCE) > 0;
+        boolean tooLong = waited.compareTo(ABORTED.contains(error.getCode()) ? patience : PATIENCE) > 0;
         if (error instanceof CommitUnknown
                 || error instanceof LiveHistory.Lost
                 || (tooLong && !ABORTED.contains(error.getCode()))) {

@@ -39,8 +39,12 @@ public record DamagedDocument(
         static final Obstacle DUPLICATE = new Obstacle(Fate.KEPT, "another document now holds its unique value");
         static final Obstacle ORPHAN = new Obstacle(
                 Fate.KEPT,
-                "an orphan on its shard still holds its _id; run the undo again once MongoDB has deleted that");
+                "its shard holds a copy with its _id that no router shows; run the undo again once that has gone");
         static final Obstacle POSTPONED = new Obstacle(Fate.POSTPONED, "");
+
+        boolean mayPass() {
+            return equals(BUSY) || equals(ORPHAN);
+        }
     }
 
     public DamagedDocument(Key key, Span writes, Reversal reversal, byte[] anyState) {
@@ -75,6 +79,11 @@ public record DamagedDocument(
         Fate fate =
                 same ? Fate.UNCHANGED : wanted == null ? Fate.REMOVED : live == null ? Fate.REINSERTED : Fate.UPDATED;
         return new DocumentPlan(this, live, wanted, fate, null);
+    }
+
+    /** What an undo would make of the last state that is known. */
+    byte @Nullable [] likelyResult() {
+        return decide(reversal.latest()).wanted();
     }
 
     /** The state whose shard key says where to look for it, or where to put it back. */

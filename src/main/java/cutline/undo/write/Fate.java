@@ -17,7 +17,7 @@ public enum Fate {
     /** Some fields were taken back, and others have been written since. */
     PARTLY_KEPT('p'),
     KEPT('k'),
-    /** Another document holds one of its unique values. The leader tries again once all the others are written. */
+    /** Another document holds one of its unique values, or clients keep it locked. The leader tries again once all the others are written. */
     POSTPONED('w');
 
     private static final Map<Byte, Fate> BY_CODE = Maps.uniqueIndex(List.of(values()), Fate::code);

@@ -17,14 +17,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.BsonNull;
 import org.bson.BsonValue;
 
 /**
- * Writes the documents that were postponed because another held one of their unique values. It follows who waits for
+ * Writes the documents that were postponed, most because another held one of their unique values. It follows who waits for
  * whom, depth first. A holder goes before the one that waits for it, and those that wait in a ring go in one transaction.
  */
 public final class UniqueValues {
@@ -34,7 +33,7 @@ public final class UniqueValues {
     private final LiveCollection collection;
     private final BatchWriter writer;
     private final Map<Key, DamagedDocument> pending = new LinkedHashMap<>();
-    private final List<DamagedDocument> stopped = new ArrayList<>();
+    private final Map<DamagedDocument, Obstacle> stopped = new LinkedHashMap<>();
 
     /** Each group waits for the one above it. */
     private final Deque<List<DamagedDocument>> waiting = new ArrayDeque<>();
@@ -49,40 +48,35 @@ public final class UniqueValues {
     /**
      * When it returns, each document is written or is a conflict, unless {@code goOn} has said to stop.
      *
-     * @param awaitOrphans pauses, and says whether those that an orphan has stopped should be tried again
+     * @param awaitObstacles pauses, and says whether those that are locked or moving should be tried again
      */
     public static void resolve(
             LiveCollection collection,
             BatchWriter writer,
             List<DamagedDocument> postponed,
             BooleanSupplier goOn,
-            BooleanSupplier awaitOrphans) {
+            BooleanSupplier awaitObstacles) {
         UniqueValues values = new UniqueValues(collection, writer);
-        do {
-            Set<Key> again = values.takeStoppedByOrphans();
-            postponed.stream()
-                    .filter(document -> again.isEmpty() || again.contains(document.key()))
-                    .forEach(document -> values.pending.put(document.key(), document));
-            while (!values.pending.isEmpty() && goOn.getAsBoolean()) {
-                values.step();
-            }
-        } while (values.stopped.stream().anyMatch(UniqueValues::meetsOrphan)
+        postponed.forEach(document -> values.pending.put(document.key(), document));
+        values.writePending(goOn);
+        while (values.stopped.values().stream().anyMatch(Obstacle::mayPass)
                 && goOn.getAsBoolean()
-                && awaitOrphans.getAsBoolean());
-        Lists.partition(values.stopped, Pace.GENTLE.documents()).forEach(writer::write);
+                && awaitObstacles.getAsBoolean()) {
+            // The others too, as they may wait for the unique value of one that passes.
+            values.stopped.keySet().forEach(document -> values.pending.put(document.key(), document));
+            values.writePending(goOn);
+        }
+        List<DamagedDocument> conflicts = values.stopped.entrySet().stream()
+                .map(entry -> entry.getKey().stoppedBy(entry.getValue()))
+                .toList();
+        Lists.partition(conflicts, Pace.GENTLE.documents()).forEach(writer::write);
     }
 
-    private Set<Key> takeStoppedByOrphans() {
-        Set<Key> keys = stopped.stream()
-                .filter(UniqueValues::meetsOrphan)
-                .map(DamagedDocument::key)
-                .collect(Collectors.toSet());
-        stopped.removeIf(UniqueValues::meetsOrphan);
-        return keys;
-    }
-
-    private static boolean meetsOrphan(DamagedDocument document) {
-        return Obstacle.ORPHAN.equals(document.obstacle());
+    private void writePending(BooleanSupplier goOn) {
+        stopped.clear();
+        while (!pending.isEmpty() && goOn.getAsBoolean()) {
+            step();
+        }
     }
 
     private void step() {
@@ -102,7 +96,7 @@ public final class UniqueValues {
                 .flatMap(key -> Stream.ofNullable(pending.get(key)))
                 .findFirst();
         if (holder.isEmpty()) {
-            finishTop().forEach(document -> stopped.add(document.stoppedBy(obstacle.get())));
+            finishTop().forEach(document -> stopped.put(document, obstacle.get()));
         } else if (keysWaiting.contains(holder.get().key())) {
             joinRingThrough(holder.get());
         } else {
@@ -136,7 +130,7 @@ public final class UniqueValues {
 
     /** It only guides the order, so it may go by the store's last state, and find too many. */
     private Stream<Key> holdersFor(DamagedDocument document) {
-        byte[] wanted = document.decide(document.reversal().latest()).wanted();
+        byte[] wanted = document.likelyResult();
         if (wanted == null) {
             return Stream.empty();
         }

@@ -81,7 +81,8 @@ record OrderRecord(
         boolean stockMayStay = !counter && rivals.stream().anyMatch(write -> write.adds() != 0);
         return Sets.union(good.keySet(), found.keySet()).stream()
                 .filter(path -> !Objects.equals(found.get(path), good.get(path)))
-                .filter(path -> !(stockMayStay && path.equals(Order.STOCK)
+                .filter(path -> !(stockMayStay
+                        && path.equals(Order.STOCK)
                         && Objects.equals(found.get(path), spoiled.get(path))))
                 .findFirst()
                 .map(path -> "should have " + path + " " + good.get(path));

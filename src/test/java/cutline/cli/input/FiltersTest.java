@@ -30,7 +30,14 @@ class FiltersTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"Date('2027-01-05')", "new Date('2027-01-05T01:00:00')", "new Date(2027, 0, 5)", "Long(1, 2)", "Money(3)"})
+    @ValueSource(
+            strings = {
+                "Date('2027-01-05')",
+                "new Date('2027-01-05T01:00:00')",
+                "new Date(2027, 0, 5)",
+                "Long(1, 2)",
+                "Money(3)"
+            })
     void refusesWhatItCouldOnlyGuess(String typed) {
         assertThatThrownBy(() -> Filters.parse("--where", "{a: " + typed + "}")).isInstanceOf(WrongUsage.class);
     }

@@ -1,0 +1,63 @@
+package cutline.undo.write;
+
+import cutline.bson.Fields;
+import cutline.bson.Ids;
+import cutline.bson.RawDocument;
+import cutline.bson.ShardKey;
+import cutline.mongo.Endpoint;
+import cutline.mongo.Server;
+import java.util.Arrays;
+import java.util.List;
+import org.bson.BsonDocument;
+
+/**
+ * Deletes single orphans ahead of MongoDB, which keeps them for 15 minutes. A shard's {@code _id} index holds them too, so a document
+ * cannot return to a shard that has its orphan. A query from before the range moved may then miss the document, as it may miss any
+ * whose shard key changes.
+ */
+record Orphans(LiveCollection collection, Routes.Chunked routes) {
+    /**
+     * False if {@code shard} has nothing with the id that it is going to delete anyway. A range that is moving in looks just like
+     * orphans, and may begin to at any time. So the copy is read before the proof and deleted after it, in one transaction.
+     */
+    boolean delete(String shard, byte[] id) {
+        Endpoint primary = collection.shard(shard);
+        String db = collection.name().db();
+        BsonDocument filter = Fields.of("_id", Ids.among(List.of(id)));
+        BsonDocument find = collection.command("find", "filter", filter);
+        BsonDocument findOwned = collection.command("find", "filter", filter);
+        findOwned.putAll(routes.versionFor(shard));
+        return primary.server().inSession(session -> {
+            Endpoint.startTransaction(session);
+            // It also makes the shard load its ranges. Only then does it keep the delete out of change streams.
+            if (!primary.firstBatchIn(session, db, findOwned).isEmpty()) {
+                return false;
+            }
+            List<BsonDocument> copies = primary.firstBatchIn(session, db, find);
+            if (copies.isEmpty() || !isDueForDeletion(primary, copies.getFirst())) {
+                return false;
+            }
+            BsonDocument delete = collection.command("delete", "deletes", List.of(Fields.of("q", filter, "limit", 1)));
+            int deleted = primary.writeIn(session, db, primary.bypassing(delete));
+            session.commitTransaction();
+            return deleted > 0;
+        });
+    }
+
+    /** A range's deletion is pending until its move is decided, and no move into the range starts until the deletion is done. */
+    private boolean isDueForDeletion(Endpoint primary, BsonDocument copy) {
+        byte[] key = routes.key().ofDocument(RawDocument.of(copy).copy());
+        BsonDocument ofCollection =
+                Fields.of("collectionUuid", routes.collection().get("uuid"));
+        List<BsonDocument> deletions = primary.find(Server.CONFIG, "rangeDeletions", ofCollection).stream()
+                .filter(deletion -> holds(deletion.getDocument("range"), key))
+                .toList();
+        return !deletions.isEmpty()
+                && deletions.stream().noneMatch(deletion -> Fields.flag(deletion, "pending", false));
+    }
+
+    private static boolean holds(BsonDocument range, byte[] key) {
+        return Arrays.compareUnsigned(ShardKey.ofBound(range.getDocument("min")), key) <= 0
+                && Arrays.compareUnsigned(key, ShardKey.ofBound(range.getDocument("max"))) < 0;
+    }
+}
