@@ -48,7 +48,7 @@ record Orphans(LiveCollection collection, Routes.Chunked routes) {
     private boolean isDueForDeletion(Endpoint primary, BsonDocument copy) {
         byte[] key = routes.key().ofDocument(RawDocument.of(copy).copy());
         BsonDocument ofCollection =
-                Fields.of("collectionUuid", routes.collection().get("uuid"));
+                Fields.of("collectionUuid", routes.collection().getBinary("uuid"));
         List<BsonDocument> deletions = primary.find(Server.CONFIG, "rangeDeletions", ofCollection).stream()
                 .filter(deletion -> holds(deletion.getDocument("range"), key))
                 .toList();
