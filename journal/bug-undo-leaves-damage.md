@@ -7,7 +7,7 @@ A model that wrote none of the code found this.
 **Cause.** It knew nothing after its horizon, and tried each obstacle once.
 
 **Fix.** It [reads the oplog](undo-reads-the-oplog.md), and so follows a shard key. It postpones a locked document, and then tries for longer than a transaction may live.
-It deletes an orphan that is in its way (`Orphans`).
+It deletes an orphan that is in its way (`OrphanDeletion`).
 
 **Why that delete is safe.** The copy that an incoming migration has made looks just like an orphan, and deleting it would lose the document. The shard's
 `config.rangeDeletions` tells them apart: a task is `pending` until its move is decided, and no move into the range starts while a task exists. The proof could be stale when

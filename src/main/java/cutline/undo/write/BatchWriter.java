@@ -121,7 +121,7 @@ public final class BatchWriter {
         for (DamagedDocument document : documents) {
             byte[] wanted = recent.update(document).likelyResult();
             if (wanted != null && routes instanceof Routes.Chunked chunked) {
-                any |= new Orphans(collection, chunked).delete(routes.shardOf(wanted), document.id());
+                any |= new OrphanDeletion(collection, chunked).attempt(routes.shardOf(wanted), document.id());
             }
         }
         return any;

@@ -15,12 +15,12 @@ import org.bson.BsonDocument;
  * cannot return to a shard that has its orphan. A query from before the range moved may then miss the document, as it may miss any
  * whose shard key changes.
  */
-record Orphans(LiveCollection collection, Routes.Chunked routes) {
+record OrphanDeletion(LiveCollection collection, Routes.Chunked routes) {
     /**
      * False if {@code shard} has nothing with the id that it is going to delete anyway. A range that is moving in looks just like
      * orphans, and may begin to at any time. So the copy is read before the proof and deleted after it, in one transaction.
      */
-    boolean delete(String shard, byte[] id) {
+    boolean attempt(String shard, byte[] id) {
         Endpoint primary = collection.shard(shard);
         String db = collection.name().db();
         BsonDocument filter = Fields.of("_id", Ids.among(List.of(id)));
