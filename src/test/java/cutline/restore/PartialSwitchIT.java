@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.bson.BsonBinary;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.Document;
@@ -97,6 +98,35 @@ class PartialSwitchIT {
                 .contains("every document is restored, but a client's transaction", "cannot be undone exactly")
                 .doesNotContain("To undo it");
         sandbox.cli().json("backup");
+    }
+
+    @Test
+    void aClientsTransactionOfSeveralOplogEntriesDeniesTheUndo() {
+        Rewinding db = withCollections("batch", "orders");
+        Snapshot good = db.remember();
+        Cli.Running restore;
+        try (Trap rename = Trap.on(db.restoring().client(), "renameCollection");
+                ClientSession session = db.restoring().client().startSession()) {
+            restore = db.restoring().start(good, "--only", "batch.orders");
+            rename.awaitHits(1);
+            session.withTransaction(() ->
+                    db.collection("orders").insertMany(session, List.of(padded(1, 9_000_000), padded(2, 9_000_000))));
+        }
+
+        assertThat(restore.await().succeeded().json().getString("reason")).contains("cannot be undone exactly");
+    }
+
+    /** The document leaves no room in its entry for the write to the fence. */
+    @Test
+    void aRewindsOwnTransactionOfSeveralOplogEntriesDoesNot() {
+        Rewinding db = withCollections("bulky", "orders");
+        db.collection("orders").insertOne(padded(1, (16 << 20) - 100));
+        Snapshot good = db.remember();
+        db.delete("orders", "{_id: 1}");
+
+        Cli.Result result = db.start(good, "--only", "bulky.orders").await();
+
+        assertThat(result.succeeded().json().getString("reason")).contains("Rewound 1 document", "To undo it");
     }
 
     @Test
@@ -234,6 +264,10 @@ class PartialSwitchIT {
             onConfig(hang.formatted("off"));
         }
         return restore.await();
+    }
+
+    private static BsonDocument padded(int id, int bytes) {
+        return withId(id).append("pad", new BsonBinary(new byte[bytes]));
     }
 
     private static BsonDocument onConfig(String command) {

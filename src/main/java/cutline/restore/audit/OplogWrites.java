@@ -11,9 +11,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.BsonRegularExpression;
+import org.bson.BsonValue;
 
 /** Looks in a group's oplog for writes that should not be there. */
 public final class OplogWrites {
@@ -54,17 +56,14 @@ public final class OplogWrites {
 
     /** Like {@link #firstOfApplications}, for {@code collections} alone and without a rewind's own writes. */
     public static Optional<String> firstOfClients(Endpoint primary, ClusterTime time, Set<UUID> collections) {
-        BsonDocument filter = ofClients(time, collections);
-        // A transaction of over 16 MB takes several entries, and only one of them would show that it is a rewind's.
-        filter.putAll(Fields.of("o.partialTxn", Fields.of("$exists", false), "o.count", Fields.of("$exists", false)));
-        return firstOn(primary, filter);
+        return firstNotOwn(primary, time, ofClients(time, collections));
     }
 
     /** Like {@link #firstOfClients}, without deletes outside a session: the oplog does not tell expiry's from a client's. */
     public static Optional<String> firstBesideExpiry(Endpoint primary, ClusterTime time, Set<UUID> collections) {
         BsonDocument filter = ofClients(time, collections);
         filter.putAll(Fields.of("$nor", List.of(LIKE_EXPIRY)));
-        return firstOn(primary, filter);
+        return firstNotOwn(primary, time, filter);
     }
 
     /** Like {@link #firstOfClients}, for transactions alone. A batch of inserts is logged much like one. */
@@ -77,7 +76,7 @@ public final class OplogWrites {
                 Fields.of("$exists", true),
                 "multiOpType",
                 Fields.of("$exists", false)));
-        return firstOn(primary, filter);
+        return firstNotOwn(primary, time, filter);
     }
 
     private static BsonDocument ofClients(ClusterTime time, Set<UUID> collections) {
@@ -85,6 +84,25 @@ public final class OplogWrites {
                 Fields.of("ts", Fields.of("$gt", time.bson()), "o.applyOps.ns", Fields.of("$not", FENCES));
         filter.putAll(ClientWrites.entriesWith(writeTo(collections)));
         return filter;
+    }
+
+    /** A transaction of over 16 MB takes several entries, and only one of them shows that it is a restore's. */
+    private static Optional<String> firstNotOwn(Endpoint primary, ClusterTime time, BsonDocument filter) {
+        Optional<String> first = firstOn(primary, filter);
+        Set<BsonValue> own = first.isEmpty() ? Set.of() : sessionsOfOwnLargeTransactions(primary, time);
+        return own.isEmpty()
+                ? first
+                : firstOn(primary, Fields.of("$and", List.of(filter), "lsid.id", Fields.of("$nin", own)));
+    }
+
+    private static Set<BsonValue> sessionsOfOwnLargeTransactions(Endpoint primary, ClusterTime time) {
+        BsonDocument present = Fields.of("$exists", true);
+        BsonDocument filter = Fields.of("ts", Fields.of("$gt", time.bson()), "o.applyOps.ns", FENCES, "lsid", present);
+        filter.putAll(Fields.of("$or", List.of(Fields.of("o.partialTxn", present), Fields.of("o.count", present))));
+        BsonDocument find = Fields.of("find", OplogSince.OPLOG, "filter", filter, "projection", Fields.of("lsid", 1));
+        return primary.all(OplogSince.LOCAL, find).stream()
+                .map(entry -> entry.getDocument("lsid").getBinary("id"))
+                .collect(Collectors.toSet());
     }
 
     private static Optional<String> firstOn(Endpoint primary, BsonDocument filter) {
