@@ -51,12 +51,12 @@ public final class ErasureSubject {
         if (entries.stream().allMatch(entry -> entry.name().startsWith(Namespaces.BUCKETS_PREFIX))) {
             throw new Refused(name + " is a time series, whose measurements are stored in buckets and not by _id");
         }
-        this.collections = holders.withForerunners(
-                entries.stream().map(CatalogEntry::uuid).distinct().toList(),
+        this.collections = holders.withRelatives(
+                name.toString(),
                 newestCollections().map(CollectionAt::uuid).collect(Collectors.toSet()));
     }
 
-    /** Every collection that has had the name, and those that they were loaded or resharded from. */
+    /** Every collection that has had the name, and those that are {@linkplain NameHolders the same} as one of them. */
     public List<UUID> collections() {
         return collections;
     }

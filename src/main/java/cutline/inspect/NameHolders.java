@@ -1,90 +1,162 @@
 package cutline.inspect;
 
+import com.google.common.collect.Sets;
+import com.google.common.graph.GraphBuilder;
+import com.google.common.graph.MutableGraph;
+import com.google.common.graph.Traverser;
 import cutline.base.ClusterTime;
 import cutline.diff.GroupLog;
 import cutline.fold.CatalogEntry;
 import cutline.oplog.Namespaces;
 import cutline.past.ClusterAt;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 
-/** Which collections have had which names, as far as a store shows. */
+/**
+ * Which collections have had which names, as far as a store shows, and which of them are one collection to their users.
+ *
+ * <p>A load, a reshard, {@code movePrimary} and {@code convertToCapped} copy a collection to a new UUID. Two are <i>the same</i> if
+ * such copies connect them and they have had a name in common. Neither is enough alone: a scratch name serves unrelated
+ * collections in turn, and a copy under another name has a life of its own.
+ */
 final class NameHolders {
-    private final List<Sighting> sightings = new ArrayList<>();
+    private final Map<UUID, List<Sighting>> byCollection = new HashMap<>();
+    private final Map<String, List<Sighting>> byName = new HashMap<>();
 
-    /** @param isNew whether its group did not have it before */
-    private record Sighting(ClusterTime time, CatalogEntry entry, boolean isNew) {}
+    /** On one group. */
+    private enum Event {
+        CREATED,
+        SEEN,
+        DROPPED
+    }
+
+    private record Sighting(ClusterTime time, CatalogEntry entry, Event event) {
+        static final Comparator<Sighting> BY_TIME = Comparator.comparing(Sighting::time);
+
+        UUID collection() {
+            return entry.uuid();
+        }
+
+        boolean isOfUser() {
+            return Namespaces.isUserCollection(entry.db(), entry.name());
+        }
+    }
 
     void add(ClusterAt cluster) {
         cluster.groups().stream()
                 .flatMap(group -> cluster.group(group.shard()).catalog().stream())
-                .forEach(entry -> sightings.add(new Sighting(cluster.time(), entry, false)));
+                .forEach(entry -> add(cluster.time(), entry));
+    }
+
+    void add(ClusterTime time, CatalogEntry seen) {
+        add(new Sighting(time, seen, Event.SEEN));
     }
 
     void add(GroupLog.CatalogChange change) {
         if (change.after() != null) {
-            sightings.add(new Sighting(change.time(), change.after(), change.before() == null));
+            add(new Sighting(change.time(), change.after(), change.before() == null ? Event.CREATED : Event.SEEN));
+        } else if (change.before() != null) {
+            add(new Sighting(change.time(), change.before(), Event.DROPPED));
         }
     }
 
     List<CatalogEntry> named(Set<String> namespaces) {
-        return sightings.stream()
-                .map(Sighting::entry)
-                .filter(entry -> namespaces.contains(entry.namespace()))
-                .toList();
+        return namespaces.stream().flatMap(this::under).map(Sighting::entry).toList();
     }
 
     /**
-     * With the collections that a load or a reshard has replaced by one of them, under whatever name it had then.
+     * Those that have had the name, and those that are the same as one of them. If its last holder is a copy that has outlived its
+     * original, the original counts too.
      *
-     * @param alive those that still exist, and so have documents of their own
+     * @param alive those that still exist
      */
-    List<UUID> withForerunners(List<UUID> collections, Set<UUID> alive) {
-        List<UUID> all = new ArrayList<>(collections);
-        for (int next = 0; next < all.size(); next++) {
-            forerunnersOf(all.get(next)).stream()
-                    .filter(earlier -> !alive.contains(earlier) && !all.contains(earlier))
-                    .forEach(all::add);
+    List<UUID> withRelatives(String namespace, Set<UUID> alive) {
+        MutableGraph<UUID> copies = GraphBuilder.undirected().allowsSelfLoops(true).build();
+        for (UUID collection : byCollection.keySet()) {
+            copies.addNode(collection);
+            originalsOf(collection).forEach(original -> copies.putEdge(collection, original));
         }
-        return all;
+        Traverser<UUID> families = Traverser.forGraph(copies);
+        UUID lastHolder = under(namespace)
+                .filter(each -> each.event() != Event.DROPPED)
+                .max(Sighting.BY_TIME)
+                .orElseThrow()
+                .collection();
+        List<UUID> line = new ArrayList<>(sameAs(lastHolder, families));
+        for (int next = 0; next < line.size(); next++) {
+            originalsOf(line.get(next))
+                    .filter(original -> !line.contains(original))
+                    .map(original -> sameAs(original, families))
+                    .filter(original -> Collections.disjoint(original, alive))
+                    .forEach(line::addAll);
+        }
+        Set<UUID> found = new LinkedHashSet<>(line);
+        under(namespace).map(Sighting::collection).forEach(holder -> {
+            if (!found.contains(holder)) {
+                found.addAll(sameAs(holder, families));
+            }
+        });
+        return List.copyOf(found);
+    }
+
+    private Set<UUID> sameAs(UUID collection, Traverser<UUID> families) {
+        Set<UUID> family = Sets.newHashSet(families.breadthFirst(collection));
+        Traverser<UUID> namesakes = Traverser.forGraph(each -> of(each).stream()
+                .filter(Sighting::isOfUser)
+                .map(own -> own.entry().namespace())
+                .distinct()
+                .flatMap(this::under)
+                .map(Sighting::collection)
+                .filter(family::contains)
+                .toList());
+        return Sets.newLinkedHashSet(namesakes.breadthFirst(collection));
+    }
+
+    /** What it was copied from. A pipeline can read anything, so the output of {@code $out} has no original. */
+    private Stream<UUID> originalsOf(UUID collection) {
+        if (of(collection).isEmpty()) {
+            return Stream.empty();
+        }
+        Sighting first = Collections.min(of(collection), Sighting.BY_TIME);
+        return Namespaces.sourceOf(first.entry().name())
+                .map(Stream::of)
+                .orElseGet(() -> under(first.entry().db() + "."
+                                + Namespaces.withoutConversion(first.entry().name()))
+                        .filter(other -> other.isOfUser() && other.time().isBefore(first.time()))
+                        .map(Sighting::collection)
+                        .distinct()
+                        .filter(earlier -> gaveWayTo(first, earlier)));
     }
 
     /**
-     * One that was created under a user's name began empty. Of one that is older than the log, nothing is known. An earlier
-     * holder that was renamed away was not replaced: a scratch name can serve unrelated collections in turn.
+     * An original ends under its name once the copy is made, whereas a name that is used again is dropped first. Of a collection
+     * that is older than the log, only the name is known.
      */
-    private List<UUID> forerunnersOf(UUID collection) {
-        List<Sighting> own = sightingsOf(collection);
-        if (own.stream().anyMatch(each -> Namespaces.isOutput(each.entry().name()))) {
-            return List.of(); // A pipeline can read anything.
-        }
-        return own.stream()
-                .filter(each -> Namespaces.isUserCollection(
-                        each.entry().db(), each.entry().name()))
-                .limit(1)
-                .filter(first -> !(first.isNew() && first.equals(own.getFirst())))
-                .flatMap(first -> sightings.stream()
-                        .filter(other ->
-                                other.entry().namespace().equals(first.entry().namespace())
-                                        && other.time().isBefore(first.time())))
-                .map(Sighting::entry)
-                .filter(this::endedUnderThatName)
-                .map(CatalogEntry::uuid)
-                .distinct()
-                .toList();
+    private boolean gaveWayTo(Sighting first, UUID earlier) {
+        Sighting last = Collections.max(of(earlier), Sighting.BY_TIME);
+        return last.entry().name().equals(Namespaces.withoutConversion(first.entry().name()))
+                && (first.event() != Event.CREATED
+                        || (last.event() == Event.DROPPED && last.time().isAfter(first.time())));
     }
 
-    private boolean endedUnderThatName(CatalogEntry entry) {
-        return sightingsOf(entry.uuid()).getLast().entry().namespace().equals(entry.namespace());
+    private void add(Sighting sighting) {
+        byCollection.computeIfAbsent(sighting.collection(), _ -> new ArrayList<>()).add(sighting);
+        byName.computeIfAbsent(sighting.entry().namespace(), _ -> new ArrayList<>()).add(sighting);
     }
 
-    private List<Sighting> sightingsOf(UUID collection) {
-        return sightings.stream()
-                .filter(each -> each.entry().uuid().equals(collection))
-                .sorted(Comparator.comparing(Sighting::time))
-                .toList();
+    private List<Sighting> of(UUID collection) {
+        return byCollection.getOrDefault(collection, List.of());
+    }
+
+    private Stream<Sighting> under(String namespace) {
+        return byName.getOrDefault(namespace, List.of()).stream();
     }
 }

@@ -1,6 +1,9 @@
 package cutline.oplog;
 
+import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Which collections a group's image and log hold. */
@@ -49,6 +52,14 @@ public final class Namespaces {
     private static final Pattern PROBABLY_TEMPORARY =
             Pattern.compile("tmp\\w{5}\\.(renameCollection|convertToCapped\\..*)", Pattern.DOTALL);
 
+
+    /** A load and a reshard name their working collection for the one that it is a copy of. */
+    private static final Pattern NAMED_FOR_SOURCE = Pattern.compile("(system\\.resharding|"
+            + Pattern.quote(STAGING_PREFIX) + "[0-9a-f]{16})\\.(?<source>" + ID + ")");
+
+    private static final Pattern BECOMING_CAPPED =
+            Pattern.compile("tmp\\w{5}\\.convertToCapped\\.(?<name>.*)", Pattern.DOTALL);
+
     private Namespaces() {}
 
     /** Temporary and staging collections are backed up too, as a rename can make them real at any time. */
@@ -81,9 +92,32 @@ public final class Namespaces {
                 && !isProbablyTemporary(collection);
     }
 
-    /** Whether {@code $out} is filling it. */
-    public static boolean isOutput(String collection) {
-        return TEMPORARY.matcher(collection).matches() && !collection.contains("resharding.");
+    /** Whether the server fills {@code namespace} in order to rename it. */
+    public static boolean isWorking(String namespace) {
+        int start = namespace.indexOf('.') + 1;
+        if (!namespace.startsWith("tmp", start) && !namespace.startsWith("system.", start)) {
+            return false; // Asked of every write.
+        }
+        String collection = namespace.substring(start);
+        return TEMPORARY.matcher(collection).matches() || isProbablyTemporary(collection);
+    }
+
+    /** Of a working collection. {@code moveCollection} and {@code unshardCollection} are reshards too. */
+    public static boolean isResharding(String namespace) {
+        return namespace.startsWith("system.resharding.", namespace.indexOf('.') + 1)
+                || namespace.startsWith(BUCKETS_PREFIX + "resharding.", namespace.indexOf('.') + 1);
+    }
+
+    /** The collection that a load or a reshard copies into the one of this name. */
+    public static Optional<UUID> sourceOf(String collection) {
+        Matcher name = NAMED_FOR_SOURCE.matcher(collection);
+        return name.matches() ? Optional.of(UUID.fromString(name.group("source"))) : Optional.empty();
+    }
+
+    /** The collection that {@code convertToCapped} copies into the one of this name, or else the name itself. */
+    public static String withoutConversion(String collection) {
+        Matcher name = BECOMING_CAPPED.matcher(collection);
+        return name.matches() ? name.group("name") : collection;
     }
 
     static boolean isProbablyTemporary(String collection) {

@@ -6,7 +6,6 @@ import com.google.common.collect.ObjectArrays;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
 import cutline.base.ClusterTime;
-import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Await;
@@ -123,7 +122,16 @@ class ForgetIT {
                 .contains("Erased, so left out: 2 documents of shop.customers");
 
         assertLeftOut("customers", "--method", "rewind", "--only", CUSTOMERS);
-        assertLeftOut("customers", "--method", "load");
+        Cli.Running load;
+        // Each for longer than a holder goes on trying, so that the next one has to go by what was saved.
+        try (Trap _ = Trap.on(sandbox.cluster().client(), "renameCollection")) {
+            try (Trap _ = Trap.on(sandbox.cluster().shard(1).primary().client(), "insert")) {
+                load = shop.restoring().start(withThem);
+                awaitTakeover(sandbox.cluster().shard(1).name());
+            }
+            awaitTakeover("config");
+        }
+        assertLeftOut("customers", load.await().succeeded().json());
         assertThat(shop.collection("recent").countDocuments()).isEqualTo(2);
         assertLeftOut(
                 "copy",
@@ -267,7 +275,6 @@ class ForgetIT {
     }
 
     @Test
-    @ExpectedFailure("forget misses the original of a loaded collection if both have been renamed since")
     void itFollowsALoadWhoseOriginalWasRenamedAway() {
         shop.insert("staff", 2, i -> "{_id: %d}".formatted(i));
         Snapshot early = shop.remember();
@@ -283,6 +290,14 @@ class ForgetIT {
                         .run("get", "shop.staff", "--id", "1", "--time", time(early))
                         .err())
                 .contains("was erased");
+    }
+
+    private static void awaitTakeover(String group) {
+        Await.until(
+                "a second holder of " + group,
+                () -> sandbox.heldGroup(group)
+                        .filter(held -> held.get("token", Number.class).intValue() > 1)
+                        .isPresent());
     }
 
     private static void rebuild(String collection) {

@@ -1,0 +1,142 @@
+package cutline.inspect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import cutline.base.ClusterTime;
+import cutline.diff.GroupLog.CatalogChange;
+import cutline.fold.CatalogEntry;
+import cutline.past.Name;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.bson.BsonDocument;
+import org.junit.jupiter.api.Test;
+
+class NameHoldersTest {
+    private final NameHolders holders = new NameHolders();
+    private final Map<UUID, CatalogEntry> alive = new HashMap<>();
+    private long time;
+
+    @Test
+    void aLoadIsFollowedFromEitherEndWhateverBothAreNamedNow() {
+        UUID original = create("staff");
+        rename(original, "spoiled");
+        UUID loaded = load(original, "staff");
+        rename(loaded, "crew");
+
+        assertThat(relatives("crew")).containsExactlyInAnyOrder(original, loaded);
+        assertThat(relatives("spoiled")).containsExactlyInAnyOrder(original, loaded);
+    }
+
+    @Test
+    void aNameThatRestoresUseInTurnDoesNotRelateTheirCopies() {
+        UUID products = create("products");
+        UUID suppliers = create("suppliers");
+        drop(load(products, "scratch"));
+        UUID mended = load(suppliers, "scratch");
+        drop(suppliers);
+        rename(mended, "suppliers");
+
+        assertThat(relatives("suppliers")).containsExactlyInAnyOrder(suppliers, mended);
+    }
+
+    @Test
+    void aCopyUnderAnotherNameIsApartWhileItsOriginalLivesOn() {
+        UUID original = create("customers");
+        UUID copy = load(original, "copy");
+        UUID loaded = load(original, "customers");
+        drop(original);
+
+        assertThat(relatives("copy")).containsExactly(copy);
+        assertThat(relatives("customers")).containsExactlyInAnyOrder(original, loaded);
+    }
+
+    @Test
+    void onlyTheLastHolderOfANameStandsForAnOriginalThatIsGone() {
+        UUID products = create("products");
+        UUID suppliers = create("suppliers");
+        drop(products);
+        drop(suppliers);
+        UUID earlier = load(products, "scratch");
+        drop(earlier);
+        UUID last = load(suppliers, "scratch");
+
+        assertThat(relatives("scratch")).containsExactlyInAnyOrder(earlier, last, suppliers);
+    }
+
+    @Test
+    void theServersOwnCopiesAreFollowed() {
+        UUID original = create("orders");
+        UUID onNewPrimary = create("orders");
+        drop(original);
+        UUID capped = create("tmpAb3xZ.convertToCapped.orders");
+        drop(onNewPrimary);
+        rename(capped, "orders");
+        UUID resharded = create("system.resharding." + capped);
+        drop(capped);
+        rename(resharded, "orders");
+        rename(resharded, "sales");
+
+        assertThat(relatives("sales")).containsExactlyInAnyOrder(original, onNewPrimary, capped, resharded);
+    }
+
+    @Test
+    void aNameThatIsUsedAgainRelatesNothing() {
+        drop(create("scratch"));
+        UUID created = create("scratch");
+        rename(created, "created");
+        drop(create("scratch"));
+        UUID fromOtherDatabase = create("tmpAb3xZ.renameCollection");
+        rename(fromOtherDatabase, "scratch");
+        rename(fromOtherDatabase, "arrived");
+
+        assertThat(relatives("created")).containsExactly(created);
+        assertThat(relatives("arrived")).containsExactly(fromOtherDatabase);
+    }
+
+    @Test
+    void aLoadFromBeforeTheLogIsFollowedByName() {
+        CatalogEntry kept = entry(UUID.randomUUID(), "members");
+        CatalogEntry loaded = entry(UUID.randomUUID(), "members");
+        holders.add(next(), kept);
+        holders.add(next(), loaded);
+        alive.put(loaded.uuid(), loaded);
+        rename(loaded.uuid(), "people");
+
+        assertThat(relatives("people")).containsExactlyInAnyOrder(kept.uuid(), loaded.uuid());
+    }
+
+    private List<UUID> relatives(String name) {
+        return holders.withRelatives("shop." + name, alive.keySet());
+    }
+
+    private UUID load(UUID source, String name) {
+        UUID staged = create(new Name("shop", name).staging("restore-" + time, source).collection());
+        rename(staged, name);
+        return staged;
+    }
+
+    private UUID create(String name) {
+        UUID collection = UUID.randomUUID();
+        rename(collection, name);
+        return collection;
+    }
+
+    private void rename(UUID collection, String name) {
+        CatalogEntry after = entry(collection, name);
+        holders.add(new CatalogChange(next(), alive.put(collection, after), after));
+    }
+
+    private void drop(UUID collection) {
+        holders.add(new CatalogChange(next(), alive.remove(collection), null));
+    }
+
+    private static CatalogEntry entry(UUID collection, String name) {
+        return new CatalogEntry("shop", name, collection, new BsonDocument(), List.of());
+    }
+
+    private ClusterTime next() {
+        return new ClusterTime(++time);
+    }
+}
