@@ -21,6 +21,7 @@ import cutline.mongo.Release;
 import cutline.mongo.Server;
 import cutline.mongo.Shard;
 import cutline.oplog.ExcludedNames;
+import cutline.oplog.Namespaces;
 import cutline.oplog.Unsupported;
 import cutline.owner.Lineage;
 import cutline.past.GroupAt;
@@ -138,7 +139,7 @@ public record MongoSource(AgentContext context, Archive archive) implements Sour
         ClusterTime settled = stored.log().settled();
         return stored.coverage().baseFor(settled).isPresent()
                 && heldLease.waiting(() -> new GroupAt(archive.store(), stored.sourcesAt(settled)).catalog()).stream()
-                        .anyMatch(entry -> entry.isExcluded() && !excluded.contains(entry.namespace()));
+                        .anyMatch(entry -> entry.isExcluded() && !excluded.contains(entry.namespace()) && !Namespaces.isWorking(entry.namespace()));
     }
 
     @Override

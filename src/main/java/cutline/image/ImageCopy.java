@@ -15,6 +15,7 @@ import cutline.job.HeldLease;
 import cutline.mongo.Member;
 import cutline.mongo.NoOp;
 import cutline.mongo.Release;
+import cutline.oplog.ExcludedCollections;
 import cutline.oplog.Unsupported;
 import cutline.owner.Lineage;
 import cutline.run.Cursor;
@@ -129,6 +130,7 @@ public final class ImageCopy {
 
     private Chunk uploadCatalog(Snapshots snapshots) {
         try (Sorter sorter = new Sorter(CATALOG_RUN_BYTES)) {
+            ExcludedCollections excluded = new ExcludedCollections(request.excluded(), context.destinations(heldLease));
             ClusterTime from = snapshots.listCatalog((entry, time) -> {
                 Unsupported.refuse(entry, request.excluded());
                 sorter.add(new Version(
@@ -136,7 +138,7 @@ public final class ImageCopy {
                         time,
                         0,
                         Version.Kind.IMAGE,
-                        (request.excluded().contains(entry.namespace()) ? entry.markedExcluded() : entry).toBytes()));
+                        (excluded.contains(entry.namespace(), entry::uuid, time) ? entry.markedExcluded() : entry).toBytes()));
                 heldLease.progressed();
             });
             try (Cursor<Version> sorted = sorter.sorted()) {

@@ -7,6 +7,8 @@ import cutline.control.Control;
 import cutline.control.ControlSnapshot;
 import cutline.mongo.Cluster;
 import cutline.mongo.Member;
+import cutline.mongo.ServerDestinations;
+import cutline.oplog.Destinations;
 import cutline.store.StoreAddress;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -38,5 +40,11 @@ public record AgentContext(
 
     public Archive archive(StoreAddress address) {
         return archives.apply(address);
+    }
+
+    public Destinations destinations(HeldLease heldLease) {
+        Destinations asked = new ServerDestinations(place::primary, clock);
+        return (names, namespace, collection, time) ->
+                heldLease.waiting(() -> asked.endsAmong(names, namespace, collection, time));
     }
 }

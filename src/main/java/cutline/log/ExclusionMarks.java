@@ -4,6 +4,8 @@ import cutline.archive.Exclusions;
 import cutline.base.ClusterTime;
 import cutline.control.ControlSnapshot;
 import cutline.fold.CatalogEdit;
+import cutline.oplog.Destinations;
+import cutline.oplog.ExcludedCollections;
 import cutline.oplog.ExcludedNames;
 import cutline.run.Key;
 import cutline.run.Version;
@@ -25,6 +27,8 @@ final class ExclusionMarks {
     private final Supplier<ControlSnapshot> control;
     private final ExcludedNames inUse;
     private final Map<Key, ClusterTime> marked = new HashMap<>();
+    private final ExcludedCollections collections;
+    private final Map<Key, Version> lastOfWorking = new HashMap<>();
     private List<String> announced;
     private boolean hasLeftOut;
     private List<UUID> idle = List.of();
@@ -36,11 +40,12 @@ final class ExclusionMarks {
         }
     }
 
-    ExclusionMarks(Exclusions stored, Supplier<ControlSnapshot> control) {
+    ExclusionMarks(Exclusions stored, Supplier<ControlSnapshot> control, Destinations destinations) {
         this.stored = stored;
         this.control = control;
         this.announced = control.get().rules().excluded();
         this.inUse = stored.read();
+        this.collections = new ExcludedCollections(inUse, destinations);
     }
 
     /** Without a mark of its own, a collection that gets no more writes would go into every later base and kept backup. */
@@ -60,8 +65,18 @@ final class ExclusionMarks {
         return marks;
     }
 
-    ExcludedNames names() {
-        return inUse;
+    ExcludedCollections collections() {
+        return collections;
+    }
+
+    /**
+     * The marks that end a slice. A copy may not find a working collection's destination, and then does not mark it. So a mark
+     * must follow every write that is left out of one.
+     */
+    List<Version> takeLastOfWorking() {
+        List<Version> marks = List.copyOf(lastOfWorking.values());
+        lastOfWorking.clear();
+        return marks;
     }
 
     /** False for a mark that an earlier one makes needless. A prepared transaction's may be for an earlier time. */
@@ -77,6 +92,9 @@ final class ExclusionMarks {
         hasLeftOut = true;
         ClusterTime earlier = marked.get(version.key());
         if (earlier != null && !earlier.isAfter(version.time())) {
+            if (collections.containsForDestination(version.key())) {
+                lastOfWorking.put(version.key(), version);
+            }
             return false;
         }
         marked.put(version.key(), version.time());

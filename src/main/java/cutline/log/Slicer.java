@@ -84,7 +84,7 @@ final class Slicer implements AutoCloseable {
         this.clocks = new ClockWatch(chain.state().clock(), storedThrough);
         List<Decision> early = resumeAt == null ? null : resumeAt.decidedEarly();
         this.decoder =
-                new OplogDecoder(storedThrough, early == null ? List.of() : early, ambiguous, notes, marks.names());
+                new OplogDecoder(storedThrough, early == null ? List.of() : early, ambiguous, notes, marks.collections());
     }
 
     void accept(byte[] entry) {
@@ -169,6 +169,7 @@ final class Slicer implements AutoCloseable {
                 clocks.reading(),
                 clocks.takeWrongTimes(),
                 new ArrayList<>());
+        marks.takeLastOfWorking().forEach(sorter::add);
         notes.endSlice(Oplog.timeOf(lastEntry));
         Cursor<Version> sorted = sorter.sorted();
         heldBytes = 0;

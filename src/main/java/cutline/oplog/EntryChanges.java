@@ -44,14 +44,14 @@ final class EntryChanges {
 
     private final ClusterTime time;
     private final DiffListener diffs;
-    private final ExcludedNames excluded;
+    private final ExcludedCollections excluded;
     private List<Version> versions = new ArrayList<>();
     private List<Version> clientWrites = new ArrayList<>();
     private List<Key> excludedWrites = new ArrayList<>();
     private @Nullable String undo;
     private long ordinal;
 
-    EntryChanges(ClusterTime time, DiffListener diffs, ExcludedNames excluded) {
+    EntryChanges(ClusterTime time, DiffListener diffs, ExcludedCollections excluded) {
         this.excluded = excluded;
         this.diffs = diffs;
         this.time = time;
@@ -73,8 +73,8 @@ final class EntryChanges {
             case "n" -> {}
             case "c" -> addCommand(entry, migrating);
             case "i", "u", "d" -> {
-                if (Namespaces.isBackedUp(entry.namespace()) && excluded.contains(entry.namespace())) {
-                    if (!migrating) {
+                if (Namespaces.isBackedUp(entry.namespace()) && excluded.contains(entry.namespace(), entry::collection, time)) {
+                    if (!migrating && !Namespaces.isWorking(entry.namespace())) {
                         excludedWrites.add(Key.of(entry.collection(), Longs.toByteArray(ordinal)));
                     }
                     addExclusion(entry);
@@ -215,8 +215,9 @@ final class EntryChanges {
             Preconditions.checkArgument(replaced.isBinary(), "the collection that %s replaced has no UUID", from);
             addDrop(replaced.asBinary().asUuid());
         }
-        if (excluded.contains(from)) {
-            // An agent of an older release may have copied it since the last mark.
+        if (excluded.names().contains(from)
+                || (Namespaces.isWorking(from) && excluded.names().contains(to))) {
+            // An agent of an older release may have copied it since the last mark. A working collection may have none.
             addExclusion(entry);
         }
         addEdit(entry);

@@ -27,4 +27,15 @@ public record ExcludedNames(long version, List<String> names) {
                 && !collection.equals("system.views")
                 && !Namespaces.isStaging(collection);
     }
+
+    /** Whether any collection of the same database is excluded. */
+    boolean hasAnyBeside(String namespace) {
+        int length = namespace.indexOf('.') + 1;
+        for (String name : names) {
+            if (name.regionMatches(0, namespace, 0, length)) {
+                return true;
+            }
+        }
+        return false;
+    }
 }

@@ -28,7 +28,7 @@ public final class OplogDecoder implements AutoCloseable {
 
     private final ClusterTime emitAfter;
     private final DiffListener diffs;
-    private final ExcludedNames excluded;
+    private final ExcludedCollections excluded;
     private final @Nullable LogNotes notes;
     private final Map<String, OpenTransaction> open = new HashMap<>();
     private final Map<ClusterTime, Decision> decidedEarly = new TreeMap<>();
@@ -43,7 +43,7 @@ public final class OplogDecoder implements AutoCloseable {
 
     /** {@code decidedEarly} is what {@link #decidedEarly} gave at {@code emitAfter}. */
     public OplogDecoder(ClusterTime emitAfter, List<Decision> decidedEarly) {
-        this(emitAfter, decidedEarly, DiffListener.NONE, null, ExcludedNames.NONE);
+        this(emitAfter, decidedEarly, DiffListener.NONE, null, ExcludedCollections.NONE);
     }
 
     /** {@code notes} is told of every write that is emitted. Each write to what is {@code excluded} becomes a mark. */
@@ -52,7 +52,7 @@ public final class OplogDecoder implements AutoCloseable {
             List<Decision> decidedEarly,
             DiffListener diffs,
             @Nullable LogNotes notes,
-            ExcludedNames excluded) {
+            ExcludedCollections excluded) {
         this.excluded = excluded;
         this.notes = notes;
         this.diffs = diffs;

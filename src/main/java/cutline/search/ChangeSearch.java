@@ -167,7 +167,7 @@ public final class ChangeSearch {
                     if (!name.ordinary() || !question.wanted().test(visible)) {
                         return;
                     }
-                    if (entry.isExcluded()) {
+                    if (entry.isExcluded() && !Namespaces.isWorking(entry.namespace())) {
                         leftOut.put(visible, "was excluded from the backups");
                     } else if (needsDocuments && name.holdsBuckets()) {
                         leftOut.putIfAbsent(visible, "is a time series, whose log has buckets and not measurements");

@@ -79,9 +79,20 @@ class ExclusionMarksTest {
         assertThat(marks.isNeeded(mark(6))).isTrue();
     }
 
+    @Test
+    void aMarkFollowsTheLastWriteThatIsLeftOutOfAWorkingCollection() {
+        ExclusionMarks marks = marks();
+        marks.collections().contains("shop.tmp.agg_out." + CACHE, () -> CACHE, ClusterTime.MIN);
+
+        List.of(5, 6, 7).forEach(second -> marks.isNeeded(mark(second)));
+
+        assertThat(marks.takeLastOfWorking()).extracting(Version::time).containsExactly(mark(7).time());
+        assertThat(marks.takeLastOfWorking()).isEmpty();
+    }
+
     private ExclusionMarks marks() {
         stored.set(List.of("shop.cache"));
-        return new ExclusionMarks(stored, () -> control);
+        return new ExclusionMarks(stored, () -> control, (_, _, _, _) -> true);
     }
 
     private static Version mark(int second) {

@@ -16,6 +16,7 @@ import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
 import cutline.control.Silence;
 import cutline.job.HeldLease;
+import cutline.oplog.Destinations;
 import cutline.store.MemoryStore;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -90,7 +91,7 @@ class SlicerTest {
                 end,
                 null,
                 new AmbiguousUpdates(() -> null, () -> null),
-                new ExclusionMarks(archive.exclusions(), () -> ControlSnapshot.EMPTY),
+                new ExclusionMarks(archive.exclusions(), () -> ControlSnapshot.EMPTY, Destinations.UNKNOWN),
                 new FillSources(archive, ModelGroup.PLAIN, () -> ControlSnapshot.EMPTY));
     }
 

@@ -25,7 +25,7 @@ class LogNotesTest {
 
     private final List<Version> noted = new ArrayList<>();
     private final LogNotes notes = new LogNotes(noted::add);
-    private OplogDecoder decoder = new OplogDecoder(at(0), List.of(), DiffListener.NONE, notes, ExcludedNames.NONE);
+    private OplogDecoder decoder = new OplogDecoder(at(0), List.of(), DiffListener.NONE, notes, ExcludedCollections.NONE);
 
     @Test
     void aTransactionListsItsKeysAtItsCommitTime() {
@@ -55,7 +55,7 @@ class LogNotesTest {
         UUID outbox = new UUID(7, 7);
         String excluded = "{op: 'i', ns: 'a.outbox', ui: UUID('" + outbox + "'), o: {_id: 2}}";
         decoder =
-                new OplogDecoder(at(0), List.of(), DiffListener.NONE, notes, new ExcludedNames(1, List.of("a.outbox")));
+                new OplogDecoder(at(0), List.of(), DiffListener.NONE, notes, new ExcludedCollections(new ExcludedNames(1, List.of("a.outbox")), Destinations.UNKNOWN));
 
         accept(1, batch(SESSION, insert(1) + ", " + excluded, "x: 1"));
 

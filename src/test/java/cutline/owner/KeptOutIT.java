@@ -3,9 +3,14 @@ package cutline.owner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.client.MongoCollection;
+import com.mongodb.client.MongoDatabase;
+import com.mongodb.client.model.Aggregates;
+import com.mongodb.client.model.Field;
 import com.mongodb.client.model.Filters;
 import cutline.archive.Archive;
+import cutline.archive.Base;
 import cutline.archive.Erasures;
+import cutline.archive.Manifest;
 import cutline.base.ClusterTime;
 import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
@@ -21,7 +26,10 @@ import cutline.run.RunReader;
 import cutline.run.RunRef;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.bson.Document;
 import org.junit.jupiter.api.BeforeAll;
@@ -43,7 +51,7 @@ class KeptOutIT {
 
     @BeforeAll
     static void backUp() {
-        sandbox = LAB.sandbox(ClusterSpec.replicaSet().members(1));
+        sandbox = LAB.sandbox(ClusterSpec.replicaSet().members(1).testCommands());
         collection("customers")
                 .insertMany(IntStream.range(0, 5)
                         .mapToObj(id -> new Document("_id", id))
@@ -70,19 +78,36 @@ class KeptOutIT {
 
     @Test
     @Order(2)
-    @ExpectedFailure("what $out writes to an excluded collection is stored all the same")
     void whatAnAggregationWritesToAnExcludedCollectionIsNotStored() {
         ClusterTime before = now();
-        collection("orders")
-                .aggregate(List.of(Document.parse("{$set: {secret: true}}"), Document.parse("{$out: 'cards'}")))
-                .toCollection();
-        ClusterTime after = now();
+        writeOut("secret", "cards");
+        writeOut("public", "report");
 
-        Archive archive = shop.archive();
-        List<RunRef> runs =
-                archive.view().groups().getFirst().logRuns(before, after).all();
-        assertThat(new RunReader(archive.store()).scan(runs, KeyRange.ALL).toList())
-                .noneMatch(version -> new String(version.body(), StandardCharsets.ISO_8859_1).contains("secret"));
+        assertThat(loggedSince(before)).doesNotContain("secret").contains("public");
+    }
+
+    @Test
+    @Order(2)
+    void norIsItStoredByALogOrACopyThatMeetsTheAggregationAtWork() {
+        ClusterTime before = now();
+        whileUnfinished(() -> shop.backUp("--full"), () -> writeOut("secret", "cards"));
+        whileUnfinished(KeptOutIT::now, () -> writeOut("public", "report"));
+
+        assertThat(loggedSince(before)).doesNotContain("secret").contains("public");
+        Base image = shop.archive().view().groups().getFirst().bases().getLast();
+        assertThat(image.time()).isGreaterThan(before);
+        assertThat(contentOf(new Manifest(shop.archive().store(), image.manifest()).runs(), before))
+                .doesNotContain("secret");
+    }
+
+    @Test
+    @Order(2)
+    @ExpectedFailure("a long $out to an excluded collection is stored while another runs in the same database")
+    void norBesideAnAggregationWhoseOutputIsKept() {
+        ClusterTime before = now();
+        whileUnfinished(KeptOutIT::now, () -> writeOut("public", "report"), () -> writeOut("secret", "cards"));
+
+        assertThat(loggedSince(before)).doesNotContain("secret");
     }
 
     @Test
@@ -132,6 +157,47 @@ class KeptOutIT {
 
             assertThat(collection("customers").distinct("_id", Integer.class)).containsExactlyInAnyOrder(0, 3, 4);
         }
+    }
+
+    private static void writeOut(String note, String target) {
+        collection("orders")
+                .aggregate(List.of(Aggregates.set(new Field<>("note", note)), Aggregates.out(target)))
+                .toCollection();
+    }
+
+    /** Starts the aggregations in turn, and holds each between its last insert and its rename. */
+    private static void whileUnfinished(Runnable meanwhile, Runnable... aggregations) {
+        String point = "outWaitBeforeTempCollectionRename";
+        MongoDatabase admin = sandbox.cluster().client().getDatabase("admin");
+        long entered = admin.runCommand(new Document("configureFailPoint", point).append("mode", "alwaysOn"))
+                .get("count", Number.class)
+                .longValue();
+        List<CompletableFuture<Void>> running = new ArrayList<>();
+        try {
+            for (Runnable aggregation : aggregations) {
+                running.add(CompletableFuture.runAsync(aggregation, Thread::startVirtualThread));
+                admin.runCommand(new Document("waitForFailPoint", point)
+                        .append("timesEntered", ++entered)
+                        .append("maxTimeMS", 60_000));
+            }
+            meanwhile.run();
+        } finally {
+            admin.runCommand(new Document("configureFailPoint", point).append("mode", "off"));
+        }
+        running.forEach(CompletableFuture::join);
+    }
+
+    private static String loggedSince(ClusterTime before) {
+        ClusterTime after = now();
+        return contentOf(shop.archive().view().groups().getFirst().logRuns(before, after).all(), before);
+    }
+
+    private static String contentOf(List<RunRef> runs, ClusterTime after) {
+        return new RunReader(shop.archive().store())
+                .scan(runs, KeyRange.ALL).toList().stream()
+                        .filter(version -> version.time().isAfter(after))
+                        .map(version -> new String(version.body(), StandardCharsets.ISO_8859_1))
+                        .collect(Collectors.joining());
     }
 
     private static ClusterTime now() {

@@ -65,6 +65,11 @@ class ExclusionIT {
     void nothingOfItIsStoredAndReadersSaySo() {
         writeExcluded();
         collection("shop.cache").updateMany(new Document(), Updates.set("more", SECRET));
+        Menagerie.run(
+                sandbox.cluster().config().primary().client(),
+                "admin",
+                "{setParameter: 1, reshardingMinimumOperationDurationMillis: 0}");
+        sandbox.cluster().admin(Document.parse("{reshardCollection: 'shop.cache', key: {_id: 1}, numInitialChunks: 1}"));
         String time = now();
 
         Archive archive =

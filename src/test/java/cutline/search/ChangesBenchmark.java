@@ -17,7 +17,7 @@ import cutline.kit.Lab;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.LocalStore;
 import cutline.oplog.DiffListener;
-import cutline.oplog.ExcludedNames;
+import cutline.oplog.ExcludedCollections;
 import cutline.oplog.LogNotes;
 import cutline.oplog.OplogDecoder;
 import cutline.run.RunRef;
@@ -82,7 +82,7 @@ class ChangesBenchmark {
         LogNotes notes = new LogNotes(slice::add);
         long storedBytes = 0;
         try (OplogDecoder decoder =
-                new OplogDecoder(SyntheticWeek.FIRST, List.of(), DiffListener.NONE, notes, ExcludedNames.NONE)) {
+                new OplogDecoder(SyntheticWeek.FIRST, List.of(), DiffListener.NONE, notes, ExcludedCollections.NONE)) {
             for (int second = 0; second < SECONDS; second++) {
                 ClusterTime time = ClusterTime.of(SyntheticWeek.START + second, 0);
                 for (int write = 0; write < WRITES_A_SECOND; write++) {

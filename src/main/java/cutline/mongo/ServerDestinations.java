@@ -1,0 +1,105 @@
+package cutline.mongo;
+
+import com.mongodb.MongoException;
+import cutline.base.Clock;
+import cutline.base.ClusterTime;
+import cutline.bson.Fields;
+import cutline.oplog.Destinations;
+import cutline.oplog.Namespaces;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.bson.BsonDocument;
+import org.bson.BsonValue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Asks a group's primary what becomes of a working collection. Its oplog tells once the work is done. Until then a reshard has a
+ * record, and of {@code $out} or a rename there are only the {@link RunningCopies}.
+ */
+public record ServerDestinations(Supplier<Server> primary, Clock clock) implements Destinations {
+    private static final Logger LOG = LoggerFactory.getLogger(ServerDestinations.class);
+
+    /** The log stands still meanwhile. */
+    private static final Duration PATIENCE = Duration.ofSeconds(3);
+
+    private static final Duration POLL = Duration.ofMillis(20);
+    private static final Duration QUERY_LIMIT = Duration.ofSeconds(30);
+
+    @Override
+    public boolean endsAmong(Predicate<String> names, String namespace, UUID collection, ClusterTime time) {
+        String db = namespace.substring(0, namespace.indexOf('.'));
+        String name = namespace.substring(db.length() + 1);
+        if (!Namespaces.withoutConversion(name).equals(name)) {
+            return names.test(db + "." + Namespaces.withoutConversion(name));
+        }
+        RunningCopies running = new RunningCopies(db, clock);
+        Duration start = clock.uptime();
+        do {
+            try {
+                Server server = primary.get();
+                Set<String> working = workingIn(server, db);
+                Optional<Boolean> answer;
+                if (!working.contains(namespace)) {
+                    answer = loggedEnd(server, collection, time)
+                            .map(end -> !end.isString("to") || names.test(Fields.text(end, "to")));
+                } else if (Namespaces.isResharding(namespace)) {
+                    answer = reshardedInto(server, namespace).map(names::test);
+                } else {
+                    working.removeIf(Namespaces::isResharding);
+                    answer = running.targets(server, working)
+                            .map(targets -> targets.stream().map(names::test).collect(Collectors.toSet()))
+                            .filter(verdicts -> verdicts.size() == 1)
+                            .map(verdicts -> verdicts.contains(true));
+                }
+                if (answer.isPresent()) {
+                    return answer.get();
+                }
+            } catch (MongoException e) {
+                LOG.debug("could not ask what becomes of {}", namespace, e);
+            }
+            clock.sleep(POLL);
+        } while (clock.since(start).compareTo(PATIENCE) < 0);
+        LOG.warn("cannot tell whether {} will take an excluded name, so its documents are stored", namespace);
+        return false;
+    }
+
+    private static Set<String> workingIn(Server server, String db) {
+        BsonDocument list = BsonDocument.parse("{listCollections: 1, nameOnly: true, filter: {type: 'collection', name:"
+                + " {$regex: '^(system[.]buckets[.])?(tmp|resharding|system[.]resharding)'}}}");
+        return firstBatch(server, db, list).stream()
+                .map(listed -> db + "." + Fields.text(listed, "name"))
+                .filter(Namespaces::isWorking)
+                .collect(Collectors.toCollection(HashSet::new));
+    }
+
+    /** The command that renamed or dropped it. */
+    private static Optional<BsonDocument> loggedEnd(Server server, UUID collection, ClusterTime time) {
+        BsonDocument ends = BsonDocument.parse(
+                "{op: 'c', $or: [{'o.renameCollection': {$exists: true}}, {'o.drop': {$exists: true}}]}");
+        ends.putAll(Fields.of("ts", Fields.of("$gte", time.bson()), "ui", collection));
+        return firstBatch(server, "local", Fields.of("find", "oplog.rs", "filter", ends, "limit", 1)).stream()
+                .map(entry -> entry.getDocument("o"))
+                .findFirst();
+    }
+
+    private static Optional<String> reshardedInto(Server server, String namespace) {
+        return server.find(Server.CONFIG, "localReshardingOperations.recipient", Fields.of("tempNs", namespace))
+                .stream()
+                .map(reshard -> Fields.text(reshard, "ns"))
+                .findFirst();
+    }
+
+    private static List<BsonDocument> firstBatch(Server server, String db, BsonDocument command) {
+        return server.run(db, command, QUERY_LIMIT).getDocument("cursor").getArray("firstBatch").stream()
+                .map(BsonValue::asDocument)
+                .toList();
+    }
+}
