@@ -21,9 +21,14 @@ final class Documents {
     static Document read(ObjectStore store, String key) {
         return store.reread(() -> {
             byte[] bytes = store.require(key);
-            FORM.decode(key, bytes);
+            check(key, bytes);
             return new Document(key, bytes);
         });
+    }
+
+    /** Throws {@link Damaged} if any byte has changed. */
+    static void check(String key, byte[] bytes) {
+        FORM.decode(key, bytes);
     }
 
     static Optional<Document> readIfSound(ObjectStore store, String key) {

@@ -34,6 +34,11 @@ final class Stages {
         newestBefore.ifPresent(key -> add(last.key(), Sequence.SPARES + key, null));
     }
 
+    void replace(Document sound) {
+        add(sound.key(), sound.key(), null);
+        add(sound.key(), sound.key(), sound.bytes());
+    }
+
     Publication publication() {
         return new Publication(writes);
     }

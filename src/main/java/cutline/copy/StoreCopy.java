@@ -19,6 +19,7 @@ import cutline.store.MissingObject;
 import cutline.store.StoreCheck;
 import cutline.store.StoreUnavailable;
 import cutline.store.Stores;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -86,6 +87,7 @@ public final class StoreCopy {
                 if (unreadableBefore.containsAll(unreadable)) {
                     groups.forEach(group -> acceptDamage(group, now));
                     if (publish(began, groups, ended, now, copied)) {
+                        readBack(now, copied, transfers);
                         return new Copied(transfers.objects(), transfers.bytes());
                     }
                 }
@@ -182,6 +184,23 @@ public final class StoreCopy {
         stages.next();
         groups.forEach(group -> group.addLog(stages));
         return stages.publication();
+    }
+
+    /** It comes last, so that it does not hold back the newest times. */
+    private void readBack(StoreState now, StoreState copied, Transfers transfers) {
+        Duration sinceLastRun = copied.newestTime()
+                .flatMap(before -> now.newestTime().map(end -> Duration.between(before.instant(), end.instant())))
+                .filter(Duration::isPositive)
+                .orElse(Duration.ZERO);
+        long share = ReadBack.share(now.view().storedBytes(), sinceLastRun);
+        try {
+            List<String> mended = new ReadBack(source.store(), copy.store(), transfers, share).run();
+            if (!mended.isEmpty()) {
+                watcher.warn("damaged in the copy, and copied again: " + Units.some(mended));
+            }
+        } catch (StoreUnavailable e) {
+            watcher.warn("the copy is up to date, but was not read back: " + e.getMessage());
+        }
     }
 
     /** A copy that cannot be tidied is still brought up to date. */

@@ -16,6 +16,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Copies runs side by side, within a share of memory. Each is checked on the way, so damage does not spread. */
 final class Transfers implements AutoCloseable {
@@ -51,6 +53,15 @@ final class Transfers implements AutoCloseable {
                 .toList();
     }
 
+    /** The keys of the objects that pass {@code test}, which may read them whole. */
+    List<String> filter(List<ObjectStore.Listed> objects, Predicate<String> test) {
+        List<Future<Optional<String>>> tests = objects.stream()
+                .map(object -> pool.submit(() ->
+                        holding(object.size(), () -> Optional.of(object.key()).filter(test))))
+                .toList();
+        return tests.stream().flatMap(each -> Parallel.await(each).stream()).toList();
+    }
+
     /** For an object that the caller has checked. */
     void put(String key, byte[] content) {
         if (copy.putIfAbsent(key, content)) {
@@ -73,12 +84,20 @@ final class Transfers implements AutoCloseable {
     }
 
     private List<Future<Optional<String>>> start(List<Run> runs) {
-        return runs.stream().map(run -> pool.submit(() -> transfer(run))).toList();
+        return runs.stream().map(run -> pool.submit(() -> holding(run.bytes(), () -> transfer(run)))).toList();
     }
 
-    private Optional<String> transfer(Run run) throws InterruptedException {
-        int kilobytes = Math.clamp(run.bytes() >> 10, 1, MEMORY_KB);
+    private <T> T holding(long size, Supplier<T> work) throws InterruptedException {
+        int kilobytes = Math.clamp(size >> 10, 1, MEMORY_KB);
         memory.acquire(kilobytes);
+        try {
+            return work.get();
+        } finally {
+            memory.release(kilobytes);
+        }
+    }
+
+    private Optional<String> transfer(Run run) {
         try {
             put(run.key(), source.reread(() -> read(run)));
             onProgress.accept(bytes.addAndGet(run.bytes()), bytesFound.get());
@@ -86,8 +105,6 @@ final class Transfers implements AutoCloseable {
         } catch (Damaged | MissingObject unreadable) {
             bytesFound.addAndGet(-run.bytes());
             return Optional.of(run.key());
-        } finally {
-            memory.release(kilobytes);
         }
     }
 

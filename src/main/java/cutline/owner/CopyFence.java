@@ -24,10 +24,13 @@ import java.util.function.UnaryOperator;
  * already, and with keys that the agents never use.
  */
 public final class CopyFence {
-    /** Not a top-level folder of versions, which {@code copy} would take along to a copy of this store. */
-    private static final String VERSIONS = "copy/fence";
+    /** Holds what is a copy's own, and not its source's. */
+    public static final String FOLDER = "copy/";
 
-    private static final String PAGES = "copy/publications/";
+    /** Not a top-level folder of versions, which {@code copy} would take along to a copy of this store. */
+    private static final String VERSIONS = FOLDER + "fence";
+
+    private static final String PAGES = FOLDER + "publications/";
     private static final StoredForm<Publication> PAGE = StoredForm.of(Publication.class);
     /** Claims are rounded up to this, so that few runs have to make one. */
     private static final long SLOTS_IN_A_CLAIM = 10_000;

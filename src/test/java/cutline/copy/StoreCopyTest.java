@@ -24,7 +24,6 @@ import cutline.chain.Chain;
 import cutline.chain.ChainWriter;
 import cutline.compaction.Compactor;
 import cutline.compaction.ModelGroup;
-import cutline.kit.ExpectedFailure;
 import cutline.owner.CopyFence;
 import cutline.run.RunRef;
 import cutline.selfcheck.KeptBaseSearch;
@@ -331,20 +330,40 @@ class StoreCopyTest {
     }
 
     @Test
-    @ExpectedFailure("an object that changes in the copy and keeps its size is never copied again")
     void aRunThatHasChangedInTheCopyIsCopiedAgain() {
         Base image = fullBackup();
         run();
         String run =
                 new Manifest(sourceStore, image.manifest()).runs().getFirst().object();
-        byte[] changed = copyStore.require(run);
-        changed[10] ^= 1;
-        copyStore.overwrite(run, changed);
-        backup();
+        List<String> keys = List.of(run, image.manifest(), Stores.FIRST_LEDGER);
+        keys.forEach(this::flipInCopy);
 
         run();
 
-        assertThat(copyStore.require(run)).isEqualTo(sourceStore.require(run));
+        assertThat(keys).allSatisfy(key -> assertThat(copyStore.require(key)).isEqualTo(sourceStore.require(key)));
+        assertThat(warnings).singleElement().asString().contains("damaged in the copy");
+    }
+
+    @Test
+    void runsThatEachReadOneObjectBackReachAllOfThem() {
+        fullBackup();
+        run();
+        long objects =
+                copyStore.list("").stream().filter(object -> object.size() > 0).count();
+
+        for (int round = 0; round < 2; round++) {
+            List<String> slots = slots(copyStore);
+            slots.forEach(this::flipInCopy);
+            List<String> mended = new ArrayList<>();
+            try (Transfers transfers = new Transfers(sourceStore, copyStore, (_, _) -> {})) {
+                for (int runs = 0; runs < objects; runs++) {
+                    List<String> some = new ReadBack(sourceStore, copyStore, transfers, 1).run();
+                    assertThat(some).hasSizeLessThan(2);
+                    mended.addAll(some);
+                }
+            }
+            assertThat(mended).containsExactlyInAnyOrderElementsOf(slots);
+        }
     }
 
     @Test
@@ -459,6 +478,12 @@ class StoreCopyTest {
         }
         group.advance(2, 3);
         group.advance(2, 3);
+    }
+
+    private void flipInCopy(String key) {
+        byte[] changed = copyStore.require(key).clone();
+        changed[changed.length / 2] ^= 1;
+        copyStore.overwrite(key, changed);
     }
 
     private Base fullBackup() {
