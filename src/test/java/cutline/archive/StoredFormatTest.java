@@ -6,9 +6,11 @@ import com.google.common.collect.Maps;
 import com.google.common.io.Resources;
 import cutline.base.ClusterTime;
 import cutline.bson.RawDocument;
+import cutline.copy.StoreCopy;
 import cutline.fold.Folded;
 import cutline.inspect.ObjectCheck;
 import cutline.lab.judge.Stored;
+import cutline.owner.CopyFence;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.store.Fixture;
@@ -32,16 +34,35 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class StoredFormatTest {
     @ParameterizedTest
-    @ValueSource(strings = {"format-1", "filled"})
+    @ValueSource(strings = {"format-1", "filled", "0.2.0-store"})
     void anOldStoreOpensWhole(String fixture) throws IOException {
-        ArchiveView view = new Archive(unzip(fixture + ".zip")).view();
+        assertWhole(unzip(fixture + ".zip"), fixture, 2, 4);
+    }
+
+    /** It has no fence and no spare links. Its release made it from "0.2.0-store", before that one's second backup. */
+    @Test
+    void anOldCopyOpensWholeAndIsCarriedOn() throws IOException {
+        MemoryStore copy = unzip("0.2.0-copy.zip");
+        assertWhole(copy, "0.2.0-store", 1, 2);
+
+        new StoreCopy(new Archive(unzip("0.2.0-store.zip")), new Archive(copy), new Unwarned()).run();
+
+        assertWhole(copy, "0.2.0-store", 2, 4);
+        assertThat(new Archive(copy).exclusions().read().names()).containsExactly("shop.outbox");
+        assertThat(new Archive(copy).erasures().from(ClusterTime.MIN)).hasSize(1);
+        new CopyFence(copy).takeOver();
+        assertWhole(copy, "0.2.0-store", 2, 4);
+    }
+
+    private static void assertWhole(MemoryStore store, String fixture, int backups, int times) throws IOException {
+        ArchiveView view = new Archive(store).view();
         List<String> snapshots =
                 Resources.readLines(Resources.getResource("stores/" + fixture + ".jsonl"), StandardCharsets.UTF_8);
 
-        assertThat(view.ledger().backups()).hasSize(2).allMatch(Outcome::isDone);
+        assertThat(view.ledger().backups()).hasSize(backups).allMatch(Outcome::isDone);
         assertThat(new ObjectCheck((_, _) -> {}).check(view, view.window().spans()))
                 .isEmpty();
-        assertThat(snapshots).hasSize(4).map(BsonDocument::parse).allSatisfy(expected -> {
+        assertThat(snapshots.subList(0, times)).map(BsonDocument::parse).allSatisfy(expected -> {
             ClusterAt cluster = ClusterAt.of(view, ClusterTime.of(expected.getTimestamp("time")));
             assertThat(orders(cluster))
                     .containsExactlyInAnyOrderElementsOf(expected.getArray("orders").stream()
@@ -101,6 +122,21 @@ class StoredFormatTest {
                 .flatMap(part -> cluster.documents(orders, part).toList().stream())
                 .map(order -> RawDocument.of(order.bytes()).decode().toJson())
                 .toList();
+    }
+
+    private static final class Unwarned implements StoreCopy.Watcher {
+        @Override
+        public void progress(long bytesDone, long bytesFound) {}
+
+        @Override
+        public void warn(String message) {
+            throw new AssertionError(message);
+        }
+
+        @Override
+        public void beforeReplacing(ClusterTime copyEnd, ClusterTime sourceFloor) {
+            throw new AssertionError("the copy's times have expired");
+        }
     }
 
     private static MemoryStore unzip(String name) {
