@@ -20,9 +20,11 @@ import cutline.job.Job;
 import cutline.restore.plan.Request;
 import cutline.run.LocalFile;
 import cutline.store.StoreAddress;
+import cutline.store.StoreCheck;
 import cutline.store.StoreUnavailable;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,8 +36,11 @@ final class Readiness {
     private static final Duration WHILE_WELL = Duration.ofMinutes(1);
     private static final Duration WHILE_FAULTY = Duration.ofSeconds(2);
     private static final int TRIAL_FILE_BYTES = 1 << 20;
-    /** All agents share it, so that one which dies during its trial leaves nothing behind for long. */
-    private static final String TRIAL_KEY = "probe/agents";
+    /**
+     * All agents share them, so that one which dies during its trial leaves nothing behind for ever. In a bucket with versioning a
+     * single key would gather millions of versions, and Amazon then throttles the bucket.
+     */
+    private static final int TRIAL_KEYS = 4096;
 
     /** Each fault is empty if its trial passed. {@code store} is the one that was tried. */
     private record Proof(
@@ -199,8 +204,9 @@ final class Readiness {
 
     static void write(Archive archive) {
         archive.ledger().read().requireWritable();
-        archive.store().putIfAbsent(TRIAL_KEY, new byte[1]);
-        archive.store().delete(TRIAL_KEY);
+        String key = StoreCheck.FOLDER + "agents-" + ThreadLocalRandom.current().nextInt(TRIAL_KEYS);
+        archive.store().putIfAbsent(key, new byte[1]);
+        archive.store().delete(key);
     }
 
     private static Optional<String> faultOf(String prefix, Runnable trial) {

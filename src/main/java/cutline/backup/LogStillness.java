@@ -1,9 +1,12 @@
 package cutline.backup;
 
 import cutline.archive.Archive;
+import cutline.archive.ArchiveView;
 import cutline.archive.Group;
+import cutline.archive.GroupView;
 import cutline.base.Clock;
 import java.time.Duration;
+import java.time.Instant;
 
 /** Tells from the store alone that a cluster is gone: no backup can end while its leading group's log stands still. */
 public final class LogStillness {
@@ -31,6 +34,18 @@ public final class LogStillness {
             since = clock.uptime();
         }
         return now.minus(since).compareTo(LONGEST) > 0;
+    }
+
+    /** The same at one look, by this host's clock. So it is only good for what is shown. */
+    public static boolean isLongPast(ArchiveView view, Instant now) {
+        return view.groups().stream()
+                .filter(group -> group.group().leads() && !group.log().epochs().isEmpty())
+                .map(GroupView::log)
+                .anyMatch(log -> log.readThrough()
+                        .instant()
+                        .minus(log.clockAhead())
+                        .plus(LONGEST)
+                        .isBefore(now));
     }
 
     public static String describe() {

@@ -139,7 +139,9 @@ public record MongoSource(AgentContext context, Archive archive) implements Sour
         ClusterTime settled = stored.log().settled();
         return stored.coverage().baseFor(settled).isPresent()
                 && heldLease.waiting(() -> new GroupAt(archive.store(), stored.sourcesAt(settled)).catalog()).stream()
-                        .anyMatch(entry -> entry.isExcluded() && !excluded.contains(entry.namespace()) && !Namespaces.isWorking(entry.namespace()));
+                        .anyMatch(entry -> entry.isExcluded()
+                                && !excluded.contains(entry.namespace())
+                                && !Namespaces.isWorking(entry.namespace()));
     }
 
     @Override

@@ -81,6 +81,7 @@ final class CopyCommand implements Runnable {
         if (to.equals(from.withProfile(null).withAsOf(null))) {
             throw new WrongUsage("--to is the store itself; give another bucket or prefix");
         }
+        Stores.requireUnredirected(to.withProfile(profile));
         try (ObjectStore source = Stores.open(from);
                 ObjectStore copy = Stores.open(to.withProfile(profile))) {
             StoreCopy.Copied copied;

@@ -163,6 +163,7 @@ final class InitCommand implements Runnable {
             old.filter(saved -> !isSameFolder(saved.store(), store)).ifPresent(_ -> requireIdleToMove(control));
             if (moved) {
                 requireRightToChooseStore(connected);
+                Stores.requireUnredirected(store);
             }
             boolean approves = url != null || (endpoint != null && !endpoint.isBlank());
             if (approves && url == null) {

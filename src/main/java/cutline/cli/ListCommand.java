@@ -7,6 +7,7 @@ import cutline.archive.LedgerState;
 import cutline.archive.Outcome;
 import cutline.archive.Span;
 import cutline.archive.Withdrawal;
+import cutline.backup.LogStillness;
 import cutline.base.ClusterTime;
 import cutline.base.Units;
 import cutline.cli.input.Times;
@@ -16,6 +17,7 @@ import cutline.cli.output.Output;
 import cutline.mongo.Cluster;
 import cutline.monitor.TooNew;
 import cutline.store.ObjectStore;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.bson.BsonArray;
@@ -40,9 +42,12 @@ final class ListCommand implements Runnable {
             ArchiveView view = new Archive(opened).view();
             List<Span> tooNew = tooNew(view);
             List<Span> spans = Span.without(view.restorable(), tooNew);
+            String undecided =
+                    store.from().isPresent() && LogStillness.isLongPast(view, Instant.now()) ? "unknown" : "running";
             output.result(
-                    json(view, spans).append("withdrawn", new BsonArray(json(view.withdrawn()))),
-                    backups(view) + "\n" + restorable(Span.without(view.window().spans(), tooNew))
+                    json(view, spans, undecided).append("withdrawn", new BsonArray(json(view.withdrawn()))),
+                    backups(view, undecided) + "\n"
+                            + restorable(Span.without(view.window().spans(), tooNew))
                             + (tooNew.isEmpty()
                                     ? ""
                                     : "\nOnly for a newer MongoDB version than this cluster's: "
@@ -68,17 +73,17 @@ final class ListCommand implements Runnable {
                 .toList();
     }
 
-    private static BsonDocument json(ArchiveView view, List<Span> spans) {
+    private static BsonDocument json(ArchiveView view, List<Span> spans, String undecided) {
         LedgerState ledger = view.ledger();
         Stream<BsonDocument> running =
-                ledger.undecided().stream().map(id -> Outcomes.json(id, "running", null, null, 0, 0));
+                ledger.undecided().stream().map(id -> Outcomes.json(id, undecided, null, null, 0, 0));
         Stream<BsonDocument> ended = Stream.concat(
                 view.keptBelowFloor().stream().map(backup -> StatusJson.backup(backup, view.kept())),
                 ledger.unexpired().stream().map(StatusJson::backup));
         return Json.object("backups", Stream.concat(ended, running).toList(), "restorable", StatusJson.spans(spans));
     }
 
-    private static String backups(ArchiveView view) {
+    private static String backups(ArchiveView view, String undecided) {
         LedgerState ledger = view.ledger();
         List<Withdrawal> withdrawn = view.withdrawn();
         if (ledger.backups().isEmpty() && ledger.undecided().isEmpty()) {
@@ -106,7 +111,7 @@ final class ListCommand implements Runnable {
                         copied(backup));
             }
         }
-        ledger.undecided().forEach(id -> table.row(id, "running"));
+        ledger.undecided().forEach(id -> table.row(id, undecided));
         return table.toString();
     }
 

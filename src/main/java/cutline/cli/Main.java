@@ -3,6 +3,7 @@ package cutline.cli;
 import com.google.common.io.Resources;
 import cutline.cli.input.Converters;
 import cutline.cli.output.Output;
+import cutline.cli.output.PrintableWriter;
 import cutline.cli.output.StandardOut;
 import cutline.lab.LabCommand;
 import cutline.lab.SandboxCommand;
@@ -114,10 +115,12 @@ public final class Main {
 
     static int run(CommandLine command, PrintWriter out, PrintWriter err, String... args) {
         StandardOut standardOut = new StandardOut(out, args);
-        Errors errors = new Errors(standardOut, err);
+        PrintWriter standardError = new PrintableWriter(err);
+        Errors errors = new Errors(standardOut, standardError);
         Converters.register(command);
         command.setOut(standardOut)
-                .setErr(err)
+                .setErr(standardError)
+                .setColorScheme(CommandLine.Help.defaultColorScheme(CommandLine.Help.Ansi.OFF))
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setParameterExceptionHandler((wrong, ignored) -> errors.wrongUsage(wrong))

@@ -192,9 +192,9 @@ public final class StoreCopy {
                 .flatMap(before -> now.newestTime().map(end -> Duration.between(before.instant(), end.instant())))
                 .filter(Duration::isPositive)
                 .orElse(Duration.ZERO);
-        long share = ReadBack.share(now.view().storedBytes(), sinceLastRun);
+        long share = Scrub.share(now.view().storedBytes(), sinceLastRun);
         try {
-            List<String> mended = new ReadBack(source.store(), copy.store(), transfers, share).run();
+            List<String> mended = new Scrub(source.store(), copy.store(), transfers, share).run();
             if (!mended.isEmpty()) {
                 watcher.warn("damaged in the copy, and copied again: " + Units.some(mended));
             }

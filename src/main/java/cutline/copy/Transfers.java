@@ -84,7 +84,9 @@ final class Transfers implements AutoCloseable {
     }
 
     private List<Future<Optional<String>>> start(List<Run> runs) {
-        return runs.stream().map(run -> pool.submit(() -> holding(run.bytes(), () -> transfer(run)))).toList();
+        return runs.stream()
+                .map(run -> pool.submit(() -> holding(run.bytes(), () -> transfer(run))))
+                .toList();
     }
 
     private <T> T holding(long size, Supplier<T> work) throws InterruptedException {

@@ -138,7 +138,8 @@ public final class ImageCopy {
                         time,
                         0,
                         Version.Kind.IMAGE,
-                        (excluded.contains(entry.namespace(), entry::uuid, time) ? entry.markedExcluded() : entry).toBytes()));
+                        (excluded.contains(entry.namespace(), entry::uuid, time) ? entry.markedExcluded() : entry)
+                                .toBytes()));
                 heldLease.progressed();
             });
             try (Cursor<Version> sorted = sorter.sorted()) {

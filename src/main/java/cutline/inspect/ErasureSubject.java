@@ -52,8 +52,7 @@ public final class ErasureSubject {
             throw new Refused(name + " is a time series, whose measurements are stored in buckets and not by _id");
         }
         this.collections = holders.withRelatives(
-                name.toString(),
-                newestCollections().map(CollectionAt::uuid).collect(Collectors.toSet()));
+                name.toString(), newestCollections().map(CollectionAt::uuid).collect(Collectors.toSet()));
     }
 
     /** Every collection that has had the name, and those that are {@linkplain NameHolders the same} as one of them. */

@@ -79,7 +79,8 @@ final class NameHolders {
      * @param alive those that still exist
      */
     List<UUID> withRelatives(String namespace, Set<UUID> alive) {
-        MutableGraph<UUID> copies = GraphBuilder.undirected().allowsSelfLoops(true).build();
+        MutableGraph<UUID> copies =
+                GraphBuilder.undirected().allowsSelfLoops(true).build();
         for (UUID collection : byCollection.keySet()) {
             copies.addNode(collection);
             originalsOf(collection).forEach(original -> copies.putEdge(collection, original));
@@ -142,14 +143,19 @@ final class NameHolders {
      */
     private boolean gaveWayTo(Sighting first, UUID earlier) {
         Sighting last = Collections.max(of(earlier), Sighting.BY_TIME);
-        return last.entry().name().equals(Namespaces.withoutConversion(first.entry().name()))
+        return last.entry()
+                        .name()
+                        .equals(Namespaces.withoutConversion(first.entry().name()))
                 && (first.event() != Event.CREATED
                         || (last.event() == Event.DROPPED && last.time().isAfter(first.time())));
     }
 
     private void add(Sighting sighting) {
-        byCollection.computeIfAbsent(sighting.collection(), _ -> new ArrayList<>()).add(sighting);
-        byName.computeIfAbsent(sighting.entry().namespace(), _ -> new ArrayList<>()).add(sighting);
+        byCollection
+                .computeIfAbsent(sighting.collection(), _ -> new ArrayList<>())
+                .add(sighting);
+        byName.computeIfAbsent(sighting.entry().namespace(), _ -> new ArrayList<>())
+                .add(sighting);
     }
 
     private List<Sighting> of(UUID collection) {

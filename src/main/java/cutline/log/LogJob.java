@@ -142,7 +142,8 @@ public final class LogJob implements Job {
         ShardHistory shards = tracksShards() ? new ShardHistory(context.member().server(), epoch.shards()) : null;
         copyDirtySpans();
         copyTtlPauses();
-        ExclusionMarks marks = new ExclusionMarks(archive.exclusions(), context.controlSnapshot(), context.destinations(heldLease));
+        ExclusionMarks marks =
+                new ExclusionMarks(archive.exclusions(), context.controlSnapshot(), context.destinations(heldLease));
         if (resumeAt != null) {
             marks.findIdle(names -> heldLease.waiting(() -> UnmarkedCollections.in(archive, context.group(), names)));
         }

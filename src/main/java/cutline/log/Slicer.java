@@ -83,8 +83,8 @@ final class Slicer implements AutoCloseable {
         this.wrongTimes = wrongTimes;
         this.clocks = new ClockWatch(chain.state().clock(), storedThrough);
         List<Decision> early = resumeAt == null ? null : resumeAt.decidedEarly();
-        this.decoder =
-                new OplogDecoder(storedThrough, early == null ? List.of() : early, ambiguous, notes, marks.collections());
+        this.decoder = new OplogDecoder(
+                storedThrough, early == null ? List.of() : early, ambiguous, notes, marks.collections());
     }
 
     void accept(byte[] entry) {

@@ -50,9 +50,8 @@ final class RunningCopies {
     /** The names that {@code working} will take, in any order. Empty until enough calls have shown that. */
     Optional<List<String>> targets(Server server, Set<String> working) {
         Map<BsonValue, String> targets = new HashMap<>();
-        for (BsonValue each : server.run(Server.ADMIN, CURRENT)
-                .getDocument("cursor")
-                .getArray("firstBatch", new BsonArray())) {
+        for (BsonValue each :
+                server.run(Server.ADMIN, CURRENT).getDocument("cursor").getArray("firstBatch", new BsonArray())) {
             BsonDocument operation = each.asDocument();
             Optional<String> target = targetOf(operation);
             if (target.isEmpty() && isInserting(operation)) {
@@ -63,7 +62,9 @@ final class RunningCopies {
         if (targets.size() != working.size()) {
             return Optional.empty();
         }
-        if (first == null || !first.working().equals(working) || !first.targets().equals(targets)) {
+        if (first == null
+                || !first.working().equals(working)
+                || !first.targets().equals(targets)) {
             first = new Sight(working, targets, clock.uptime());
         }
         return clock.since(first.at()).compareTo(STEADY) < 0

@@ -91,7 +91,8 @@ public record ServerDestinations(Supplier<Server> primary, Clock clock) implemen
     }
 
     private static Optional<String> reshardedInto(Server server, String namespace) {
-        return server.find(Server.CONFIG, "localReshardingOperations.recipient", Fields.of("tempNs", namespace))
+        return server
+                .find(Server.CONFIG, "localReshardingOperations.recipient", Fields.of("tempNs", namespace))
                 .stream()
                 .map(reshard -> Fields.text(reshard, "ns"))
                 .findFirst();

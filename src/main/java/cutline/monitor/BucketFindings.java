@@ -29,6 +29,11 @@ record BucketFindings(BucketProtection bucket, BooleanSupplier mayDeleteVersions
                     "A lifecycle rule of the bucket removes objects that backups need.",
                     "Make it expire only noncurrent versions."));
         }
+        if (bucket.archives()) {
+            findings.add(problem(
+                    "A lifecycle rule of the bucket archives objects, and a restore cannot read those until they are thawed.",
+                    "Remove its transitions to Glacier Flexible Retrieval and Deep Archive."));
+        }
         if (!bucket.denied().isEmpty()) {
             findings.add(warning(
                     "These credentials may not read how the bucket is protected.",

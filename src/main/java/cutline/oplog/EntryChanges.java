@@ -73,7 +73,8 @@ final class EntryChanges {
             case "n" -> {}
             case "c" -> addCommand(entry, migrating);
             case "i", "u", "d" -> {
-                if (Namespaces.isBackedUp(entry.namespace()) && excluded.contains(entry.namespace(), entry::collection, time)) {
+                if (Namespaces.isBackedUp(entry.namespace())
+                        && excluded.contains(entry.namespace(), entry::collection, time)) {
                     if (!migrating && !Namespaces.isWorking(entry.namespace())) {
                         excludedWrites.add(Key.of(entry.collection(), Longs.toByteArray(ordinal)));
                     }

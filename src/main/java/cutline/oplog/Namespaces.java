@@ -52,10 +52,9 @@ public final class Namespaces {
     private static final Pattern PROBABLY_TEMPORARY =
             Pattern.compile("tmp\\w{5}\\.(renameCollection|convertToCapped\\..*)", Pattern.DOTALL);
 
-
     /** A load and a reshard name their working collection for the one that it is a copy of. */
-    private static final Pattern NAMED_FOR_SOURCE = Pattern.compile("(system\\.resharding|"
-            + Pattern.quote(STAGING_PREFIX) + "[0-9a-f]{16})\\.(?<source>" + ID + ")");
+    private static final Pattern NAMED_FOR_SOURCE = Pattern.compile(
+            "(system\\.resharding|" + Pattern.quote(STAGING_PREFIX) + "[0-9a-f]{16})\\.(?<source>" + ID + ")");
 
     private static final Pattern BECOMING_CAPPED =
             Pattern.compile("tmp\\w{5}\\.convertToCapped\\.(?<name>.*)", Pattern.DOTALL);

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param lockBinds true in compliance mode, which nobody can lift
  * @param oldVersionsKept how long a lifecycle rule leaves a deleted version; null if no rule removes them
  * @param expiresCurrent whether a lifecycle rule removes objects that are in use
+ * @param archives whether a lifecycle rule moves objects or their versions to where they must be thawed before a read
  * @param denied the permissions for want of which some of this is unknown
  */
 public record BucketProtection(
@@ -21,6 +22,7 @@ public record BucketProtection(
         boolean lockBinds,
         @Nullable Duration oldVersionsKept,
         boolean expiresCurrent,
+        boolean archives,
         List<String> denied) {
     /** Lifecycle rules run once a day. */
     private static final Duration LIFECYCLE_DELAY = Duration.ofDays(1);

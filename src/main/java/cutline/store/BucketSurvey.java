@@ -20,10 +20,13 @@ import software.amazon.awssdk.services.s3.model.LifecycleRule;
 import software.amazon.awssdk.services.s3.model.LifecycleRuleAndOperator;
 import software.amazon.awssdk.services.s3.model.LifecycleRuleFilter;
 import software.amazon.awssdk.services.s3.model.NoncurrentVersionExpiration;
+import software.amazon.awssdk.services.s3.model.NoncurrentVersionTransition;
 import software.amazon.awssdk.services.s3.model.ObjectLockConfiguration;
 import software.amazon.awssdk.services.s3.model.ObjectLockRetentionMode;
 import software.amazon.awssdk.services.s3.model.ObjectLockRule;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.Transition;
+import software.amazon.awssdk.services.s3.model.TransitionStorageClass;
 
 /** Asks a bucket for its {@link BucketProtection}, once. */
 final class BucketSurvey {
@@ -63,6 +66,7 @@ final class BucketSurvey {
                         .map(Duration::ofDays)
                         .orElse(null),
                 rules.stream().anyMatch(this::expiresCurrent),
+                rules.stream().anyMatch(this::archives),
                 List.copyOf(denied));
     }
 
@@ -100,12 +104,25 @@ final class BucketSurvey {
     }
 
     private boolean expiresCurrent(LifecycleRule rule) {
-        String prefix = prefixOf(rule);
-        return (address.root().startsWith(prefix) || prefix.startsWith(address.root()))
-                && !picksByTag(rule)
+        return reachesStore(rule)
                 && rule.expiration() != null
                 && (rule.expiration().date() != null
                         || Objects.requireNonNullElse(rule.expiration().days(), 0) > 0);
+    }
+
+    private boolean archives(LifecycleRule rule) {
+        return reachesStore(rule)
+                && Stream.concat(
+                                rule.transitions().stream().map(Transition::storageClass),
+                                rule.noncurrentVersionTransitions().stream()
+                                        .map(NoncurrentVersionTransition::storageClass))
+                        .anyMatch(target -> target == TransitionStorageClass.GLACIER
+                                || target == TransitionStorageClass.DEEP_ARCHIVE);
+    }
+
+    private boolean reachesStore(LifecycleRule rule) {
+        String prefix = prefixOf(rule);
+        return (address.root().startsWith(prefix) || prefix.startsWith(address.root())) && !picksByTag(rule);
     }
 
     /** Empty if there is no such setting, no such call, or no permission. */

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -112,23 +113,38 @@ final class EarlierStore implements ObjectStore {
     private List<Listed> listFrom(String prefix, @Nullable String after, int limit) {
         List<Listed> found = new ArrayList<>();
         NavigableMap<String, Version> newest = new TreeMap<>();
+        AtomicBoolean isAmongTrials = new AtomicBoolean();
         bucket.forVersions(prefix, after, page -> {
             versionsOn(page)
                     .filter(version ->
                             version.at().isBefore(end) && !version.key().endsWith("/"))
                     .forEach(version -> newest.merge(version.key(), version, BinaryOperator.maxBy(BY_AGE)));
             // The last key's versions may go on in the next page.
-            int undecided = Boolean.TRUE.equals(page.isTruncated()) ? 1 : 0;
+            isAmongTrials.set(prefix.isEmpty() && goesOnAmongTrials(page));
+            int undecided = Boolean.TRUE.equals(page.isTruncated()) && !isAmongTrials.get() ? 1 : 0;
             while (newest.size() > undecided && found.size() < limit) {
                 Version version = newest.pollFirstEntry().getValue();
-                if (version.id() != null) {
+                if (version.id() != null && !(prefix.isEmpty() && version.key().startsWith(StoreCheck.FOLDER))) {
                     versionIds.put(version.key(), version.id());
                     found.add(new Listed(version.key(), version.size(), version.at()));
                 }
             }
-            return found.size() < limit;
+            return found.size() < limit && !isAmongTrials.get();
         });
+        if (isAmongTrials.get() && found.size() < limit) {
+            found.addAll(listFrom(prefix, StoreCheck.FOLDER + "~", limit - found.size()));
+        }
         return found;
+    }
+
+    /** The agents' trial writes can have left millions of versions, which no reader wants. */
+    private boolean goesOnAmongTrials(ListObjectVersionsResponse page) {
+        return Boolean.TRUE.equals(page.isTruncated())
+                && versionsOn(page)
+                        .map(Version::key)
+                        .max(Comparator.naturalOrder())
+                        .filter(key -> key.startsWith(StoreCheck.FOLDER))
+                        .isPresent();
     }
 
     private Stream<Version> versionsOn(ListObjectVersionsResponse page) {

@@ -36,6 +36,8 @@ final class S3Errors {
                                 .firstMatchingHeader("x-amz-bucket-region")
                                 .orElse("the bucket's region")
                         + ".";
+            case "InvalidObjectState" ->
+                "The object is archived. Thaw it with 'aws s3api restore-object', and let no lifecycle rule archive this prefix.";
             case "RequestTimeTooSkewed" -> "Set this machine's clock.";
             default -> address.asOf() == null ? adviceFor(e.statusCode()) : adviceForVersions(e.statusCode());
         };
@@ -46,7 +48,8 @@ final class S3Errors {
         return switch (status) {
             case 401, 403 ->
                 "The credentials must allow get, put, list and delete under this prefix. If the bucket's policy demands"
-                        + " server-side encryption, set " + ServerEncryption.VARIABLE + ".";
+                        + " server-side encryption, set " + ServerEncryption.VARIABLE
+                        + ". A KMS key needs kms:GenerateDataKey and kms:Decrypt.";
             case 407 -> "Put the proxy's USER:PASSWORD@ in HTTPS_PROXY or HTTP_PROXY.";
             case 507 -> "The store is full. Free some space, or shorten the retention.";
             case 429, 500, 502, 503, 504 -> "It is overloaded or failing; look at its own log.";

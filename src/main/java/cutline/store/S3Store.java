@@ -1,5 +1,6 @@
 package cutline.store;
 
+import com.google.common.base.Throwables;
 import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Ints;
 import cutline.base.SystemClock;
@@ -8,7 +9,11 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.ConnectException;
 import java.net.HttpURLConnection;
+import java.net.NoRouteToHostException;
+import java.net.SocketException;
+import java.net.URI;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
@@ -34,6 +39,9 @@ public final class S3Store implements ObjectStore {
     private static final int RANGE_NOT_SATISFIABLE = 416;
     private static final Duration SMALL_CALL_TIMEOUT = Duration.ofSeconds(10);
     private static final int SLOWEST_BYTES_PER_SECOND = 256 * 1024;
+
+    /** More than the sockets' buffers are sure to take before the server answers. */
+    private static final int LARGE_BODY_BYTES = 64 << 10;
 
     private final StoreAddress address;
     private final String root;
@@ -76,6 +84,9 @@ public final class S3Store implements ObjectStore {
             return true;
         } catch (SdkException | UncheckedIOException e) {
             if (hasStatus(e, HttpURLConnection.HTTP_PRECON_FAILED)) {
+                return false;
+            }
+            if (bytes.length > LARGE_BODY_BYTES && wasHungUpOn(e) && holds(key)) {
                 return false;
             }
             throw S3Errors.explain(address, "write the object '" + key + "'", e);
@@ -158,6 +169,13 @@ public final class S3Store implements ObjectStore {
         return keyInBucket.substring(root.length());
     }
 
+    /** The server that this host's AWS settings put in the place of Amazon's, if any. */
+    Optional<URI> redirection() {
+        return client.serviceClientConfiguration()
+                .endpointOverride()
+                .filter(server -> address.endpoint() == null && !StoreAddress.isAmazons(server));
+    }
+
     BucketSurvey survey() {
         return new BucketSurvey(client, address);
     }
@@ -176,6 +194,17 @@ public final class S3Store implements ObjectStore {
     @Override
     public void close() {
         client.close();
+    }
+
+    private boolean holds(String key) {
+        return list(key, 1).stream().anyMatch(object -> object.key().equals(key));
+    }
+
+    /** A server may refuse an upload at its headers and hang up, so that the refusal is never read. */
+    private static boolean wasHungUpOn(RuntimeException e) {
+        Throwable cause = Throwables.getRootCause(e);
+        return cause instanceof SocketException
+                && !(cause instanceof ConnectException || cause instanceof NoRouteToHostException);
     }
 
     private Optional<byte[]> read(String key, GetObjectRequest.Builder request) {

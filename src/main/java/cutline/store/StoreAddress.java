@@ -80,6 +80,10 @@ public record StoreAddress(
         }
     }
 
+    static boolean isAmazons(URI server) {
+        return String.valueOf(server.getHost()).endsWith(".amazonaws.com");
+    }
+
     public StoreAddress withProfile(@Nullable String name) {
         return new StoreAddress(bucket, prefix, endpoint, name, asOf);
     }

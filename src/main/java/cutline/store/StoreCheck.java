@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 
 /** Tries out a store before anything is trusted to it. */
 public final class StoreCheck {
-    static final String FOLDER = "probe/";
+    public static final String FOLDER = "probe/";
     private static final int SORTED_KEYS = 6;
     private static final int RACES = 8;
     private static final int RACERS = 8;

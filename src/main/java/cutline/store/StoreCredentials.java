@@ -125,7 +125,6 @@ final class StoreCredentials implements AwsCredentialsProvider, SdkAutoCloseable
     /** Nobody asked for the instance's role, so its token goes to no other server. */
     private boolean isAmazons() {
         String endpoint = address.endpoint();
-        return endpoint == null
-                || String.valueOf(URI.create(endpoint).getHost()).endsWith(".amazonaws.com");
+        return endpoint == null || StoreAddress.isAmazons(URI.create(endpoint));
     }
 }

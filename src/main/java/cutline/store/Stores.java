@@ -1,5 +1,6 @@
 package cutline.store;
 
+import cutline.base.Refused;
 import cutline.store.ObjectStore.Listed;
 import java.util.List;
 import java.util.Objects;
@@ -46,6 +47,20 @@ public final class Stores {
     /** Differs once {@link #open} would open the store in another way. Credentials and keys are followed without that. */
     public static Object settingsOf(StoreAddress address) {
         return address.profile() == null ? address : List.of(address, StoreProfile.read(address.profile()));
+    }
+
+    /** For an address that is being chosen: other hosts, and its owner, would look for it at Amazon. It sends no request. */
+    public static void requireUnredirected(StoreAddress address) {
+        if (address.endpoint() != null) {
+            return;
+        }
+        try (S3Store bucket = connect(address, StoreProfile.read(address.profile()))) {
+            bucket.redirection().ifPresent(server -> {
+                throw new Refused(address + " is meant to be Amazon's, but this host's AWS_ENDPOINT_URL,"
+                        + " AWS_ENDPOINT_URL_S3 or endpoint_url would send it to " + server.getHost()
+                        + ". Unset that, or give it as the endpoint");
+            });
+        }
     }
 
     /** Asks the store's bucket. */

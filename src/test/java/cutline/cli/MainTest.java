@@ -136,6 +136,22 @@ class MainTest {
     }
 
     @Test
+    void noNameSendsCommandsToTheTerminal() {
+        String name = "a\u001b[2J\u009b\rb";
+        Consumer<Output> everywhere = output -> {
+            output.note(name);
+            output.stream().printf("%s\t%n", name);
+            output.result(Json.object(), name);
+            throw new Failure(name);
+        };
+
+        run(everywhere, "probe");
+
+        assertThat(out.toString()).isEqualTo("a?[2J??b\t\na?[2J??b\n");
+        assertThat(err.toString()).doesNotContain("\u001b", "\u009b", "\r");
+    }
+
+    @Test
     void jsonIsPlain() {
         BsonDocument value = Json.object(
                 "n",

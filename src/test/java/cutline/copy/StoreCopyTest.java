@@ -357,7 +357,7 @@ class StoreCopyTest {
             List<String> mended = new ArrayList<>();
             try (Transfers transfers = new Transfers(sourceStore, copyStore, (_, _) -> {})) {
                 for (int runs = 0; runs < objects; runs++) {
-                    List<String> some = new ReadBack(sourceStore, copyStore, transfers, 1).run();
+                    List<String> some = new Scrub(sourceStore, copyStore, transfers, 1).run();
                     assertThat(some).hasSizeLessThan(2);
                     mended.addAll(some);
                 }

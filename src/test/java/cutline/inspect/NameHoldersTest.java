@@ -112,7 +112,8 @@ class NameHoldersTest {
     }
 
     private UUID load(UUID source, String name) {
-        UUID staged = create(new Name("shop", name).staging("restore-" + time, source).collection());
+        UUID staged =
+                create(new Name("shop", name).staging("restore-" + time, source).collection());
         rename(staged, name);
         return staged;
     }

@@ -30,6 +30,12 @@ class BucketFindingsTest {
     }
 
     @Test
+    void aRuleThatArchivesIsAProblem() {
+        assertThat(levels(new BucketProtection(Versioning.OFF, null, false, null, false, true, List.of()), true))
+                .containsExactly(PROBLEM, WARNING);
+    }
+
+    @Test
     void deletedBytesStayForTheLongerOfTheLockAndTheRule() {
         assertThat(locked(30, true).keepsDeletedFor()).contains(Duration.ofDays(31));
         assertThat(locked(1, true).keepsDeletedFor()).contains(Duration.ofDays(8));
@@ -39,11 +45,11 @@ class BucketFindingsTest {
     }
 
     private static BucketProtection locked(int days, boolean binds) {
-        return new BucketProtection(Versioning.ON, Duration.ofDays(days), binds, WEEK, false, List.of());
+        return new BucketProtection(Versioning.ON, Duration.ofDays(days), binds, WEEK, false, false, List.of());
     }
 
     private static BucketProtection plain(Versioning versioning, boolean expiresCurrent) {
-        return new BucketProtection(versioning, null, false, null, expiresCurrent, List.of());
+        return new BucketProtection(versioning, null, false, null, expiresCurrent, false, List.of());
     }
 
     private static List<Finding.Level> levels(BucketProtection bucket, boolean mayDeleteVersions) {

@@ -25,7 +25,8 @@ class LogNotesTest {
 
     private final List<Version> noted = new ArrayList<>();
     private final LogNotes notes = new LogNotes(noted::add);
-    private OplogDecoder decoder = new OplogDecoder(at(0), List.of(), DiffListener.NONE, notes, ExcludedCollections.NONE);
+    private OplogDecoder decoder =
+            new OplogDecoder(at(0), List.of(), DiffListener.NONE, notes, ExcludedCollections.NONE);
 
     @Test
     void aTransactionListsItsKeysAtItsCommitTime() {
@@ -54,8 +55,12 @@ class LogNotesTest {
     void aWriteToAnExcludedCollectionCountsWithoutItsId() {
         UUID outbox = new UUID(7, 7);
         String excluded = "{op: 'i', ns: 'a.outbox', ui: UUID('" + outbox + "'), o: {_id: 2}}";
-        decoder =
-                new OplogDecoder(at(0), List.of(), DiffListener.NONE, notes, new ExcludedCollections(new ExcludedNames(1, List.of("a.outbox")), Destinations.UNKNOWN));
+        decoder = new OplogDecoder(
+                at(0),
+                List.of(),
+                DiffListener.NONE,
+                notes,
+                new ExcludedCollections(new ExcludedNames(1, List.of("a.outbox")), Destinations.UNKNOWN));
 
         accept(1, batch(SESSION, insert(1) + ", " + excluded, "x: 1"));
 

@@ -189,7 +189,8 @@ class KeptOutIT {
 
     private static String loggedSince(ClusterTime before) {
         ClusterTime after = now();
-        return contentOf(shop.archive().view().groups().getFirst().logRuns(before, after).all(), before);
+        return contentOf(
+                shop.archive().view().groups().getFirst().logRuns(before, after).all(), before);
     }
 
     private static String contentOf(List<RunRef> runs, ClusterTime after) {

@@ -69,7 +69,8 @@ class ExclusionIT {
                 sandbox.cluster().config().primary().client(),
                 "admin",
                 "{setParameter: 1, reshardingMinimumOperationDurationMillis: 0}");
-        sandbox.cluster().admin(Document.parse("{reshardCollection: 'shop.cache', key: {_id: 1}, numInitialChunks: 1}"));
+        sandbox.cluster()
+                .admin(Document.parse("{reshardCollection: 'shop.cache', key: {_id: 1}, numInitialChunks: 1}"));
         String time = now();
 
         Archive archive =

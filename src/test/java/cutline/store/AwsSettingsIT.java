@@ -98,6 +98,17 @@ class AwsSettingsIT {
     }
 
     @Test
+    void aCopyThatIsMeantForAmazonDoesNotGoToTheServerThatAVariableNames() {
+        String store = "s3://" + MockAws.BUCKET + "/prod";
+
+        Cli.Result copy = cli.with("AWS_ACCESS_KEY_ID", "Host")
+                .run("copy", "--from", store, "--endpoint", aws.endpoint(), "--to", store, "--to-endpoint", "aws");
+
+        assertThat(copy.err()).contains("would send it to 127.0.0.1");
+        assertThat(aws.bucketCalls()).isEmpty();
+    }
+
+    @Test
     void anSsoSessionIsUsed() throws Exception {
         Folders.write(home.resolve("config"), """
                 [profile desk]

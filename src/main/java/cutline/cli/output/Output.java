@@ -64,7 +64,7 @@ public final class Output {
 
     /** Progress on standard error. Close it before printing the result. */
     public ProgressLine progress() {
-        return new ProgressLine(err(), Terminal.isStandardError(), new SystemClock());
+        return new ProgressLine(((PrintableWriter) err()).unfiltered(), Terminal.isStandardError(), new SystemClock());
     }
 
     public PrintWriter err() {

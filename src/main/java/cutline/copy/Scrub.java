@@ -20,7 +20,7 @@ import java.util.Set;
  * Reads a share of a copy's objects, and replaces the damaged ones with the source's. No agent reads a copy, so nothing else would
  * notice before a restore does. Each run goes on in key order from where the last one stopped.
  */
-final class ReadBack {
+final class Scrub {
     /** Holds one empty object, whose name ends in the last key that was read. */
     private static final String PLACE = CopyFence.FOLDER + "read-back/";
 
@@ -36,7 +36,7 @@ final class ReadBack {
     private final List<String> mended = new ArrayList<>();
     private long bytesLeft;
 
-    ReadBack(ObjectStore source, ObjectStore copy, Transfers transfers, long share) {
+    Scrub(ObjectStore source, ObjectStore copy, Transfers transfers, long share) {
         this.source = source;
         this.copy = copy;
         this.transfers = transfers;
@@ -55,7 +55,10 @@ final class ReadBack {
         Optional<String> stop = read(start, "").or(() -> start.isEmpty() ? Optional.empty() : read("", start));
         stop.filter(key -> !key.equals(start)).ifPresent(key -> {
             copy.putIfAbsent(PLACE + key, new byte[0]);
-            places.stream().map(Listed::key).filter(old -> !old.equals(PLACE + key)).forEach(copy::delete);
+            places.stream()
+                    .map(Listed::key)
+                    .filter(old -> !old.equals(PLACE + key))
+                    .forEach(copy::delete);
         });
         return mended;
     }
