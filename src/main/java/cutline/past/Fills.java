@@ -5,6 +5,8 @@ import cutline.archive.Archive;
 import cutline.archive.Fill;
 import cutline.archive.Group;
 import cutline.archive.LedgerState;
+import cutline.base.Refused;
+import cutline.fold.CatalogEntry;
 import cutline.fold.Folded;
 import cutline.run.Cursor;
 import cutline.run.Key;
@@ -161,7 +163,21 @@ final class Fills {
                 _ -> Optional.empty());
     }
 
+    /** A log that is taken up in an older copy, or under a later list of exclusions, may lack what the restore read. */
+    private static Optional<String> lackIn(GroupAt owner, Fill fill) {
+        return owner.collection(fill.source())
+                .filter(CatalogEntry::isExcluded)
+                .map(source -> "this store lacks " + source.namespace() + " at "
+                        + fill.time().describe() + ", as it was excluded");
+    }
+
     private static List<Share> shares(Fill.Logged logged, Supplier<GroupsAt> source) {
+        Fill fill = logged.fill();
+        for (Group owner : fill.owners()) {
+            lackIn(source.get().state(owner.shard()), fill).ifPresent(lack -> {
+                throw new Refused("cannot read the documents of restore " + fill.operation() + ": " + lack);
+            });
+        }
         Optional<Ownership> ownership = Optional.ofNullable(logged.fill().sharding())
                 .map(Fill.Sharding::config)
                 .map(config -> new Ownership(

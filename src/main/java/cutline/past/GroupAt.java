@@ -89,6 +89,11 @@ public final class GroupAt {
         return catalog.get().fills().all();
     }
 
+    /** Throws {@link cutline.base.Refused} if the source of {@code fill} is an excluded collection. */
+    public void requireSourceOf(Fill fill) {
+        catalog.get().fills().in(KeyRange.of(fill.collection()));
+    }
+
     /** In key order. A range that covers {@link Key#CATALOG} yields the catalog's entries as documents too. */
     public Cursor<Folded> documents(KeyRange range) {
         return copies(read(range));
@@ -293,6 +298,7 @@ public final class GroupAt {
         Set<Key> existing = entries.values().stream().map(CatalogEntry::key).collect(Collectors.toSet());
         lastDrops.keySet().retainAll(existing);
         fills.keySet().retainAll(existing);
+        entries.values().stream().filter(CatalogEntry::isExcluded).forEach(entry -> fills.remove(entry.key()));
         return new Catalog(entries, lastDrops, new Fills(fills.values(), origins, reader));
     }
 }

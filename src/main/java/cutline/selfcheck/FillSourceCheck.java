@@ -11,6 +11,7 @@ import cutline.base.Clock;
 import cutline.base.ClusterTime;
 import cutline.base.Damaged;
 import cutline.base.Refused;
+import cutline.past.GroupAt;
 import cutline.run.RunReader;
 import cutline.store.MissingObject;
 import java.time.Duration;
@@ -36,6 +37,20 @@ public record FillSourceCheck(Archive archive, Group group, Clock clock) {
         return loss.stream().map(Loss::problem).toList();
     }
 
+    private Optional<String> unreadableIn(GroupView view, List<Fill.Logged> fills) {
+        ClusterTime end = view.log().settled();
+        if (fills.isEmpty() || view.coverage().baseFor(end).isEmpty()) {
+            return Optional.empty();
+        }
+        try {
+            GroupAt present = new GroupAt(archive.store(), view.sourcesAt(end));
+            fills.forEach(logged -> present.requireSourceOf(logged.fill()));
+            return Optional.empty();
+        } catch (Damaged | MissingObject | Refused unreadable) {
+            return Optional.of(String.valueOf(unreadable.getMessage()));
+        }
+    }
+
     private record Loss(AwaitedBase awaited, ClusterTime first, String problem) {}
 
     private Optional<Loss> firstLoss(Base base) {
@@ -51,7 +66,8 @@ public record FillSourceCheck(Archive archive, Group group, Clock clock) {
                         .flatMap(logged -> logged.fill().groups().stream())
                         .distinct()
                         .flatMap(source -> absentIn(archive, archive.group(source, ledger), awaited.time()).stream())
-                        .findFirst();
+                        .findFirst()
+                        .or(() -> unreadableIn(view, fills));
                 if (problem.isPresent()) {
                     ClusterTime first =
                             awaited.cleanAt(ledger).orElse(fills.getFirst().at());

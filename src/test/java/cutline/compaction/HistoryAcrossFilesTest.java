@@ -116,6 +116,22 @@ class HistoryAcrossFilesTest {
     }
 
     @Test
+    void aSourceThatThisStoreHasAsExcludedIsNotReadAsEmpty() {
+        model.markExcluded();
+        ClusterTime clean = restore("one", model.snapshot());
+        write();
+
+        assertThatThrownBy(() -> model.assertExact(model.sourcesAt(clean))).isInstanceOf(Refused.class);
+        assertThat(new FillSourceCheck(archive, PLAIN, new ManualClock())
+                        .run(group().bases().getFirst()))
+                .singleElement()
+                .asString()
+                .contains("as it was excluded");
+        assertThat(archive.view().window().contains(clean)).isFalse();
+        assertThat(archive.view().imageWantedAfter(group())).contains(clean);
+    }
+
+    @Test
     void aSecondRestoreReadsThroughTheFirst() {
         Snapshot first = model.snapshot();
         write();

@@ -18,6 +18,7 @@ import cutline.base.Records;
 import cutline.bson.RawDocument;
 import cutline.chain.Chain;
 import cutline.chain.ChainWriter;
+import cutline.fold.CatalogEdit;
 import cutline.fold.CatalogEntry;
 import cutline.oplog.Namespaces;
 import cutline.past.GroupAt;
@@ -136,6 +137,10 @@ public final class ModelGroup {
         digests.put(now.next(), digest);
         slice(1, versions);
         archive.ledger().endDirty(now);
+    }
+
+    public void markExcluded() {
+        slice(1, List.of(CatalogEdit.exclusion(Runs.collection(live), now.next(), 0)));
     }
 
     public void dropStaging() {
