@@ -28,6 +28,7 @@ public final class Chain<S extends Record, E extends Record> {
 
     static final int SLOTS_AHEAD = 8;
     private static final int LINKS_IN_A_PAGE = 256;
+    private static final int SEALS_LOOKED_BACK = 3;
     private static final byte[] PLUG = new byte[0];
     private static final String UNREADABLE = "the holder of a damaged link";
 
@@ -186,6 +187,25 @@ public final class Chain<S extends Record, E extends Record> {
                             tail.state(),
                             List.of()));
         }
+    }
+
+    /**
+     * Whether another holder had taken this chain over by the place of {@code link}, which was read from it earlier. Then the
+     * chain has been put back and gone another way. A seal shows that long after the links around it are deleted.
+     */
+    public boolean wasTakenBefore(Link<?, ?> link) {
+        // Keys count down. More than one is read, as a stale seal may lie in between.
+        return store.listAfter(folder + LINKS, linkKey(link.index() + 1), SEALS_LOOKED_BACK).stream()
+                .flatMap(earlier -> readableLink(indexOf(earlier.key())).stream())
+                .anyMatch(earlier -> earlier.token() > link.token()
+                        || (earlier.token() == link.token()
+                                && isNamed(earlier)
+                                && isNamed(link)
+                                && !earlier.holder().equals(link.holder())));
+    }
+
+    private static boolean isNamed(Link<?, ?> link) {
+        return !link.holder().isEmpty() && !link.holder().equals(UNREADABLE);
     }
 
     /** The one field that can be read from a link of any chain. */

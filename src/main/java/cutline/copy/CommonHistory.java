@@ -41,11 +41,14 @@ final class CommonHistory {
 
     private static void requireOn(Chain<?, ?> chain, Link<?, ?> tail, ObjectStore copy, Link<?, ?> copiedTail) {
         String key = chain.linkKey(copiedTail.index());
-        // A stale seal may have landed where the source has deleted that link.
+        if (copiedTail.index() < 0) {
+            return;
+        }
+        // The source may have deleted that link, and a stale seal may have landed in its place.
         if (copiedTail.index() > tail.index()
-                || (copiedTail.index() >= 0
-                        && differs(chain.store(), copy, key)
-                        && !Chain.isSeal(chain.store(), key))) {
+                || (Chain.isSeal(chain.store(), key)
+                        ? chain.wasTakenBefore(copiedTail)
+                        : differs(chain.store(), copy, key))) {
             throw CopyFence.diverged(key);
         }
     }

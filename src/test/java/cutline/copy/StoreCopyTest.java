@@ -13,6 +13,7 @@ import cutline.archive.Erasure;
 import cutline.archive.GroupView;
 import cutline.archive.KeepPolicy;
 import cutline.archive.KeptBackup;
+import cutline.archive.LogState;
 import cutline.archive.Manifest;
 import cutline.archive.Span;
 import cutline.archive.Withdrawal;
@@ -22,6 +23,7 @@ import cutline.base.Refused;
 import cutline.base.SystemClock;
 import cutline.chain.Chain;
 import cutline.chain.ChainWriter;
+import cutline.chain.Link;
 import cutline.compaction.Compactor;
 import cutline.compaction.ModelGroup;
 import cutline.owner.CopyFence;
@@ -205,6 +207,48 @@ class StoreCopyTest {
         again.done("later");
         assertThatThrownBy(this::run).isInstanceOf(Refused.class).hasMessageContaining("not from this store's history");
         assertThat(copyStore.list("")).isEqualTo(before);
+    }
+
+    @Test
+    void aStoreThatWasPutBackIsKnownOnceTheLinkOnWhichTheCopyEndsIsGone() {
+        fullBackup();
+        List<Listed> earlier = sourceStore.list("");
+        group.advance(2, 5);
+        group.advance(2, 5);
+        run();
+        List<Listed> before = copyStore.list("");
+        Chain<LogState, RunRef> log = source.log(ModelGroup.PLAIN.id());
+        Link<LogState, RunRef> copied = log.tail();
+
+        sourceStore.list("").stream()
+                .filter(object -> !earlier.contains(object))
+                .map(Listed::key)
+                .forEach(sourceStore::delete);
+        ChainWriter<LogState, RunRef> successor = log.takeOver(2, "successor");
+        for (int link = 0; link < 4; link++) {
+            successor.commit(successor.state(), List.of(), List.of());
+        }
+        sourceStore.delete(log.linkKey(copied.index()));
+
+        assertThatThrownBy(this::run).isInstanceOf(Refused.class).hasMessageContaining("not from this store's history");
+        assertThat(copyStore.list("")).isEqualTo(before);
+    }
+
+    @Test
+    void aTakeoverAfterTheCopysEndIsNoOtherHistory() {
+        fullBackup();
+        group.advance(2, 5);
+        run();
+        Chain<LogState, RunRef> log = source.log(ModelGroup.PLAIN.id());
+        long copied = log.tail().index();
+        group.advance(60, 5);
+        log.takeOver(2, "successor");
+        compactor.settle();
+        sourceStore.delete(log.linkKey(copied));
+
+        run();
+
+        assertExactAndReaches(group.now());
     }
 
     @Test
