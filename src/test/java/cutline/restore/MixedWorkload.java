@@ -163,7 +163,7 @@ final class MixedWorkload {
                             .filter(taken -> !splitsAnEviction(taken.time()));
         });
         System.out.println("captured " + data);
-        return new Moment(data.withoutPartialIndexes(), judge.accounts());
+        return new Moment(data, judge.accounts());
     }
 
     /** A snapshot read at such a time shows half of one commit, which a restore completes. */

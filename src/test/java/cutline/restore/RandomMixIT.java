@@ -175,7 +175,10 @@ class RandomMixIT {
     }
 
     private void restore(Sandbox target, Moment moment, String... options) {
-        Snapshot data = target.cluster().routers().isEmpty() ? moment.data().withoutShardKeys() : moment.data();
+        Snapshot placed = target.cluster().shards().size() > 1
+                ? moment.data()
+                : moment.data().withoutPartialIndexes();
+        Snapshot data = target.cluster().routers().isEmpty() ? placed.withoutShardKeys() : placed;
         restore(
                 target,
                 ClusterTime.of(data.time()),

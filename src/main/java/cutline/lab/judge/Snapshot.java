@@ -51,7 +51,7 @@ public record Snapshot(BsonTimestamp time, Map<String, Contents> namespaces) {
         return keeping(fact -> !SHARDING.contains(fact.getKey()));
     }
 
-    /** What a restore should give: it leaves out an index that some of the owning shards lacked. */
+    /** What a restore onto one shard should give: it leaves out an index that some of the owning shards lacked. */
     public Snapshot withoutPartialIndexes() {
         return keeping(
                 fact -> !(fact.getKey().startsWith(INDEX) && fact.getValue().equals(PARTIAL)));
