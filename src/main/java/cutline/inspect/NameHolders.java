@@ -28,6 +28,9 @@ import java.util.stream.Stream;
  * collections in turn, and a copy under another name has a life of its own.
  */
 final class NameHolders {
+    private static final int SECONDS_TO_DROP_A_SOURCE = 2;
+
+    private final List<Sighting> drops = new ArrayList<>();
     private final Map<UUID, List<Sighting>> byCollection = new HashMap<>();
     private final Map<String, List<Sighting>> byName = new HashMap<>();
 
@@ -127,6 +130,9 @@ final class NameHolders {
             return Stream.empty();
         }
         Sighting first = Collections.min(of(collection), Sighting.BY_TIME);
+        if (Namespaces.isArriving(first.entry().name())) {
+            return of(collection).stream().filter(Sighting::isOfUser).min(Sighting.BY_TIME).stream().flatMap(this::renamedTo);
+        }
         return Namespaces.sourceOf(first.entry().name())
                 .map(Stream::of)
                 .orElseGet(() -> under(first.entry().db() + "."
@@ -135,6 +141,21 @@ final class NameHolders {
                         .map(Sighting::collection)
                         .distinct()
                         .filter(earlier -> gaveWayTo(first, earlier)));
+    }
+
+    /** A rename between databases drops its source at once, and does not name it. So it counts only if no other drop could be it. */
+    private Stream<UUID> renamedTo(Sighting arrival) {
+        List<UUID> candidates = drops.stream()
+                .filter(drop -> drop.time().isAfter(arrival.time())
+                        && drop.time().seconds() - arrival.time().seconds() <= SECONDS_TO_DROP_A_SOURCE
+                        && drop.isOfUser()
+                        && !drop.entry().db().equals(arrival.entry().db())
+                        && drop.entry().options().equals(arrival.entry().options())
+                        && drop.entry().indexes().size() == arrival.entry().indexes().size())
+                .map(Sighting::collection)
+                .distinct()
+                .toList();
+        return candidates.size() == 1 ? candidates.stream() : Stream.empty();
     }
 
     /**
@@ -151,6 +172,9 @@ final class NameHolders {
     }
 
     private void add(Sighting sighting) {
+        if (sighting.event() == Event.DROPPED) {
+            drops.add(sighting);
+        }
         byCollection
                 .computeIfAbsent(sighting.collection(), _ -> new ArrayList<>())
                 .add(sighting);

@@ -113,6 +113,11 @@ public final class Namespaces {
         return name.matches() ? Optional.of(UUID.fromString(name.group("source"))) : Optional.empty();
     }
 
+    /** Whether a rename from another database is copying into it. */
+    public static boolean isArriving(String collection) {
+        return isProbablyTemporary(collection) && !BECOMING_CAPPED.matcher(collection).matches();
+    }
+
     /** The collection that {@code convertToCapped} copies into the one of this name, or else the name itself. */
     public static String withoutConversion(String collection) {
         Matcher name = BECOMING_CAPPED.matcher(collection);

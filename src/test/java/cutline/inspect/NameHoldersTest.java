@@ -96,6 +96,18 @@ class NameHoldersTest {
     }
 
     @Test
+    void aRenameBetweenDatabasesIsFollowedUnlessAnotherDropCouldBeItsSource() {
+        UUID source = createIn("staff");
+        UUID moved = create("tmpAb3xZ.renameCollection");
+        rename(moved, "people");
+        drop(source);
+        assertThat(relatives("people")).containsExactlyInAnyOrder(source, moved);
+
+        drop(createIn("logs"));
+        assertThat(relatives("people")).containsExactly(moved);
+    }
+
+    @Test
     void aLoadFromBeforeTheLogIsFollowedByName() {
         CatalogEntry kept = entry(UUID.randomUUID(), "members");
         CatalogEntry loaded = entry(UUID.randomUUID(), "members");
@@ -122,6 +134,12 @@ class NameHoldersTest {
         UUID collection = UUID.randomUUID();
         rename(collection, name);
         return collection;
+    }
+
+    private UUID createIn(String db) {
+        CatalogEntry created = new CatalogEntry(db, "all", UUID.randomUUID(), new BsonDocument(), List.of());
+        holders.add(new CatalogChange(next(), alive.put(created.uuid(), created), created));
+        return created.uuid();
     }
 
     private void rename(UUID collection, String name) {
