@@ -337,7 +337,7 @@ final class InitCommand implements Runnable {
                 store,
                 cron,
                 old.retain(),
-                old.keepLog() && (hasBackup || isSameFolder(old.store(), store)),
+                (saved.isPresent() && hasBackup) || (old.keepLog() && isSameFolder(old.store(), store)),
                 Objects.equals(cron, old.schedule()) ? old.lastTick() : null,
                 old.shortening());
     }

@@ -143,6 +143,24 @@ class KeptOutIT {
 
     @Test
     @Order(5)
+    @ExpectedFailure("restore --from brings an erased document back if its collection was loaded before the own store began")
+    void theStoreThatACollectionWasLoadedFromDoesNotBringThemBack() {
+        collection("guests").insertMany(List.of(new Document("_id", 1), new Document("_id", 2)));
+        Snapshot withIt = shop.remember();
+        String[] fromOld = {"--from", sandbox.store().url(), "--endpoint", sandbox.store().endpoint(), "--only", "shop.guests", "--method", "load"};
+        shop.restore(withIt, "--only", "shop.guests", "--method", "load").succeeded();
+        cli.json("init", "--store", sandbox.store().url() + "-next", "--schedule", "off");
+        shop.backUp();
+        collection("guests").deleteOne(Filters.eq(1));
+        cli.json("forget", "shop.guests", "--id", "1", "--yes");
+
+        shop.restore(withIt, fromOld).succeeded();
+
+        assertThat(collection("guests").distinct("_id", Integer.class)).containsExactly(2);
+    }
+
+    @Test
+    @Order(6)
     void anOlderCopyDoesNotBringThemBackOnceTheStoreIsLost() {
         try (LocalStore other = new LocalStore(LAB.newFolder())) {
             other.start();

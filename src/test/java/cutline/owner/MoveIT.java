@@ -106,6 +106,19 @@ class MoveIT {
                 .anyMatch(listed -> backup.equals(listed.get("id")) && "done".equals(listed.get("state")));
     }
 
+    @Test
+    void theLogGoesOnInACopyAfterAMistypedPrefix() {
+        String copy = "s3://" + LocalStore.BUCKET + "/second";
+        cli.json("copy", "--to", copy);
+        cli.json("init", "--store", copy + "-mistyped", "--schedule", "off");
+        shop.order("meanwhile");
+        ClusterTime meanwhile = ClusterTime.of(shop.judge().now().time());
+
+        cli.json("init", "--store", copy, "--schedule", "off");
+
+        sandbox.awaitRestorable(meanwhile);
+    }
+
     private static Cli.Result get(String namespace, int id, String... options) {
         return cli.run(ObjectArrays.concat(
                 new String[] {"get", namespace, "--id", String.valueOf(id)}, options, String.class));
