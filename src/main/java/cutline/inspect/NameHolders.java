@@ -131,7 +131,8 @@ final class NameHolders {
         }
         Sighting first = Collections.min(of(collection), Sighting.BY_TIME);
         if (Namespaces.isArriving(first.entry().name())) {
-            return of(collection).stream().filter(Sighting::isOfUser).min(Sighting.BY_TIME).stream().flatMap(this::renamedTo);
+            return of(collection).stream().filter(Sighting::isOfUser).min(Sighting.BY_TIME).stream()
+                    .flatMap(this::renamedTo);
         }
         return Namespaces.sourceOf(first.entry().name())
                 .map(Stream::of)
@@ -151,7 +152,8 @@ final class NameHolders {
                         && drop.isOfUser()
                         && !drop.entry().db().equals(arrival.entry().db())
                         && drop.entry().options().equals(arrival.entry().options())
-                        && drop.entry().indexes().size() == arrival.entry().indexes().size())
+                        && drop.entry().indexes().size()
+                                == arrival.entry().indexes().size())
                 .map(Sighting::collection)
                 .distinct()
                 .toList();

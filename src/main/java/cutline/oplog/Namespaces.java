@@ -115,7 +115,8 @@ public final class Namespaces {
 
     /** Whether a rename from another database is copying into it. */
     public static boolean isArriving(String collection) {
-        return isProbablyTemporary(collection) && !BECOMING_CAPPED.matcher(collection).matches();
+        return isProbablyTemporary(collection)
+                && !BECOMING_CAPPED.matcher(collection).matches();
     }
 
     /** The collection that {@code convertToCapped} copies into the one of this name, or else the name itself. */

@@ -2,6 +2,7 @@ package cutline.owner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.mongodb.WriteConcern;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.model.Aggregates;
@@ -143,11 +144,21 @@ class KeptOutIT {
 
     @Test
     @Order(5)
-    @ExpectedFailure("restore --from brings an erased document back if its collection was loaded before the own store began")
+    @ExpectedFailure(
+            "restore --from brings an erased document back if its collection was loaded before the own store began")
     void theStoreThatACollectionWasLoadedFromDoesNotBringThemBack() {
         collection("guests").insertMany(List.of(new Document("_id", 1), new Document("_id", 2)));
         Snapshot withIt = shop.remember();
-        String[] fromOld = {"--from", sandbox.store().url(), "--endpoint", sandbox.store().endpoint(), "--only", "shop.guests", "--method", "load"};
+        String[] fromOld = {
+            "--from",
+            sandbox.store().url(),
+            "--endpoint",
+            sandbox.store().endpoint(),
+            "--only",
+            "shop.guests",
+            "--method",
+            "load"
+        };
         shop.restore(withIt, "--only", "shop.guests", "--method", "load").succeeded();
         cli.json("init", "--store", sandbox.store().url() + "-next", "--schedule", "off");
         shop.backUp();
@@ -187,22 +198,34 @@ class KeptOutIT {
     private static void whileUnfinished(Runnable meanwhile, Runnable... aggregations) {
         String point = "outWaitBeforeTempCollectionRename";
         MongoDatabase admin = sandbox.cluster().client().getDatabase("admin");
-        long entered = admin.runCommand(new Document("configureFailPoint", point).append("mode", "alwaysOn"))
-                .get("count", Number.class)
-                .longValue();
+        admin.runCommand(new Document("configureFailPoint", point).append("mode", "alwaysOn"));
         List<CompletableFuture<Void>> running = new ArrayList<>();
         try {
             for (Runnable aggregation : aggregations) {
                 running.add(CompletableFuture.runAsync(aggregation, Thread::startVirtualThread));
-                admin.runCommand(new Document("waitForFailPoint", point)
-                        .append("timesEntered", ++entered)
-                        .append("maxTimeMS", 60_000));
+                Await.until("its last insert", () -> filledOutputs() == running.size());
             }
+            // So that the present is after those inserts, which ask for no majority.
+            collection("ticks").withWriteConcern(WriteConcern.MAJORITY).insertOne(new Document());
             meanwhile.run();
         } finally {
             admin.runCommand(new Document("configureFailPoint", point).append("mode", "off"));
         }
         running.forEach(CompletableFuture::join);
+    }
+
+    private static long filledOutputs() {
+        long orders = collection("orders").countDocuments();
+        return sandbox
+                .cluster()
+                .client()
+                .getDatabase(Shop.DATABASE)
+                .listCollectionNames()
+                .into(new ArrayList<>())
+                .stream()
+                .filter(name ->
+                        name.startsWith("tmp.agg_out.") && collection(name).countDocuments() == orders)
+                .count();
     }
 
     private static String loggedSince(ClusterTime before) {
