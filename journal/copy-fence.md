@@ -11,3 +11,6 @@ Skipping link numbers as well, in place of the publication, was dropped: a reade
 
 The fence is in `copy/fence`, and not in a top-level folder, because `copy` takes those along, and earlier releases would refuse a copy that has one more than its source.
 Agents close it too before their first job, since a copy can become the store with no `init`.
+
+`StoredFormatTest` carries on a copy that release 0.2.0 wrote. That release's `copy`, readers and agents were also run once by hand on a copy with a fence, spare links and notes of excluded writes,
+before and after a move to it. They deleted none of those objects and read every sampled time right. Its `copy` does not heed the fence, and is refused only once the cluster has changed the ledger.
