@@ -109,6 +109,7 @@ final class PlanAndUndoIT {
         admin("{updateUser: 'ada', pwd: 'b'}");
         admin("{createRole: 'clerk', privileges: [], roles: []}");
         admin("{createUser: 'eve', pwd: 'c', roles: ['clerk']}");
+        admin("{createUser: 'joiner', pwd: 'd', roles: ['cutlineOperator']}");
         Snapshot before = db.remember();
         Snapshot accounts = new Judge(administrator).accounts();
         String[] options = {"--only=staff", "--as=staff_copy", "--users"};
@@ -118,7 +119,7 @@ final class PlanAndUndoIT {
 
         assertThat(plan)
                 .contains("Users dropped: admin.eve.", "Users reset: admin.ada.", "Users added: admin.both.")
-                .contains("Roles dropped: admin.clerk.");
+                .contains("Users kept: admin.joiner.", "Roles dropped: admin.clerk.");
         assertThat(admin("{usersInfo: ['leaver', 'both', 'eve']}").toJson())
                 .contains("admin.both")
                 .doesNotContain("leaver", "admin.eve", "cutlineOperator");

@@ -144,9 +144,10 @@ public final class SideEffects {
             return;
         }
         AccountTables live = AccountTables.of(users.get(), roles.get());
-        AccountTables wanted = live.restoredTo(
-                AccountTables.at(desired.past()), Set.of(), Set.of(Server.ADMIN + "." + Access.ACCOUNTS.role()));
+        AccountTables past = AccountTables.at(desired.past());
+        AccountTables wanted = live.restoredTo(past, Set.of(), Set.of(Server.ADMIN + "." + Access.ACCOUNTS.role()));
         compare("users", live.users(), wanted.users());
+        add("users kept", Maps.filterEntries(wanted.users(), user -> user.getValue().equals(live.users().get(user.getKey())) && !user.getValue().equals(past.users().get(user.getKey()))).keySet());
         compare("roles", live.roles(), wanted.roles());
     }
 
