@@ -147,7 +147,13 @@ public final class SideEffects {
         AccountTables past = AccountTables.at(desired.past());
         AccountTables wanted = live.restoredTo(past, Set.of(), Set.of(Server.ADMIN + "." + Access.ACCOUNTS.role()));
         compare("users", live.users(), wanted.users());
-        add("users kept", Maps.filterEntries(wanted.users(), user -> user.getValue().equals(live.users().get(user.getKey())) && !user.getValue().equals(past.users().get(user.getKey()))).keySet());
+        add(
+                "users kept",
+                Maps.filterEntries(
+                                wanted.users(),
+                                user -> user.getValue().equals(live.users().get(user.getKey()))
+                                        && !user.getValue().equals(past.users().get(user.getKey())))
+                        .keySet());
         compare("roles", live.roles(), wanted.roles());
     }
 
