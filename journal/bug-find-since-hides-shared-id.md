@@ -10,4 +10,5 @@ A model that wrote none of the code found this.
 
 **Test.** `SearchIT.documentsThatShareAnIdAreToldApartByTheirShardKeys`.
 
-Across a reshard or a restore, only the last collection in which an id matched is shown.
+At first only the last collection in which an id matched was shown, so a load or a reshard hid the twin again; a second tester found that. The matches of one collection are now
+paired with those of the next by its shard key, and an unpaired one stays. `SearchIT` checks it after its load.

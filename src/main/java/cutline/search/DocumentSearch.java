@@ -2,6 +2,8 @@ package cutline.search;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.Function;
+import java.util.function.BooleanSupplier;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
 import cutline.archive.Archive;
@@ -122,20 +124,24 @@ public final class DocumentSearch implements AutoCloseable {
         results.close();
     }
 
-    /** Of the last collection in which the next id matched, the last match under each shard key. */
+    /** The last match of each document with the next id, through every collection that has had the name. */
     private void takeLatest(PeekingIterator<Version> versions, Deque<Version> latest) {
         Key key = versions.peek().key();
-        Map<ByteBuffer, Version> byShardKey = new LinkedHashMap<>();
-        ClusterTime end = ClusterTime.MIN;
-        while (versions.hasNext() && versions.peek().key().equals(key)) {
-            Version version = versions.next();
-            if (version.time().isAfter(end)) {
-                byShardKey.clear();
-                end = requireNonNull(collections.ceilingKey(version.time()));
+        BooleanSupplier hasMore = () -> versions.hasNext() && versions.peek().key().equals(key);
+        List<Version> documents = List.of();
+        while (hasMore.getAsBoolean()) {
+            Map.Entry<ClusterTime, CollectionAt> ending = requireNonNull(collections.ceilingEntry(versions.peek().time()));
+            Function<Version, Object> shardKey = version -> Succession.shardKeyOf(version.body(), ending.getValue());
+            Map<Object, Version> byShardKey = new LinkedHashMap<>();
+            while (hasMore.getAsBoolean() && !versions.peek().time().isAfter(ending.getKey())) {
+                Version version = versions.next();
+                byShardKey.put(shardKey.apply(version), version);
             }
-            byShardKey.put(Succession.shardKeyOf(version.body(), collections.get(end)), version);
+            documents = Succession.of(documents, List.copyOf(byShardKey.values()), shardKey).stream()
+                    .map(each -> each.after() == null ? requireNonNull(each.before()) : each.after())
+                    .toList();
         }
-        latest.addAll(byShardKey.values());
+        latest.addAll(documents);
     }
 
     private boolean search(ClusterAt cluster, Predicate<String> shards, long limit) {

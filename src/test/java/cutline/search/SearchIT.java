@@ -408,6 +408,12 @@ class SearchIT {
         assertThat(documents(json("find", "a.rents", "--where", "{}", "--since", since)))
                 .map(document -> count(document, "k"))
                 .containsExactlyInAnyOrder(1L, 2L);
+
+        json("restore", "--only", "a.rents", "--time", "latest", "--method", "load", "--yes");
+        sandbox.awaitRestorable(history.now());
+        assertThat(documents(json("find", "a.rents", "--where", "{}", "--since", since)))
+                .map(document -> count(document, "k"))
+                .containsExactlyInAnyOrder(1L, 2L);
     }
 
     @Test
