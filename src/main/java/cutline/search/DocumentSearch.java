@@ -2,8 +2,6 @@ package cutline.search;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.Function;
-import java.util.function.BooleanSupplier;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
 import cutline.archive.Archive;
@@ -39,6 +37,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -127,10 +127,12 @@ public final class DocumentSearch implements AutoCloseable {
     /** The last match of each document with the next id, through every collection that has had the name. */
     private void takeLatest(PeekingIterator<Version> versions, Deque<Version> latest) {
         Key key = versions.peek().key();
-        BooleanSupplier hasMore = () -> versions.hasNext() && versions.peek().key().equals(key);
+        BooleanSupplier hasMore =
+                () -> versions.hasNext() && versions.peek().key().equals(key);
         List<Version> documents = List.of();
         while (hasMore.getAsBoolean()) {
-            Map.Entry<ClusterTime, CollectionAt> ending = requireNonNull(collections.ceilingEntry(versions.peek().time()));
+            Map.Entry<ClusterTime, CollectionAt> ending =
+                    requireNonNull(collections.ceilingEntry(versions.peek().time()));
             Function<Version, Object> shardKey = version -> Succession.shardKeyOf(version.body(), ending.getValue());
             Map<Object, Version> byShardKey = new LinkedHashMap<>();
             while (hasMore.getAsBoolean() && !versions.peek().time().isAfter(ending.getKey())) {

@@ -167,6 +167,7 @@ final class UndoLeader {
             while (found.hasNext()) {
                 List<DamagedDocument> some = take(found);
                 recent.forgetBefore(some.getFirst().key());
+                some.forEach(recent::expect);
                 UniqueValues.resolve(
                         collection, writer, some, () -> context.state().isWriting(), obstacles::pause);
                 lease.advanced();

@@ -41,7 +41,9 @@ final class UndoWorker {
     private long gatheredBytes;
     private long documentsSeen;
     private long bytesDone;
+    private long bytesTotal;
     private Duration lastSaved;
+    private volatile boolean hasWritten;
     private boolean stopped;
 
     /** Every document before {@code next} is in a receipt. */
@@ -88,15 +90,15 @@ final class UndoWorker {
         try (LiveHistory recent = context.liveHistory(left)) {
             lease.note("undoing");
             DamageSurvey survey = context.survey(recent.horizon());
-            long total = survey.bytes(whole);
-            bytesDone = total - survey.bytes(left);
-            lease.report(bytesDone, total);
+            bytesTotal = survey.bytes(whole);
+            bytesDone = bytesTotal - survey.bytes(left);
+            report(0);
             boolean large = survey.hasLargeDocuments();
             int lanes = large ? 1 : state.request().pace().lanes();
             LargeDocuments.runInTurnIf(
                     large,
                     lease::progressed,
-                    () -> write(survey.read(left, bytes -> report(bytes, total), context), done, recent, lanes));
+                    () -> write(survey.read(left, this::report, context), done, recent, lanes));
         }
     }
 
@@ -109,6 +111,7 @@ final class UndoWorker {
                 DamagedDocument document = found.next().document();
                 next = document.key().next();
                 if (!done.remove(document.key())) {
+                    recent.expect(document);
                     gather(document, writer, inFlight, next);
                 }
             }
@@ -119,10 +122,11 @@ final class UndoWorker {
         }
     }
 
-    private void report(long moreBytes, long total) {
-        bytesDone = Math.min(total, bytesDone + moreBytes);
+    /** Each attempt has more log to read than the last, so reading alone must not pass for progress. */
+    private synchronized void report(long moreBytes) {
+        bytesDone = Math.min(bytesTotal, bytesDone + moreBytes);
         lease.addBytesRead(moreBytes);
-        lease.report(bytesDone, total);
+        lease.report(hasWritten ? bytesDone : 0, bytesTotal);
     }
 
     private void gather(DamagedDocument document, BatchWriter writer, InFlight<Key> inFlight, Key next) {
@@ -160,8 +164,9 @@ final class UndoWorker {
     }
 
     private void reached(Key next, LiveHistory recent) {
+        hasWritten = true;
         recent.forgetBefore(next);
-        lease.progressed();
+        report(0);
         if (context.clock().since(lastSaved).compareTo(SAVE_EVERY) >= 0) {
             lease.save(new Position(next.floor()));
             lease.advanced();

@@ -67,6 +67,11 @@ public final class LiveHistory implements AutoCloseable {
         return horizon;
     }
 
+    /** Call it for each document that will be asked about, in key order. */
+    public void expect(DamagedDocument stored) {
+        backlog.expect(stored.key());
+    }
+
     /** No document before {@code next} will be asked about again. */
     public void forgetBefore(Key next) {
         backlog.forgetBefore(next);

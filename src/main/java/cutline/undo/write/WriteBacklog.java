@@ -18,19 +18,25 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * The writes since the horizon to the documents that an undo has yet to reach. It goes by key, so when memory runs out
- * the highest keys are given up. Thread-safe.
+ * the highest keys are given up. Writes to documents that the undo has passed over take none, so the next batch always comes first. Thread-safe.
  */
 final class WriteBacklog {
     private static final long OVERHEAD_BYTES = 250;
 
     private final long mostBytes;
     private final NavigableMap<Key, List<Logged>> writes = new TreeMap<>();
+    /** The damaged documents before {@link #surveyed}. */
+    private final NavigableSet<Key> expected = new TreeSet<>();
+
     private KeyRange kept;
+    private Key surveyed;
     private long bytes;
 
     private record Logged(String shard, Version version) {
@@ -41,12 +47,13 @@ final class WriteBacklog {
 
     WriteBacklog(KeyRange range, long mostBytes) {
         this.kept = range;
+        this.surveyed = range.from();
         this.mostBytes = mostBytes;
     }
 
     /** Each shard's writes must come in order. */
     synchronized void add(String shard, Version version) {
-        if (!kept.contains(version.key())) {
+        if (!keeps(version.key())) {
             return;
         }
         Logged logged = new Logged(shard, version);
@@ -58,7 +65,15 @@ final class WriteBacklog {
         }
     }
 
+    /** Names the next damaged document, in key order. Those since the last one will not be asked about. */
+    synchronized void expect(Key damaged) {
+        remove(writes.subMap(surveyed, damaged));
+        expected.add(damaged);
+        surveyed = damaged.next();
+    }
+
     synchronized void forgetBefore(Key next) {
+        expected.headSet(next).clear();
         kept = new KeyRange(Comparators.max(kept.from(), next), kept.to());
         remove(writes.headMap(next));
     }
@@ -121,12 +136,16 @@ final class WriteBacklog {
 
     /** Oldest first. */
     private synchronized List<Logged> of(Key key) {
-        if (!kept.contains(key)) {
+        if (!keeps(key)) {
             throw new LiveHistory.Lost("clients have written more since the store was read than fits in memory");
         }
         return writes.getOrDefault(key, List.of()).stream()
                 .sorted(Comparator.comparing(each -> each.version().time()))
                 .toList();
+    }
+
+    private boolean keeps(Key key) {
+        return kept.contains(key) && (key.compareTo(surveyed) >= 0 || expected.contains(key));
     }
 
     private void remove(Map<Key, List<Logged>> some) {

@@ -72,6 +72,20 @@ final class WriteBacklogTest {
         assertThatThrownBy(() -> backlog.update(document(20, DAMAGED))).isInstanceOf(LiveHistory.Lost.class);
     }
 
+    @Test
+    void writesToDocumentsThatArePassedOverCrowdNothingOut() {
+        add("a", 1, 1, Kind.DELETE, "{}");
+        backlog.expect(key(1));
+        backlog.expect(key(100));
+        for (int id = 2; id <= 100; id++) {
+            add("a", id, id, Kind.DELETE, "{}");
+        }
+
+        assertThat(backlog.update(document(1, DAMAGED)).reversal().latest()).isNull();
+        assertThat(backlog.update(document(100, DAMAGED)).reversal().latest()).isNull();
+        assertThatThrownBy(() -> backlog.update(document(50, DAMAGED))).isInstanceOf(LiveHistory.Lost.class);
+    }
+
     private void add(String shard, int id, int time, Kind kind, String body) {
         backlog.add(shard, new Version(key(id), new ClusterTime(time), 0, kind, bytes(body)));
     }
