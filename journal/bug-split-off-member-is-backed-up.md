@@ -12,3 +12,5 @@ Asking the driver's primary for its members would not do: the driver may follow 
 
 **An agent that restarted** forgot the dropped members. A shard's agent now asks those that have a heartbeat row for its group. The copy of a leading group needs no such help:
 its oplog lacks the stored log's end, so it [stands back](bug-clone-takes-the-store.md).
+
+Tried on real servers: the split-off member rewrote `config.shards` to itself within seconds. Its restarted agent stood back, so did the original's, and nothing of the copy reached the store.

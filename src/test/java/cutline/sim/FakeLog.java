@@ -27,8 +27,10 @@ record FakeLog(World world, FakeGroup source, SimProcess process, Supplier<Opera
     @Override
     public void run(HeldLease heldLease) {
         process.archive.ledger().register(source.group);
-        ChainWriter<LogState, RunRef> chain =
-                LogHole.takeOverBefore(process.archive, source.group, heldLease::takeOver);
+        // Only a run with several timelines puts its bucket back.
+        ChainWriter<LogState, RunRef> chain = world.context != null || world.looksForHoles
+                ? LogHole.takeOverBefore(process.archive, source.group, heldLease::takeOver)
+                : heldLease.takeOver(process.archive.log(source.group.id()));
         while (true) {
             if (!source.isDown() && !process.isCutOff()) {
                 step(chain);

@@ -3,6 +3,7 @@ package cutline.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.base.Parallel;
+import cutline.kit.ExpectedFailure;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -34,6 +35,12 @@ class SimulationTest {
     @Test
     void everySeedKeepsThePromises() {
         assertThat(failures(new Simulation.Seeds(), FIRST, FIRST + SEEDS)).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure("An agent that is cut off fails a backup whose config log stands still for other reasons")
+    void aCutOffAgentFailsNoBackupOfAGroupThatOnlyLags() {
+        Simulation.runWithAStillLogAndACutOffWatcher();
     }
 
     @Test
