@@ -42,9 +42,9 @@ need_program() {
   command -v "$1" >/dev/null || install_tool "$2" "$2" "$2"
 }
 
-# need_mongodb [VERSION]
+# need_mongodb VERSION
 need_mongodb() {
-  local version=${1:-$MONGODB_VERSION}
+  local version=$1
   local bin=.tools/mongodb-$version/bin packages=("mongodb=$version")
   # The benchmark runs mongodump and mongorestore from here.
   if [[ $version == "$MONGODB_VERSION" ]]; then packages+=(mongo-tools); fi
