@@ -84,6 +84,12 @@ public final class ServerErrors {
                 : new Rejected("the target refused " + what + ": " + message(error) + " (" + code + ")", code);
     }
 
+    /** Whether a duplicate key is an {@code _id}. A clustered collection has no index for that, so the server names none. */
+    public static boolean isOfId(Exception duplicateKey) {
+        String message = String.valueOf(duplicateKey.getMessage());
+        return message.contains(" index: _id_ ") || !message.contains(" index: ");
+    }
+
     private static int code(BsonDocument error) {
         return error.isNumber("code") ? error.getNumber("code").intValue() : 0;
     }

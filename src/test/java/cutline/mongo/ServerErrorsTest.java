@@ -1,11 +1,15 @@
 package cutline.mongo;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import cutline.bson.Fields;
+import java.util.List;
 import java.util.Set;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ServerErrorsTest {
     @Test
@@ -17,5 +21,21 @@ class ServerErrorsTest {
         assertThatThrownBy(() -> ServerErrors.requireWritten(reply, "shop", Fields.of("insert", "people"), Set.of()))
                 .hasMessageContaining("email_1")
                 .hasMessageNotContaining("ann");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            index: _id_ dup key: { _id: 1 }     | true
+            dup key: { _id: 1 } found value: {} | true
+            index: email_1 dup key: { email: 1 } | false
+            """)
+    void aDuplicateIdIsKnownInAClusteredCollectionToo(String detail, boolean ofId) {
+        String message = "E11000 duplicate key error collection: shop.people " + detail;
+        BsonDocument reply = Fields.of("writeErrors", List.of(Fields.of("code", 11000, "errmsg", message)));
+
+        assertThatThrownBy(() -> ServerErrors.requireWritten(reply, "shop", Fields.of("insert", "people"), Set.of()))
+                .isInstanceOfSatisfying(
+                        Rejected.class,
+                        rejected -> assertThat(ServerErrors.isOfId(rejected)).isEqualTo(ofId));
     }
 }

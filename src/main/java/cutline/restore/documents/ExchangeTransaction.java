@@ -9,6 +9,7 @@ import cutline.bson.Fields;
 import cutline.mongo.Endpoint;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Rejected;
+import cutline.mongo.ServerErrors;
 import cutline.past.Name;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.Planned;
@@ -99,9 +100,7 @@ record ExchangeTransaction(Hosts hosts, Scope scope, Planned collection, Ticket 
         try {
             router.writeIn(session, name().db(), insert);
         } catch (Rejected rejected) {
-            if (hosts.isSharded()
-                    && rejected.code() == ErrorCodes.DUPLICATE_KEY
-                    && String.valueOf(rejected.getMessage()).contains(" index: _id_ ")) {
+            if (hosts.isSharded() && rejected.code() == ErrorCodes.DUPLICATE_KEY && ServerErrors.isOfId(rejected)) {
                 DocumentKey key = DocumentKey.of(document, List.of());
                 throw new Refused("the shard that would take the document " + key + " holds another with that _id;"
                         + " if no client sees that, it is an orphan of a migration, so restore again once the shard has"

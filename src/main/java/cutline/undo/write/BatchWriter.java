@@ -7,6 +7,7 @@ import com.mongodb.MongoException;
 import cutline.base.Clock;
 import cutline.job.HeldLease;
 import cutline.mongo.ErrorCodes;
+import cutline.mongo.ServerErrors;
 import cutline.undo.write.DamagedDocument.Obstacle;
 import cutline.undo.write.UndoTransaction.CommitUnknown;
 import cutline.undo.write.UndoTransaction.DocumentRefused;
@@ -42,8 +43,6 @@ public final class BatchWriter {
 
     /** A write conflict; a transaction that was ended, or took too long. A smaller one has a better chance. */
     private static final Set<Integer> ABORTED = Set.of(112, 251, 290, 11601);
-
-    private static final String DUPLICATE_ID = " index: _id_ ";
 
     private final LiveCollection collection;
     private final LiveHistory recent;
@@ -199,7 +198,7 @@ public final class BatchWriter {
             return obstacle(refused);
         }
         // A shard's indexes hold its orphans too, though no read shows them.
-        boolean heldByOrphan = String.valueOf(refused.getMessage()).contains(DUPLICATE_ID)
+        boolean heldByOrphan = ServerErrors.isOfId(refused)
                 && Lists.transform(documents, DamagedDocument::key)
                         .containsAll(collection.existing(Lists.transform(documents, DamagedDocument::id)));
         return heldByOrphan ? Obstacle.ORPHAN : Obstacle.DUPLICATE;
