@@ -127,12 +127,14 @@ public final class HistorySimulation {
 
     private void awaitLogBeyond(World snapshot) {
         String config = world.config().group.id();
+        Duration began = world.uptime();
         while (!world.archive
                 .log(config)
                 .tail()
                 .state()
                 .readThrough()
                 .isAfter(snapshot.config().committed())) {
+            Violation.unless(world.since(began).compareTo(LONGEST_RECOVERY) < 0, this, "the log stands still");
             world.sleep(SECOND);
         }
     }

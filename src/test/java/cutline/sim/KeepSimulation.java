@@ -66,6 +66,7 @@ public final class KeepSimulation {
     private final Random story;
 
     private final Random random;
+    private final boolean leavesShardToLeader;
     private final FlakyStore store;
     private final Archive archive;
     private final Map<Group, ModelGroup> groups = new LinkedHashMap<>();
@@ -85,11 +86,20 @@ public final class KeepSimulation {
     public static final class Seeds implements LongConsumer {
         @Override
         public void accept(long seed) {
-            new KeepSimulation(seed).run();
+            new KeepSimulation(seed, false).run();
         }
     }
 
-    private KeepSimulation(long seed) {
+    /** No stale holder of the removed shard writes its last kept base by luck, so the leader has to. */
+    public static final class LeftToTheLeader implements LongConsumer {
+        @Override
+        public void accept(long seed) {
+            new KeepSimulation(seed, true).run();
+        }
+    }
+
+    private KeepSimulation(long seed, boolean leavesShardToLeader) {
+        this.leavesShardToLeader = leavesShardToLeader;
         story = new Random(seed);
         random = new Random(seed);
         store = new FlakyStore(random);
@@ -172,9 +182,12 @@ public final class KeepSimulation {
                 removedAt = config().now().next();
                 holders.remove(LEAVING);
             }
-            // Before the floor reaches the last weekly backup that has that shard, whose base the leader must then
-            // write.
-            case 22 -> stale.removeAll(ofLeaving);
+            case 22 -> {
+                // The floor is about to reach the last weekly backup that has that shard.
+                if (leavesShardToLeader) {
+                    stale.removeAll(ofLeaving);
+                }
+            }
             case 25 -> withdraw(owed.firstKey());
             case 40 -> {
                 // A restore of the daily backup that is next to expire, which lasts until after that.

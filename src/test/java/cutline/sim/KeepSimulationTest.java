@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -21,11 +22,17 @@ class KeepSimulationTest {
         new KeepSimulation.Seeds().accept(seed);
     }
 
+    /** The run that each mutant must fail. */
+    @Test
+    void alsoWhenOnlyTheLeaderCanKeepARemovedShard() {
+        new KeepSimulation.LeftToTheLeader().accept(1);
+    }
+
     @ParameterizedTest
     @MethodSource("mutants")
     void aMissingSafeguardIsNoticed(ChangedSource mutant, @TempDir Path folder) throws Exception {
         try (URLClassLoader loader = Mutant.load(List.of(mutant), folder)) {
-            LongConsumer seeds = (LongConsumer) loader.loadClass(KeepSimulation.Seeds.class.getName())
+            LongConsumer seeds = (LongConsumer) loader.loadClass(KeepSimulation.LeftToTheLeader.class.getName())
                     .getConstructor()
                     .newInstance();
 
