@@ -1,5 +1,6 @@
 package cutline.agent;
 
+import com.google.common.collect.Sets;
 import com.mongodb.MongoException;
 import cutline.archive.Archive;
 import cutline.archive.Group;
@@ -20,6 +21,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -52,7 +54,9 @@ final class MajorityProbe {
         if (store.isPresent() && !reader.isInContact()) {
             backups.addAll(context.archive(store.get()).contents().undecided());
         }
-        watches.keySet().retainAll(backups);
+        for (String ended : Sets.difference(watches.keySet(), backups).immutableCopy()) {
+            Objects.requireNonNull(watches.remove(ended)).close();
+        }
         if (store.isEmpty() || backups.isEmpty()) {
             return;
         }

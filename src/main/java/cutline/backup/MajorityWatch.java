@@ -16,14 +16,22 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fails a backup that can no longer finish. A group is lost once probes have found it unable to work for {@link
  * #LOST_AFTER}, while its log chain stood still or nobody held its part. A watcher that is itself cut off from a group
- * sees that group's chain move and its lease renewed, and does nothing.
+ * sees that group's chain move and its lease renewed, and does nothing. But a chain also stands still while it changes
+ * hands or its majority lags, so the watcher first raises a {@linkplain Doubts doubt}, which one that reaches the group dispels.
  */
 public final class MajorityWatch {
     public static final Duration LOST_AFTER = Duration.ofSeconds(35);
+
+    /** Early enough that waiting for an answer does not put the failure off. */
+    private static final Duration DOUBT_AFTER = Duration.ofSeconds(10);
+
+    /** Several looks of every other watcher. */
+    private static final Duration TIME_TO_ANSWER = Duration.ofSeconds(15);
 
     /**
      * @param shard the group's name in {@code config.shards}, or empty for the leading group
@@ -31,12 +39,14 @@ public final class MajorityWatch {
      */
     public record Watched(String name, Optional<String> shard, Supplier<Optional<String>> trouble) {}
 
-    private record Sighting(long appends, Duration lastWell) {}
+    private record Sighting(
+            long appends, Duration lastWell, @Nullable Duration doubtedAt) {}
 
     private final String backup;
     private final Control control;
     private final Archive archive;
     private final Clock clock;
+    private final Doubts doubts;
     private final Map<String, Sighting> sightings = new HashMap<>();
 
     public MajorityWatch(String backup, Control control, Archive archive, Clock clock) {
@@ -44,6 +54,7 @@ public final class MajorityWatch {
         this.control = control;
         this.archive = archive;
         this.clock = clock;
+        this.doubts = new Doubts(archive.store());
     }
 
     /** Call it every few seconds. A group is probed only while it shows no sign of work. */
@@ -55,6 +66,11 @@ public final class MajorityWatch {
             sightings.clear();
             throw e;
         }
+    }
+
+    /** Call it once the backup has ended. */
+    public void close() {
+        doubts.withdrawOwn();
     }
 
     private void probe(List<Watched> groups) {
@@ -69,16 +85,37 @@ public final class MajorityWatch {
             boolean still = before != null && before.appends() == appends.get(i);
             boolean deserted =
                     !still && watched.shard().filter(unattended::contains).isPresent();
-            Optional<String> trouble = still || deserted ? watched.trouble().get() : Optional.empty();
-            if (before == null || trouble.isEmpty()) {
-                sightings.put(watched.name(), new Sighting(appends.get(i), clock.uptime()));
-            } else if (now.minus(before.lastWell()).compareTo(LOST_AFTER) >= 0) {
+            Optional<String> trouble = still || deserted ? troubleOf(watched) : Optional.empty();
+            if (before == null
+                    || trouble.isEmpty()
+                    || (before.doubtedAt() != null && !doubts.stands(watched.shard()))) {
+                sightings.put(watched.name(), new Sighting(appends.get(i), clock.uptime(), null));
+                continue;
+            }
+            Duration unwell = now.minus(before.lastWell());
+            if (before.doubtedAt() == null) {
+                if (unwell.compareTo(DOUBT_AFTER) >= 0) {
+                    doubts.raise(watched.shard());
+                    sightings.put(watched.name(), new Sighting(before.appends(), before.lastWell(), clock.uptime()));
+                }
+            } else if (unwell.compareTo(LOST_AFTER) >= 0
+                    && now.minus(before.doubtedAt()).compareTo(TIME_TO_ANSWER) >= 0) {
                 fail(watched.name() + " " + trouble.get()
                         + (still ? ", and its log has stood still for " : ", and nobody has worked on its part for ")
-                        + now.minus(before.lastWell()).toSeconds() + " s");
+                        + unwell.toSeconds() + " s");
                 return;
             }
         }
+    }
+
+    /** The doubts are listed first, as a probe answers only those that are older than it. */
+    private Optional<String> troubleOf(Watched watched) {
+        List<String> raised = doubts.about(watched.shard());
+        Optional<String> trouble = watched.trouble().get();
+        if (trouble.isEmpty()) {
+            doubts.dispel(raised);
+        }
+        return trouble;
     }
 
     /** The shards among {@code groups} whose part is neither done nor held. A log goes on without the config group. */

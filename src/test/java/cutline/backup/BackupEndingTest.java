@@ -22,6 +22,7 @@ import cutline.control.Silence;
 import cutline.job.HeldLease;
 import cutline.store.MemoryStore;
 import cutline.store.StoreAddress;
+import cutline.store.StoreCheck;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
@@ -68,6 +69,33 @@ class BackupEndingTest {
         watchShardThatDoesNotAnswer(part::renew);
 
         assertThat(control.operations().isRunning(ID)).isTrue();
+    }
+
+    @Test
+    void norDoesOneThatAloneCannotReachAGroupWhoseLogStandsStill() {
+        MajorityWatch cutOff = new MajorityWatch(ID, control, archive, clock);
+        MajorityWatch other = new MajorityWatch(ID, control, archive, clock);
+
+        lookFor(Duration.ofMinutes(5), () -> {
+            cutOff.look(config(Optional.of("does not answer")));
+            other.look(config(Optional.empty()));
+        });
+
+        assertThat(control.operations().isRunning(ID)).isTrue();
+    }
+
+    @Test
+    void aGroupThatNoWatcherReachesFailsItInTimeAndNothingIsLeftBehind() {
+        List<MajorityWatch> watches =
+                List.of(new MajorityWatch(ID, control, archive, clock), new MajorityWatch(ID, control, archive, clock));
+
+        lookFor(
+                MajorityWatch.LOST_AFTER.plus(LOOK_EVERY),
+                () -> watches.forEach(watch -> watch.look(config(Optional.of("does not answer")))));
+        watches.forEach(MajorityWatch::close);
+
+        assertThat(control.operations().result(ID).orElseThrow().reason()).contains("cfg", "stood still for 35 s");
+        assertThat(archive.store().list(StoreCheck.FOLDER)).isEmpty();
     }
 
     @Test
@@ -127,12 +155,22 @@ class BackupEndingTest {
         ModelGroup log = new ModelGroup(archive, SHARD, new Random(1), 10);
         MajorityWatch watch = new MajorityWatch(ID, control, archive, clock);
         Watched shard = new Watched(SHARD.name(), Optional.of(SHARD.shard()), () -> Optional.of("does not answer"));
-        while (clock.uptime().toSeconds() < 75) {
+        lookFor(Duration.ofSeconds(75), () -> {
             log.advance(1, 1);
             meanwhile.run();
             watch.look(List.of(shard));
+        });
+    }
+
+    private void lookFor(Duration length, Runnable look) {
+        while (clock.uptime().compareTo(length) < 0) {
+            look.run();
             clock.sleep(LOOK_EVERY);
         }
+    }
+
+    private static List<Watched> config(Optional<String> trouble) {
+        return List.of(new Watched(CONFIG.name(), Optional.empty(), () -> trouble));
     }
 
     private HeldLease claim(Group group) {

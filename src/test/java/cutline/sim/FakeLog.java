@@ -27,10 +27,8 @@ record FakeLog(World world, FakeGroup source, SimProcess process, Supplier<Opera
     @Override
     public void run(HeldLease heldLease) {
         process.archive.ledger().register(source.group);
-        // Only a run with several timelines puts its bucket back.
-        ChainWriter<LogState, RunRef> chain = world.context != null || world.looksForHoles
-                ? LogHole.takeOverBefore(process.archive, source.group, heldLease::takeOver)
-                : heldLease.takeOver(process.archive.log(source.group.id()));
+        ChainWriter<LogState, RunRef> chain =
+                LogHole.takeOverBefore(process.archive, source.group, heldLease::takeOver);
         while (true) {
             if (!source.isDown() && !process.isCutOff()) {
                 step(chain);

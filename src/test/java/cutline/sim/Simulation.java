@@ -60,13 +60,6 @@ public final class Simulation {
         }
     }
 
-    /** The first log is slow to change hands, the config group then lags, and a shard's agent is cut off throughout. */
-    static void runWithAStillLogAndACutOffWatcher() {
-        Simulation simulation = new Simulation(1234);
-        simulation.world.looksForHoles = true;
-        simulation.world.run(simulation::run);
-    }
-
     private Simulation(long seed) {
         this.world = new World(seed);
         this.exactlyOneTime = new ExactlyOneTime(world);

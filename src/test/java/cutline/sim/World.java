@@ -59,9 +59,6 @@ final class World implements Clock {
     /** Whether a process that may fail always pauses between reading a chain's tail and sealing it. */
     boolean slowSeals;
 
-    /** Log holders make those requests even though the bucket is never put back. */
-    boolean looksForHoles;
-
     /** The store serves reads and takes no writes. */
     boolean storeFull;
 
