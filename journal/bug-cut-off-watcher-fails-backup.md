@@ -13,3 +13,4 @@ Leaving the added requests out of most runs only hid the bug, and is undone.
 **Not built.** Having the watchers that reach the group write "it is well". One that is paused between its probe and that write could put a true failure off by any time.
 
 **Tests.** `BackupEndingTest.norDoesOneThatAloneCannotReachAGroupWhoseLogStandsStill`, and `SimulationTest.aCutOffAgentFailsNoBackupOfAGroupThatOnlyLags`.
+With the new requests seed 1234 passes even if no doubt is answered, so that test also stages the faults, and the mutant `NO_ANSWER_TO_A_DOUBT` must fail it.

@@ -26,6 +26,7 @@ enum Mutant {
     NO_FLOOR("archive/Ledger.java", "if (time.isBefore(state.floor())", "if (false"),
     NO_PINS("retention/Garbage.java", "return !pins.isEmpty()", "return false"),
     NO_FRESH_TIME("backup/BackupJob.java", "new Part(null, fresh,", "new Part(null, ClusterTime.MIN,"),
+    NO_ANSWER_TO_A_DOUBT("backup/MajorityWatch.java", "doubts.dispel(raised);", ""),
     NO_LINEAGE("owner/OwnerCheck.java", "return lineage.allowsDescent() ||", "return true ||"),
     NO_MORE_THAN_SILENCE("owner/OwnerWatch.java", "check.hasProof(evidence)", "true"),
     NO_SECOND_WRITER("owner/OwnerWatch.java", "foreignEnds.size() >= ENDS_OF_A_LIVE_LOG", "false"),
@@ -103,6 +104,9 @@ enum Mutant {
     Class<? extends LongConsumer> seeds() {
         if (this == NO_LOOK_AFTER_SEALING) {
             return Simulation.SlowSeals.class;
+        }
+        if (this == NO_ANSWER_TO_A_DOUBT) {
+            return Simulation.CutOffBesideALag.class;
         }
         String file = changes.getFirst().file();
         if (file.startsWith("restore/files/")) {

@@ -80,7 +80,7 @@ final class SimProcess implements Clock {
 
     /** From the database. The store stays within reach. */
     boolean isCutOff() {
-        return uptime().compareTo(cutOffUntil) < 0;
+        return uptime().compareTo(cutOffUntil) < 0 || world.cutOff.contains(name);
     }
 
     /** Sends a request. If it seems to fail, it may have had no effect, had its effect, or be about to. */

@@ -60,6 +60,15 @@ public final class Simulation {
         }
     }
 
+    /** By chance alone it is as rare that an agent is cut off for as long as the config group's first slice is late. */
+    public static final class CutOffBesideALag implements LongConsumer {
+        @Override
+        public void accept(long seed) {
+            Simulation simulation = new Simulation(seed);
+            simulation.world.run(simulation::cutOffBesideALag);
+        }
+    }
+
     private Simulation(long seed) {
         this.world = new World(seed);
         this.exactlyOneTime = new ExactlyOneTime(world);
@@ -67,9 +76,28 @@ public final class Simulation {
         this.wild = world.random.nextBoolean();
     }
 
-    private void run() {
+    private void init() {
         Settings settings = new Settings(new StoreAddress("bucket", "", null), null, Housekeeping.RETAIN, false, null);
         world.control.settings().put(Rows.ONLY, settings);
+    }
+
+    private void cutOffBesideALag() {
+        init();
+        world.config().lagFor(STORM);
+        for (FakeGroup group : world.groups) {
+            for (int member = 0; member < MEMBERS; member++) {
+                SimAgent.keepRunning(world, group, group.group.name() + member, false);
+            }
+        }
+        String backup = startWhenFree();
+        observeFor(Duration.ofSeconds(10));
+        world.cutOff.add("east0#0");
+        awaitEnd(backup);
+        endsOnceAndRightly.checkEnded(backup, false);
+    }
+
+    private void run() {
+        init();
         world.requestFaults = world.random.nextDouble(0.01);
         world.processFaults = world.random.nextDouble(wild ? 0.004 : 0.01);
         for (FakeGroup group : world.groups) {

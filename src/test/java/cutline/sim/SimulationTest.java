@@ -39,6 +39,8 @@ class SimulationTest {
     @Test
     void aCutOffAgentFailsNoBackupOfAGroupThatOnlyLags() {
         new Simulation.Seeds().accept(1234);
+        assertThat(failures(new Simulation.CutOffBesideALag(), FIRST, FIRST + CORES))
+                .isEmpty();
     }
 
     @Test

@@ -14,7 +14,9 @@ import cutline.store.MemoryStore;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -58,6 +60,9 @@ final class World implements Clock {
 
     /** Whether a process that may fail always pauses between reading a chain's tail and sealing it. */
     boolean slowSeals;
+
+    /** The processes, by name, that a story has cut off from the database. */
+    final Set<String> cutOff = new HashSet<>();
 
     /** The store serves reads and takes no writes. */
     boolean storeFull;
