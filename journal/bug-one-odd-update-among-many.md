@@ -8,4 +8,9 @@ Found by a model that wrote none of the code, with an `updateMany` of 600 docume
 
 **Test.** `OrdinaryWritesIT.oneSuchUpdateAmongHundreds`.
 
-**Still open** beyond 50,000 in one slice, as `TailIT.theLastOfVeryManyUpdatesIsLookedAtToo` shows. One transaction can hold any number, and the 2 s would still apply, so a higher count only moves the limit.
+**Beyond 50,000 in one slice** it still looked at none. One transaction can hold any number, so a higher count would only have moved the limit. `NotedUpdates` now sorts them by key, on disk if need be,
+and the slice is resolved in rounds of 50,000 documents with 2 s each. A slice of 70,000 small updates can therefore take 4 s where the member is slow.
+Reading the code showed one more hole: of 500 documents, those that did not fit in one reply were passed over. They are now asked for again.
+The tests are `TailIT.theLastOfVeryManyUpdatesIsLookedAtToo` and `soIsOneThatTheFirstReplyHasNoRoomFor`.
+
+**Still open** where there is no time to look. A log that is over five minutes behind finds no snapshot of the update's time, and the oplog alone does not say. See `TailIT.andOneThatTheLogReachesLate`.

@@ -150,6 +150,7 @@ final class Slicer implements AutoCloseable {
     public void close() {
         storing.close();
         sorter.close();
+        ambiguous.close();
         decoder.close();
     }
 

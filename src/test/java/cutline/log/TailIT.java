@@ -29,6 +29,7 @@ import cutline.lab.sandbox.ReplicaSet;
 import cutline.mongo.Connector;
 import cutline.mongo.Member;
 import cutline.mongo.Server;
+import cutline.mongo.SnapshotHistory;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.Version;
@@ -61,6 +62,7 @@ class TailIT {
     private static final String ACKNOWLEDGES_ONLY_WHAT_IT_APPLIED = "7.*";
     private static final String STOP_APPLYING = "pauseBatchApplicationBeforeCompletion";
     private static final String STOP_FETCHING = "stopReplProducer";
+    private static final String HISTORY = "minSnapshotHistoryWindowInSeconds";
     private static ReplicaSet group;
     private static MongoCredential login;
 
@@ -189,39 +191,80 @@ class TailIT {
     }
 
     @Test
-    @ExpectedFailure("An ambiguous update among more than 50,000 in one slice is stored without a look at it")
     void theLastOfVeryManyUpdatesIsLookedAtToo() {
+        UUID collection = withRepeatedFieldIn("odd", 50_000);
+
+        assertThat(lastOfUpdatesThrough(50_000, collection, write("many updates")))
+                .isEqualTo(Version.Kind.REPLACE);
+    }
+
+    @Test
+    void soIsOneThatTheFirstReplyHasNoRoomFor() {
+        UUID collection = withRepeatedFieldIn("large", 3);
+        for (int id = 0; id < 3; id++) {
+            collection("large")
+                    .insertOne(new RawBsonDocument(RawDocument.of(Fields.of("_id", id, "a", "x".repeat(6 << 20)))
+                            .copy()));
+        }
+
+        assertThat(lastOfUpdatesThrough(3, collection, write("large updates"))).isEqualTo(Version.Kind.REPLACE);
+    }
+
+    @Test
+    @ExpectedFailure("An ambiguous update that is older than the member's snapshots is stored as it was logged")
+    void andOneThatTheLogReachesLate() {
+        UUID collection = withRepeatedFieldIn("late", 0);
+        ClusterTime time = write("a late update");
+        Node member = group.primary();
+        Object window =
+                member.admin(new Document("setParameter", 1).append(HISTORY, 0)).get("was");
+        try {
+            Await.until("its history to move on", () -> {
+                member.admin(Document.parse("{appendOplogNote: 1, data: {}}"));
+                return !SnapshotHistory.reaches(primary, time);
+            });
+        } finally {
+            member.admin(new Document("setParameter", 1).append(HISTORY, window));
+        }
+
+        assertThat(lastOfUpdatesThrough(0, collection, time)).isEqualTo(Version.Kind.REPLACE);
+    }
+
+    private UUID withRepeatedFieldIn(String name, int id) {
         tailOwnMember();
-        MongoCollection<RawBsonDocument> odd = group.primary()
-                .client()
-                .getDatabase("test")
-                .getCollection("odd", RawBsonDocument.class)
-                .withWriteConcern(WriteConcern.MAJORITY);
-        odd.insertOne(RawBsonDocument.parse("{_id: 50000, a: 1, a: 2}"));
-        UUID collection = new RawBsonDocument(
-                        primary.open("test", BsonDocument.parse("{listCollections: 1, filter: {name: 'odd'}}"))
-                                .batch()
-                                .getFirst())
+        collection(name).insertOne(RawBsonDocument.parse("{_id: %d, a: 1, a: 2}".formatted(id)));
+        BsonDocument list = Fields.of("listCollections", 1, "filter", Fields.of("name", name));
+        return new RawBsonDocument(primary.open("test", list).batch().getFirst())
                 .getDocument("info")
                 .getBinary("uuid")
                 .asUuid();
-        ClusterTime time = write("many updates");
-        AmbiguousUpdates ambiguous = new AmbiguousUpdates(() -> primary, () -> primary);
+    }
+
+    private static MongoCollection<RawBsonDocument> collection(String name) {
+        return group.primary()
+                .client()
+                .getDatabase("test")
+                .getCollection(name, RawBsonDocument.class)
+                .withWriteConcern(WriteConcern.MAJORITY);
+    }
+
+    /** How a slice stores the last of its updates, which remove a field from each document up to {@code lastId}. */
+    private Version.Kind lastOfUpdatesThrough(int lastId, UUID collection, ClusterTime time) {
         byte[] unset = RawDocument.of(BsonDocument.parse("{d: {a: false}}")).copy();
         List<Version> slice = new ArrayList<>();
-        for (int id = 0; id <= 50_000; id++) {
-            RawDocument target = RawDocument.of(Fields.of("_id", id));
-            slice.add(new Version(Key.of(collection, SortKey.ofId(target)), time, id, Version.Kind.DIFF, unset));
-            ambiguous.accept(slice.getLast(), "test.odd", target);
+        try (AmbiguousUpdates ambiguous = new AmbiguousUpdates(() -> primary, () -> primary, Duration.ofMinutes(1))) {
+            for (int id = 0; id <= lastId; id++) {
+                RawDocument target = RawDocument.of(Fields.of("_id", id));
+                slice.add(new Version(Key.of(collection, SortKey.ofId(target)), time, id, Version.Kind.DIFF, unset));
+                ambiguous.accept(slice.getLast(), "test.any", target);
+            }
+            return ambiguous
+                    .endSlice()
+                    .apply(Cursor.of(slice))
+                    .toList()
+                    .getLast()
+                    .kind();
         }
-
-        assertThat(ambiguous
-                        .endSlice()
-                        .apply(Cursor.of(slice))
-                        .toList()
-                        .getLast()
-                        .kind())
-                .isEqualTo(Version.Kind.REPLACE);
     }
 
     private void assertNoGapWhileAMemberIsAway(Duration away) {
