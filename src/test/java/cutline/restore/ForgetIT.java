@@ -125,11 +125,13 @@ class ForgetIT {
         Cli.Running load;
         // Each for longer than a holder goes on trying, so that the next one has to go by what was saved.
         try (Trap _ = Trap.on(sandbox.cluster().client(), "renameCollection")) {
+            int leaderBeforeTheSwitch;
             try (Trap _ = Trap.on(sandbox.cluster().shard(1).primary().client(), "insert")) {
                 load = shop.restoring().start(withThem);
-                awaitTakeover(sandbox.cluster().shard(1).name());
+                awaitHolderAfter(sandbox.cluster().shard(1).name(), 1);
+                leaderBeforeTheSwitch = awaitHolderAfter("config", 0);
             }
-            awaitTakeover("config");
+            awaitHolderAfter("config", leaderBeforeTheSwitch);
         }
         assertLeftOut("customers", load.await().succeeded().json());
         assertThat(shop.collection("recent").countDocuments()).isEqualTo(2);
@@ -292,12 +294,13 @@ class ForgetIT {
                 .contains("was erased");
     }
 
-    private static void awaitTakeover(String group) {
-        Await.until(
-                "a second holder of " + group,
+    /** Returns that holder's token. */
+    private static int awaitHolderAfter(String group, int token) {
+        return Await.value(
+                "the next holder of " + group,
                 () -> sandbox.heldGroup(group)
-                        .filter(held -> held.get("token", Number.class).intValue() > 1)
-                        .isPresent());
+                        .map(held -> held.get("token", Number.class).intValue())
+                        .filter(next -> next > token));
     }
 
     private static void rebuild(String collection) {

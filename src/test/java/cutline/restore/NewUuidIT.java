@@ -86,7 +86,9 @@ final class NewUuidIT {
             shop.admin("{movePrimary: '%s', to: '%s'}".formatted(shop.db(), shop.shard(1)));
         }
 
-        assertThat(restore.await().json().getString("reason"))
+        Cli.Result result = restore.await();
+        assertThat(result.status()).isOne();
+        assertThat(result.json().getString("reason"))
                 .startsWith("every document is restored")
                 .contains("movePrimary");
         shop.admin("{movePrimary: '%s', to: '%s'}".formatted(shop.db(), shop.shard(0)));

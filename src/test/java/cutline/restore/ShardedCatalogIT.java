@@ -85,6 +85,22 @@ class ShardedCatalogIT {
         Await.until("expiry to resume", () -> indexesByShard(name).equals(then));
     }
 
+    @Test
+    void anExpiryThatDiffersByShardIsNamedAndTheLongestIsKept() {
+        Rewinding db = spread("expiry");
+        String create = "{createIndexes: 'people', indexes: [{name: 'seen', key: {seen: 1}, expireAfterSeconds: %d}]}";
+        onShard(0, "expiry", create.formatted(600));
+        onShard(1, "expiry", create.formatted(900));
+        Snapshot good = db.remember();
+        db.run("{drop: 'people'}");
+
+        assertThat(plan(good, "expiry")).contains("index seen of expiry.people");
+        db.restoring().restore(good, "--only", "expiry");
+
+        BsonDocument longest = BsonDocument.parse("{v: 2, key: {seen: 1}, name: 'seen', expireAfterSeconds: 900}");
+        Await.until("expiry to resume", () -> indexesByShard("expiry").stream().allMatch(all -> all.contains(longest)));
+    }
+
     private static List<Set<BsonDocument>> indexesByShard(String db) {
         return Stream.of(0, 1)
                 .map(shard -> Menagerie.collection(

@@ -58,7 +58,12 @@ final class UndoIT {
                 .members(1)
                 .testCommands()
                 .version(System.getProperty("undo.mongodb", ClusterSpec.DEFAULT_VERSION))
-                .mongodArguments("--setParameter", "orphanCleanupDelaySecs=0")));
+                .mongodArguments(
+                        "--setParameter",
+                        "orphanCleanupDelaySecs=0",
+                        // A test's transaction holds its lock until the test ends it, however slow the machine.
+                        "--setParameter",
+                        "transactionLifetimeLimitSeconds=600")));
     }
 
     /** The documents change shards by their key and by migrations, both during the span and after it. */

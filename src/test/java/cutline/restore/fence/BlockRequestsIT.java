@@ -14,10 +14,15 @@ import java.util.List;
 import java.util.UUID;
 import org.bson.Document;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
+@ParameterizedClass
+@ValueSource(booleans = {true, false})
 final class BlockRequestsIT {
     @RegisterExtension
     static final Lab LAB = new Lab();
@@ -25,9 +30,13 @@ final class BlockRequestsIT {
     private static LocalCluster servers;
     private static Hosts hosts;
 
-    @BeforeAll
-    static void start() {
-        servers = LAB.cluster(ClusterSpec.sharded(1).members(2).testCommands());
+    @Parameter
+    boolean sharded;
+
+    @BeforeParameterizedClassInvocation
+    static void start(boolean sharded) {
+        ClusterSpec shape = sharded ? ClusterSpec.sharded(1) : ClusterSpec.replicaSet();
+        servers = LAB.cluster(shape.members(2).testCommands());
         hosts = new Hosts(LAB.closing(Cluster.connect(new ConnectionString(servers.uri()))), List.of(), () -> {});
     }
 
