@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +42,7 @@ final class DamageCursor extends AbstractIterator<Found> implements Cursor<Found
     private final PeekingIterator<Version> nextUndoWrite;
     private final Runnable pulse;
     private final Deque<JudgedWrite> judged = new ArrayDeque<>();
-    private final Map<ClusterTime, UndoState> authors = new HashMap<>();
+    private Map<ClusterTime, UndoState> authors = Map.of();
     private @Nullable Key authorsAreOf;
 
     /** @param undoWrites from {@link EarlierUndos#writes} */
@@ -109,12 +110,20 @@ final class DamageCursor extends AbstractIterator<Found> implements Cursor<Found
 
     private void judge(List<Write> batch) {
         UndoRequest request = rules.request();
-        BitSet chosenBefore = matching(rules.where(), batch, request::covers, Write::before);
-        BitSet chosenAfter = matching(rules.where(), batch, request::covers, Write::after);
-        BitSet damages = startMatching(rules.bad(), batch, request.since()::isBefore);
+        List<Map<ClusterTime, UndoState>> undone =
+                batch.stream().map(write -> undoWritesTo(write.key())).toList();
+        IntPredicate inSpan = i -> request.covers(batch.get(i).time());
+        BitSet chosenBefore = matching(rules.where(), batch, inSpan, Write::before);
+        BitSet chosenAfter = matching(rules.where(), batch, inSpan, Write::after);
+        BitSet damages =
+                startMatching(rules.bad(), batch, i -> batch.get(i).time().isAfter(request.since()));
         Map<String, BitSet> earlier = new HashMap<>();
-        rules.earlierBad()
-                .forEach((undo, bad) -> earlier.put(undo.id(), startMatching(bad, batch, undo.request()::covers)));
+        rules.earlierBad().forEach((undo, bad) -> {
+            // Its filter may raise an error on a document that it did not write, and that may be why it did not.
+            IntPredicate mayBeItsDamage = i -> undone.get(i).containsValue(undo)
+                    && undo.request().covers(batch.get(i).time());
+            earlier.put(undo.id(), startMatching(bad, batch, mayBeItsDamage));
+        });
         boolean all = rules.where() == null;
         for (int i = 0; i < batch.size(); i++) {
             int place = i;
@@ -130,13 +139,13 @@ final class DamageCursor extends AbstractIterator<Found> implements Cursor<Found
                                     .keySet(),
                     documentRestores.contains(write.time())
                             || Iterables.any(rules.restores(), restore -> restore.contains(write.time())),
-                    authorOf(write)));
+                    undone.get(i).get(write.time())));
         }
     }
 
-    private static BitSet startMatching(@Nullable FilterJudge judge, List<Write> batch, Predicate<ClusterTime> times) {
-        BitSet starts = matching(judge, batch, times, Write::after);
-        starts.andNot(matching(judge, batch, times, Write::before));
+    private static BitSet startMatching(@Nullable FilterJudge judge, List<Write> batch, IntPredicate wanted) {
+        BitSet starts = matching(judge, batch, wanted, Write::after);
+        starts.andNot(matching(judge, batch, wanted, Write::before));
         return starts;
     }
 
@@ -144,13 +153,12 @@ final class DamageCursor extends AbstractIterator<Found> implements Cursor<Found
     private static BitSet matching(
             @Nullable FilterJudge judge,
             List<Write> batch,
-            Predicate<ClusterTime> times,
+            IntPredicate wanted,
             Function<Write, byte @Nullable []> side) {
         BitSet matches = new BitSet();
         if (judge != null) {
             int[] asked = IntStream.range(0, batch.size())
-                    .filter(i -> side.apply(batch.get(i)) != null
-                            && times.test(batch.get(i).time()))
+                    .filter(i -> side.apply(batch.get(i)) != null && wanted.test(i))
                     .toArray();
             List<byte[]> documents = IntStream.of(asked)
                     .mapToObj(i -> Objects.requireNonNull(side.apply(batch.get(i))))
@@ -161,11 +169,11 @@ final class DamageCursor extends AbstractIterator<Found> implements Cursor<Found
     }
 
     /** The log's records of transactions hold only the start of a long key. */
-    private @Nullable UndoState authorOf(Write write) {
-        Key key = write.key().floor();
+    private Map<ClusterTime, UndoState> undoWritesTo(Key document) {
+        Key key = document.floor();
         if (!key.equals(authorsAreOf)) {
             authorsAreOf = key;
-            authors.clear();
+            authors = new HashMap<>();
             while (nextUndoWrite.hasNext() && nextUndoWrite.peek().key().compareTo(key) <= 0) {
                 Version undoWrite = nextUndoWrite.next();
                 if (undoWrite.key().equals(key)) {
@@ -173,7 +181,7 @@ final class DamageCursor extends AbstractIterator<Found> implements Cursor<Found
                 }
             }
         }
-        return authors.get(write.time());
+        return authors;
     }
 
     private static int length(byte @Nullable [] document) {

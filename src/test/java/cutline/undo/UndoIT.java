@@ -188,6 +188,20 @@ final class UndoIT {
     }
 
     @Test
+    void aFilterThatRaisedAnErrorStopsNoLaterUndo() {
+        Undoing orders = new Undoing(sandbox, "mistyped");
+        orders.insert("{_id: 1, items: [1, 2]}", "{_id: 2, n: 5}");
+        ClusterTime since = orders.now();
+        orders.update("{_id: 1}", "{$set: {items: []}}");
+        orders.update("{_id: 2}", "{$inc: {n: 1}}");
+        ClusterTime until = orders.now();
+        assertEnds(orders.start(since, until, "--bad", "{$expr: {$eq: [{$size: '$items'}, 0]}}"), 1, "$size");
+
+        assertThat(orders.undo(since, until, "--bad", "{items: {$size: 0}}")).containsEntry("undone", 1);
+        orders.assertHolds("{_id: 1, items: [1, 2]}", "{_id: 2, n: 6}");
+    }
+
+    @Test
     void theSameLineAgainLeavesLaterWrites() {
         Undoing orders = new Undoing(sandbox, "again");
         orders.insert("{_id: 1}");
