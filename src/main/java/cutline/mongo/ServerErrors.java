@@ -16,7 +16,7 @@ public final class ServerErrors {
     private static final Set<Integer> CHANGING_PRIMARY =
             Set.of(64, 90, 91, 134, 189, 211, 10107, 11600, 11602, 13435, 13436);
     private static final Set<Integer> INTERRUPTED =
-            Set.of(43, 50, 175, 237, 251, 262, 279, 290, 355, 453, 11601, 46841, 10045600);
+            Set.of(43, 50, 136, 175, 237, 251, 262, 279, 290, 355, 453, 11601, 46841, 10045600);
     private static final Set<Integer> STALE_ROUTING = Set.of(63, 150, 249, 250, 272, 343, 13388);
     private static final Set<Integer> BUSY =
             Set.of(24, 46, 107, 112, 117, 215, 246, 267, 285, 319, 365, 406, 412, 414, 12586, 12587);

@@ -5,11 +5,13 @@ import static cutline.fault.Drill.OTHER_SHARD;
 import static cutline.fault.Drill.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.mongodb.MongoQueryException;
 import cutline.control.Holder;
 import cutline.kit.Lab;
 import cutline.lab.load.Tollmere;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Node;
+import cutline.mongo.ErrorCodes;
 import java.time.Instant;
 import java.util.List;
 import org.bson.BsonTimestamp;
@@ -78,12 +80,21 @@ class LostNodeIT {
     }
 
     static BsonTimestamp oplogEnd(Node member, int direction) {
-        return member.client()
-                .getDatabase("local")
-                .getCollection("oplog.rs")
-                .find()
-                .sort(new Document("$natural", direction))
-                .first()
-                .get("ts", BsonTimestamp.class);
+        while (true) {
+            try {
+                return member.client()
+                        .getDatabase("local")
+                        .getCollection("oplog.rs")
+                        .find()
+                        .sort(new Document("$natural", direction))
+                        .first()
+                        .get("ts", BsonTimestamp.class);
+            } catch (MongoQueryException e) {
+                // The oldest entry can be dropped while it is read.
+                if (e.getCode() != ErrorCodes.CAPPED_POSITION_LOST) {
+                    throw e;
+                }
+            }
+        }
     }
 }

@@ -3,6 +3,8 @@ package cutline.mongo;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.mongodb.MongoCommandException;
+import com.mongodb.ServerAddress;
 import cutline.bson.Fields;
 import java.util.List;
 import java.util.Set;
@@ -21,6 +23,15 @@ class ServerErrorsTest {
         assertThatThrownBy(() -> ServerErrors.requireWritten(reply, "shop", Fields.of("insert", "people"), Set.of()))
                 .hasMessageContaining("email_1")
                 .hasMessageNotContaining("ann");
+    }
+
+    @Test
+    void aReadThatTheOplogsTruncationOvertookIsWorthAnotherTry() {
+        BsonDocument reply = Fields.of("ok", 0, "code", ErrorCodes.CAPPED_POSITION_LOST, "errmsg", "position lost");
+        MongoCommandException thrown = new MongoCommandException(reply, new ServerAddress());
+
+        assertThat(ServerErrors.passes(ServerErrors.judge(thrown, "local", Fields.of("find", "oplog.rs"))))
+                .isTrue();
     }
 
     @ParameterizedTest

@@ -1,11 +1,10 @@
 package cutline.restore.audit;
 
+import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
 import cutline.bson.Fields;
 import cutline.mongo.Endpoint;
 import cutline.mongo.ErrorCodes;
-import cutline.mongo.Rejected;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -48,10 +47,16 @@ public record OplogActivity(UUID collection, String op, ClusterTime last) {
                 Fields.of("$match", write),
                 LATEST);
         BsonDocument search = Fields.of("aggregate", OplogSince.OPLOG, "pipeline", pipeline, "cursor", Fields.of());
-        List<BsonDocument> found = new ArrayList<>();
-        boolean whole = Rejected.unless(
-                        () -> found.addAll(primary.all(OplogSince.LOCAL, search)), ErrorCodes.CAPPED_POSITION_LOST)
-                && !OplogSince.startOf(primary).isAfter(after);
+        List<BsonDocument> found;
+        try {
+            found = primary.all(OplogSince.LOCAL, search);
+        } catch (MongoException e) {
+            if (e.getCode() == ErrorCodes.CAPPED_POSITION_LOST) {
+                return Optional.empty();
+            }
+            throw e;
+        }
+        boolean whole = !OplogSince.startOf(primary).isAfter(after);
         return whole ? Optional.of(found.stream().map(OplogActivity::parse).toList()) : Optional.empty();
     }
 
