@@ -1,8 +1,12 @@
-# `restore --from` an earlier store brings an erased document back
+# `restore --from` an earlier store brought an erased document back
 
-Found by a model that wrote none of the code. It is open, and no fix has been tried.
+Found by a model that wrote none of the code.
 
-- **How it shows.** A new cluster is restored from the old prefix and gets a new one. After `forget`, a second restore from the old prefix has the document.
-- **Cause.** Another store's collections are matched by UUID, as it may hold strangers under the same names. `forget` learns a loaded collection's source from the log, and this load was before the log began.
-- **What would mend it.** A restore could leave each loaded collection's source in the control tables, for `ErasureSubject` to add. Those erasures must then outlast the own store's floor too. Matching by name would leave out strangers' documents.
-- **Test.** `KeptOutIT.theStoreThatACollectionWasLoadedFromDoesNotBringThemBack`, an expected failure.
+- **How it showed.** A new cluster was restored from the old prefix and got a new one. After `forget`, a second restore from the old prefix had the document.
+- **Cause.** Another store's collections are matched by UUID, as it may hold strangers under the same names. `forget` learned a loaded collection's source from the log, and this load was before the log began.
+- **Fix.** Before the switch, a restore's leader adds each loaded collection's name and source to `Origins` in the control tables, and `NameHolders` treats those like the loads that the log shows.
+  The cluster keeps such an erasure past its own store's floor, until the other store is seen to be empty or past it too.
+- **Tests.** `KeptOutIT.theStoreThatACollectionWasLoadedFromDoesNotBringThemBack`; `NameHoldersTest`; `StoreRecordsTest` for the expiry.
+- **Cost.** One read and one write of a row in the switch. While such an erasure is overdue, an agent reads the other store's ledger once an hour. If it never can, the ids stay in `admin.cutline.erasures`.
+- **Not chosen.** Matching by name would leave out strangers' documents. A row for each restore would grow with every nightly refresh.
+- **What is left.** Release 0.2.0 left no such record. And a store that the cluster left, but never loaded from, does not hold an erasure past the floor.

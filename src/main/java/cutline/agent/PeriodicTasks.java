@@ -100,6 +100,10 @@ final class PeriodicTasks implements AutoCloseable {
                         erasures.copyTo(archive);
                         erasures.expireWith(archive);
                     }));
+            every(
+                    RARELY,
+                    "forget the erasures that no store needs",
+                    () -> asLogHolder(archive -> erasures.expireWith(archive, context::archive)));
             every(SOMETIMES, "tidy up after a restore", restores::repair);
             every(SOMETIMES.multipliedBy(4), "forget pauses of TTL expiry", restores::tidyExpiryPauses);
             every(RARELY, "free what restores kept", restores::unpinEnded);

@@ -1,15 +1,25 @@
 package cutline.control;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.SetMultimap;
 import cutline.archive.Archive;
 import cutline.archive.Erasure;
 import cutline.archive.Erasures;
 import cutline.base.ClusterTime;
+import cutline.base.Failure;
+import cutline.store.StoreAddress;
+import cutline.store.StoreUnavailable;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The cluster's own copy of what {@code forget} has recorded, for a store that lacks it. The ids may name people, so they have a
@@ -19,10 +29,12 @@ public final class ClusterErasures {
     /** What an agent supports if it answers requests, and its restores never write an erased document. */
     public static final String FEATURE = "lasting erasures";
 
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterErasures.class);
     private static final Duration REQUESTS_KEPT = Duration.ofHours(1);
 
     private final Rows<Erasure> erasures;
     private final Rows<Request> requests;
+    private final Origins origins;
 
     /** For the erasures that end at {@code through}. */
     public record Request(ClusterTime through) {}
@@ -30,6 +42,7 @@ public final class ClusterErasures {
     public ClusterErasures(Table own, Control control) {
         this.erasures = new Rows<>(own, "erased/", Erasure.class);
         this.requests = new Rows<>(control.table(), "forget/", Request.class);
+        this.origins = new Origins(control);
     }
 
     public List<Erasure> all() {
@@ -69,10 +82,39 @@ public final class ClusterErasures {
         }
     }
 
-    /** Drops them when the store does. */
+    /** Drops them when the store does, but for those whose collection was loaded from another store. */
     public void expireWith(Archive archive) {
+        expire(archive, (_, _) -> true);
+    }
+
+    /** Drops those too, once that store has been read and has none of their times. */
+    public void expireWith(Archive archive, Function<StoreAddress, Archive> others) {
+        Map<StoreAddress, ClusterTime> earliest = new HashMap<>();
+        expire(
+                archive,
+                (store, through) ->
+                        !through.isBefore(earliest.computeIfAbsent(store, _ -> earliestElsewhere(store, others))));
+    }
+
+    private void expire(Archive archive, BiPredicate<StoreAddress, ClusterTime> reachesBackTo) {
         Supplier<ClusterTime> earliest = Suppliers.memoize(() -> earliestIn(archive));
-        erasures.deleteAll(row -> row.value().through().isBefore(earliest.get()));
+        Supplier<SetMultimap<StoreAddress, UUID>> sources = Suppliers.memoize(origins::sourcesElsewhere);
+        erasures.deleteAll(row -> row.value().through().isBefore(earliest.get())
+                && sources.get().asMap().entrySet().stream()
+                        .filter(store -> row.value().collections().stream().anyMatch(store.getValue()::contains))
+                        .noneMatch(store ->
+                                reachesBackTo.test(store.getKey(), row.value().through())));
+    }
+
+    /** One that cannot be read now may come back. */
+    private static ClusterTime earliestElsewhere(StoreAddress store, Function<StoreAddress, Archive> others) {
+        try {
+            Archive archive = others.apply(store);
+            return archive.ledger().read().groups().isEmpty() ? ClusterTime.MAX : earliestIn(archive);
+        } catch (Failure | StoreUnavailable e) {
+            LOG.debug("cannot tell whether {} still has erased documents", store.describe(), e);
+            return ClusterTime.MIN;
+        }
     }
 
     private static ClusterTime earliestIn(Archive archive) {

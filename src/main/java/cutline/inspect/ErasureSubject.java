@@ -8,6 +8,7 @@ import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.bson.Fields;
+import cutline.control.Origin;
 import cutline.diff.ClusterLog;
 import cutline.diff.GroupLog;
 import cutline.fold.CatalogEntry;
@@ -38,11 +39,12 @@ public final class ErasureSubject {
     private final List<UUID> collections;
 
     /** Reads the times that {@code view} offers. Refuses a name that no collection has had, and a time series. */
-    public ErasureSubject(ArchiveView view, Name name) {
+    public ErasureSubject(ArchiveView view, Name name, List<Origin> origins) {
         this.view = view;
         this.reader = new RunReader(view.store());
         this.name = name;
         NameHolders holders = readNames();
+        origins.forEach(holders::add);
         List<CatalogEntry> entries =
                 holders.named(Set.of(name.toString(), name.db() + "." + Namespaces.BUCKETS_PREFIX + name.collection()));
         if (entries.isEmpty()) {

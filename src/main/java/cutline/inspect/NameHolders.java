@@ -1,10 +1,13 @@
 package cutline.inspect;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.MutableGraph;
 import com.google.common.graph.Traverser;
 import cutline.base.ClusterTime;
+import cutline.control.Origin;
 import cutline.diff.GroupLog;
 import cutline.fold.CatalogEntry;
 import cutline.oplog.Namespaces;
@@ -21,7 +24,7 @@ import java.util.UUID;
 import java.util.stream.Stream;
 
 /**
- * Which collections have had which names, as far as a store shows, and which of them are one collection to their users.
+ * Which collections have had which names, as far as a store and the cluster's {@link Origin}s show, and which of them are one collection to their users.
  *
  * <p>A load, a reshard, {@code movePrimary} and {@code convertToCapped} copy a collection to a new UUID. Two are <i>the same</i> if
  * such copies connect them and they have had a name in common. Neither is enough alone: a scratch name serves unrelated
@@ -33,6 +36,9 @@ final class NameHolders {
     private final List<Sighting> drops = new ArrayList<>();
     private final Map<UUID, List<Sighting>> byCollection = new HashMap<>();
     private final Map<String, List<Sighting>> byName = new HashMap<>();
+    private final SetMultimap<UUID, UUID> loadedFrom = LinkedHashMultimap.create();
+    private final SetMultimap<UUID, String> userNames = LinkedHashMultimap.create();
+    private final SetMultimap<String, UUID> holders = LinkedHashMultimap.create();
 
     /** On one group. */
     private enum Event {
@@ -71,6 +77,15 @@ final class NameHolders {
         }
     }
 
+    /** For a load that the store may not show. */
+    void add(Origin origin) {
+        loadedFrom.put(origin.collection(), origin.source());
+        addUserName(origin.collection(), origin.name());
+        if (!origin.isCopy()) {
+            addUserName(origin.source(), origin.name());
+        }
+    }
+
     List<CatalogEntry> named(Set<String> namespaces) {
         return namespaces.stream().flatMap(this::under).map(Sighting::entry).toList();
     }
@@ -84,7 +99,7 @@ final class NameHolders {
     List<UUID> withRelatives(String namespace, Set<UUID> alive) {
         MutableGraph<UUID> copies =
                 GraphBuilder.undirected().allowsSelfLoops(true).build();
-        for (UUID collection : byCollection.keySet()) {
+        for (UUID collection : Sets.union(byCollection.keySet(), loadedFrom.keySet())) {
             copies.addNode(collection);
             originalsOf(collection).forEach(original -> copies.putEdge(collection, original));
         }
@@ -103,7 +118,7 @@ final class NameHolders {
                     .forEach(line::addAll);
         }
         Set<UUID> found = new LinkedHashSet<>(line);
-        under(namespace).map(Sighting::collection).forEach(holder -> {
+        holders.get(namespace).forEach(holder -> {
             if (!found.contains(holder)) {
                 found.addAll(sameAs(holder, families));
             }
@@ -113,12 +128,8 @@ final class NameHolders {
 
     private Set<UUID> sameAs(UUID collection, Traverser<UUID> families) {
         Set<UUID> family = Sets.newHashSet(families.breadthFirst(collection));
-        Traverser<UUID> namesakes = Traverser.forGraph(each -> of(each).stream()
-                .filter(Sighting::isOfUser)
-                .map(own -> own.entry().namespace())
-                .distinct()
-                .flatMap(this::under)
-                .map(Sighting::collection)
+        Traverser<UUID> namesakes = Traverser.forGraph(each -> userNames.get(each).stream()
+                .flatMap(name -> holders.get(name).stream())
                 .filter(family::contains)
                 .toList());
         return Sets.newLinkedHashSet(namesakes.breadthFirst(collection));
@@ -126,8 +137,8 @@ final class NameHolders {
 
     /** What it was copied from. A pipeline can read anything, so the output of {@code $out} has no original. */
     private Stream<UUID> originalsOf(UUID collection) {
-        if (of(collection).isEmpty()) {
-            return Stream.empty();
+        if (loadedFrom.containsKey(collection) || of(collection).isEmpty()) {
+            return loadedFrom.get(collection).stream();
         }
         Sighting first = Collections.min(of(collection), Sighting.BY_TIME);
         if (Namespaces.isArriving(first.entry().name())) {
@@ -182,6 +193,15 @@ final class NameHolders {
                 .add(sighting);
         byName.computeIfAbsent(sighting.entry().namespace(), _ -> new ArrayList<>())
                 .add(sighting);
+        holders.put(sighting.entry().namespace(), sighting.collection());
+        if (sighting.isOfUser()) {
+            userNames.put(sighting.collection(), sighting.entry().namespace());
+        }
+    }
+
+    private void addUserName(UUID collection, String namespace) {
+        holders.put(namespace, collection);
+        userNames.put(collection, namespace);
     }
 
     private List<Sighting> of(UUID collection) {

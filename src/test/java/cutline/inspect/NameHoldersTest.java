@@ -3,6 +3,7 @@ package cutline.inspect;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.base.ClusterTime;
+import cutline.control.Origin;
 import cutline.diff.GroupLog.CatalogChange;
 import cutline.fold.CatalogEntry;
 import cutline.past.Name;
@@ -117,6 +118,33 @@ class NameHoldersTest {
         rename(loaded.uuid(), "people");
 
         assertThat(relatives("people")).containsExactlyInAnyOrder(kept.uuid(), loaded.uuid());
+    }
+
+    @Test
+    void loadsThatTheLogDoesNotShowAreFollowedThroughLaterRenamesAndReshards() {
+        UUID source = UUID.randomUUID();
+        UUID between = UUID.randomUUID();
+        UUID renamed = create("crew");
+        holders.add(new Origin("shop.staff", between, source, false));
+        holders.add(new Origin("shop.people", renamed, between, false));
+        UUID beforeReshard = UUID.randomUUID();
+        UUID resharded = create("orders");
+        holders.add(new Origin("shop.orders", UUID.randomUUID(), beforeReshard, false));
+
+        assertThat(relatives("crew")).containsExactlyInAnyOrder(source, between, renamed);
+        assertThat(relatives("orders")).contains(resharded, beforeReshard).doesNotContain(source);
+    }
+
+    @Test
+    void suchACopyIsApartTooWhileItsOriginalLivesOn() {
+        UUID original = UUID.randomUUID();
+        UUID copy = create("copy");
+        UUID loaded = create("customers");
+        holders.add(new Origin("shop.copy", copy, original, true));
+        holders.add(new Origin("shop.customers", loaded, original, false));
+
+        assertThat(relatives("copy")).containsExactly(copy);
+        assertThat(relatives("customers")).containsExactlyInAnyOrder(original, loaded);
     }
 
     private List<UUID> relatives(String name) {

@@ -144,8 +144,6 @@ class KeptOutIT {
 
     @Test
     @Order(5)
-    @ExpectedFailure(
-            "restore --from brings an erased document back if its collection was loaded before the own store began")
     void theStoreThatACollectionWasLoadedFromDoesNotBringThemBack() {
         collection("guests").insertMany(List.of(new Document("_id", 1), new Document("_id", 2)));
         Snapshot withIt = shop.remember();

@@ -8,18 +8,23 @@ import cutline.archive.Erasure;
 import cutline.archive.KeepPolicy;
 import cutline.archive.Withdrawal;
 import cutline.base.ClusterTime;
+import cutline.base.Failure;
 import cutline.bson.Fields;
 import cutline.compaction.ModelGroup;
 import cutline.control.ClusterErasures;
 import cutline.control.Control;
 import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
+import cutline.control.Origin;
+import cutline.control.Origins;
 import cutline.control.Silence;
 import cutline.store.MemoryStore;
+import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
@@ -113,6 +118,30 @@ class StoreRecordsTest {
         assertThat(erasures.all()).isEmpty();
     }
 
+    @Test
+    void oneWhoseCollectionWasLoadedFromAnotherStoreStaysWhileThatMayHaveItsTimes() {
+        UUID source = UUID.randomUUID();
+        new Origins(control)
+                .add(
+                        new StoreAddress("backups", "old", "http://127.0.0.1:1"),
+                        List.of(new Origin("shop.customers", UUID.randomUUID(), source, false)));
+        Erasure loaded = erasure(20, source);
+        store.erasures().addAll(List.of(loaded, erasure(20)));
+        erasures.request(loaded);
+        erasures.answerRequests(store);
+        store.ledger().update(ledger -> ledger.withFloor(ClusterTime.of(21, 0)));
+
+        erasures.expireWith(store);
+        erasures.expireWith(store, _ -> olderCopy);
+        erasures.expireWith(store, _ -> {
+            throw new Failure("no credentials");
+        });
+        assertThat(erasures.all()).containsExactly(loaded);
+
+        erasures.expireWith(store, _ -> new Archive(new MemoryStore()));
+        assertThat(erasures.all()).isEmpty();
+    }
+
     private void reconcile(Archive archive) {
         new StoreRecords(control, archive).reconcile();
     }
@@ -129,10 +158,10 @@ class StoreRecordsTest {
                 ClusterTime.of(second, 0), ClusterTime.of(second + 1, 0), null, "wrong", Instant.EPOCH, cause);
     }
 
-    private static Erasure erasure(int second) {
+    private static Erasure erasure(int second, UUID... collections) {
         return new Erasure(
                 List.of("shop.customers"),
-                List.of(),
+                List.of(collections),
                 List.of(Fields.of("_id", second)),
                 ClusterTime.MIN,
                 ClusterTime.of(second, 0),

@@ -6,6 +6,10 @@ import cutline.base.Failure;
 import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.control.Control;
+import cutline.control.Origin;
+import cutline.control.Origins;
+import cutline.control.Rows;
+import cutline.control.Settings;
 import cutline.job.HeldLease;
 import cutline.restore.plan.Placement;
 import cutline.restore.plan.Request;
@@ -249,6 +253,7 @@ public final class Leader {
         announce("switching");
         State.Frozen frozen = Objects.requireNonNull(state().frozen());
         List<Swap> plan = new FrozenPlans(control).load(state(), frozen);
+        noteOrigins(plan);
         SentSwaps sent = new SentSwaps(control, target);
         String operation = state().operation();
         Switch swaps =
@@ -259,6 +264,18 @@ public final class Leader {
         ClusterTime cleanAt = proved.cleanAt();
         String remarks = Remarks.onSuccess(state(), cleanAt, route.remarks(), proved.lostWrite());
         leadership.advance(state -> state.switched(cleanAt, remarks, inexact));
+    }
+
+    /** Before any collection takes its name, so that a later {@code forget} reaches what it was loaded from. */
+    private void noteOrigins(List<Swap> plan) {
+        List<Origin> origins = plan.stream()
+                .flatMap(swap -> swap.origin(state().isCopy()).stream())
+                .toList();
+        if (!origins.isEmpty()) {
+            Optional.ofNullable(state().request().from())
+                    .or(() -> control.settings().value(Rows.ONLY).map(Settings::store))
+                    .ifPresent(store -> new Origins(control).add(store, origins));
+        }
     }
 
     /**

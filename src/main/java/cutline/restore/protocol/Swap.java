@@ -1,11 +1,14 @@
 package cutline.restore.protocol;
 
 import cutline.base.Refused;
+import cutline.control.Origin;
+import cutline.oplog.Namespaces;
 import cutline.past.Name;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -28,6 +31,14 @@ public record Swap(
 
     public static Swap keep(Name name, UUID uuid) {
         return new Swap(name, uuid, uuid, null);
+    }
+
+    /** Empty unless {@code incoming} was loaded. */
+    Optional<Origin> origin(boolean isCopy) {
+        return incoming == null || staging == null
+                ? Optional.empty()
+                : Namespaces.sourceOf(staging.collection())
+                        .map(source -> new Origin(name.toString(), incoming, source, isCopy));
     }
 
     /** The same for the collections that {@code copies} gives in place of its own. */
