@@ -122,7 +122,7 @@ public final class Sequence<T> {
         return Strings.padStart(Long.toString(number), DIGITS, '0');
     }
 
-    long indexOf(String key) {
+    public long indexOf(String key) {
         Long number = Longs.tryParse(key.substring(prefix.length()));
         if (number == null || !key.equals(key(KEY_OF_FIRST - number))) {
             throw new Damaged(key, "Cutline did not write it; move it out of the store");

@@ -164,15 +164,17 @@ public final class StoreCopy {
 
     /**
      * Layers come before the ledger, which may drop an image that only they replace. The withdrawals come after it, as they
-     * forget what is below its floor. Logs come last, because they alone add times to the window, and the dirty spans and
+     * forget what is below its floor, but see {@link EarlyWithdrawals}. Logs come last, because they alone add times to the window, and the dirty spans and
      * withdrawals of those times must be there by then.
      */
     private Publication publication(List<GroupCopy> groups, NewOutcomes outcomes, StoreState now, StoreState copied) {
         Stages stages = new Stages();
-        stages.sideBySide(outcomes.awaited());
+        List<Document> records = now.records().readNewerThan(copied.records(), source.store());
+        stages.sideBySide(EarlyWithdrawals.before(records, copy).stream().toList());
+        stages.next().sideBySide(outcomes.awaited());
         stages.next();
         groups.forEach(group -> group.addLayers(stages));
-        for (Document version : now.records().readNewerThan(copied.records(), source.store())) {
+        for (Document version : records) {
             stages.next().extend(List.of(version), copied.records().before(version));
         }
         stages.next().sideBySide(outcomes.others());

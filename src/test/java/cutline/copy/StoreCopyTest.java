@@ -49,6 +49,8 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StoreCopyTest {
     private static final int STEP_SECONDS = 8 * 3600;
@@ -362,6 +364,34 @@ class StoreCopyTest {
             written.forEach((key, bytes) -> assertThat(store.get(key)).as(key).contains(bytes));
             assertThatThrownBy(() -> run(new Archive(store))).hasMessageContaining("a cluster has moved to this copy");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void timesThatANewLedgerAddsAreWithdrawnBeforeItComes(boolean anotherIsPutBack) {
+        fullBackup();
+        ClusterTime early = group.now();
+        group.advance(5, 3);
+        source.withdrawals().withdraw(new Withdrawal(early, early.next(), null, "wrong", early.instant(), null));
+        source.ledger().beginDirty("restore", group.now());
+        group.advance(5, 3);
+        ClusterTime clean = group.now();
+        group.advance(5, 3);
+        ClusterTime bad = group.now();
+        group.advance(5, 3);
+        run();
+        source.withdrawals().withdraw(new Withdrawal(clean, bad, null, "wrong", bad.instant(), null));
+        source.ledger().endDirty(clean);
+        if (anotherIsPutBack) {
+            source.withdrawals().reverse(early, early.next(), null);
+        }
+        neverOffered.add(bad);
+
+        copyStore.afterChange = _ -> assertExactAndReaches(early);
+        run();
+        run();
+
+        assertThat(copy.withdrawals().read()).isEqualTo(source.withdrawals().read());
     }
 
     @Test
