@@ -45,8 +45,12 @@ public record AbandonedBackups(Control control) {
     public void settle(Function<StoreAddress, Archive> archives) {
         for (Row<Abandoned> row : rows().list()) {
             Outcome failed = row.value().outcome();
-            if (row.value().store().equals(control.requireSettings().store())) {
-                new BackupFinisher(control, archives.apply(row.value().store())).fail(failed);
+            StoreAddress store = control.requireSettings().store();
+            Archive archive = archives.apply(store);
+            // A copy that has been moved to may have its outcome too.
+            if (store.isSameFolder(row.value().store())
+                    || archive.outcome(failed.id()).isPresent()) {
+                new BackupFinisher(control, archive).fail(failed);
             } else {
                 control.operations().finish(BackupFinisher.resultOf(failed));
             }

@@ -160,7 +160,7 @@ final class InitCommand implements Runnable {
             Optional<Settings> old = current.map(Row::value);
             StoreAddress store = store(old.map(Settings::store));
             boolean moved = !old.map(Settings::store).equals(Optional.of(store));
-            old.filter(saved -> !isSameFolder(saved.store(), store)).ifPresent(_ -> requireIdleToMove(control));
+            old.filter(saved -> !saved.store().isSameFolder(store)).ifPresent(_ -> requireIdleToMove(control));
             if (moved) {
                 requireRightToChooseStore(connected);
                 Stores.requireUnredirected(store);
@@ -259,7 +259,7 @@ final class InitCommand implements Runnable {
 
     private void announce(Cluster connected, Optional<SavedSettings> old, SavedSettings saved) {
         old.map(before -> before.settings().store())
-                .filter(left -> !isSameFolder(left, saved.settings().store()))
+                .filter(left -> !left.isSameFolder(saved.settings().store()))
                 .ifPresent(left -> output.note("Leaving " + left.describe()
                         + " as it is; --from can still read it, with its own key file if it has one."));
         String before = old.map(settings -> " (before: " + settings.describe("; ") + ")")
@@ -302,11 +302,6 @@ final class InitCommand implements Runnable {
         return StoreOption.parse(wanted, endpoint);
     }
 
-    /** Another endpoint alone is taken to be the same store at a new address. */
-    private static boolean isSameFolder(StoreAddress one, StoreAddress other) {
-        return one.bucket().equals(other.bucket()) && one.prefix().equals(other.prefix());
-    }
-
     /** Even under the same bucket and prefix, a copy or an empty store lacks what a running operation has written. */
     private static boolean isAnotherStore(Control control, StoreAddress address, Archive archive) {
         return new CopyFence(archive.store()).isCopy()
@@ -337,7 +332,8 @@ final class InitCommand implements Runnable {
                 store,
                 cron,
                 old.retain(),
-                (saved.isPresent() && hasBackup) || (old.keepLog() && isSameFolder(old.store(), store)),
+                (saved.isPresent() && hasBackup)
+                        || (old.keepLog() && old.store().isSameFolder(store)),
                 Objects.equals(cron, old.schedule()) ? old.lastTick() : null,
                 old.shortening());
     }
@@ -347,11 +343,7 @@ final class InitCommand implements Runnable {
         Duration agreed = settings.shortening() == null
                 ? settings.retain()
                 : settings.shortening().retain();
-        return RetentionChange.of(
-                history,
-                old.filter(saved -> isSameFolder(saved.store(), settings.store())),
-                Objects.requireNonNullElse(retain, agreed),
-                now);
+        return RetentionChange.of(history, old, settings.store(), Objects.requireNonNullElse(retain, agreed), now);
     }
 
     private void confirm(RetentionChange retention, KeepChange keeping) {

@@ -1,5 +1,6 @@
 package cutline.cli;
 
+import com.google.common.collect.Comparators;
 import cutline.archive.ArchiveView;
 import cutline.archive.Outcome;
 import cutline.archive.Span;
@@ -8,6 +9,7 @@ import cutline.base.Units;
 import cutline.cli.input.Times;
 import cutline.control.Settings;
 import cutline.control.Settings.Shortening;
+import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -26,19 +28,22 @@ record RetentionChange(
         ArchiveView history, Duration inForce, @Nullable Shortening pending, Duration wanted, Instant now) {
     static final Duration GRACE = Duration.ofDays(1);
 
-    /** {@code saved} is empty if the cluster has no settings for this store, which may hold history all the same. */
-    static RetentionChange of(ArchiveView history, Optional<Settings> saved, Duration wanted, Instant now) {
-        if (saved.isPresent()) {
-            return new RetentionChange(
-                    history, saved.get().retain(), saved.get().shortening(), wanted, now);
-        }
+    /** The saved settings go along to another store, which may hold more history than they would have kept. */
+    static RetentionChange of(
+            ArchiveView history, Optional<Settings> saved, StoreAddress store, Duration wanted, Instant now) {
+        Duration inForce = saved.map(Settings::retain).orElse(wanted);
         Duration held = history.window().spans().stream()
                 .findFirst()
                 .map(oldest -> Duration.between(oldest.from().instant(), now))
                 .orElse(Duration.ZERO);
         // The floor trails in steps, so a store that was kept for just as long holds a little more.
-        boolean heldMore = held.compareTo(wanted.plus(GRACE)) > 0;
-        return new RetentionChange(history, heldMore ? held.plus(GRACE) : wanted, null, wanted, now);
+        boolean heldMore =
+                saved.filter(settings -> settings.store().isSameFolder(store)).isEmpty()
+                        && held.compareTo(Comparators.max(inForce, wanted).plus(GRACE)) > 0;
+        return heldMore
+                ? new RetentionChange(history, held.plus(GRACE), null, wanted, now)
+                : new RetentionChange(
+                        history, inForce, saved.map(Settings::shortening).orElse(null), wanted, now);
     }
 
     boolean needsConsent() {

@@ -92,6 +92,11 @@ public record StoreAddress(
         return new StoreAddress(bucket, prefix, endpoint, profile, second);
     }
 
+    /** Another endpoint alone is taken to be the same store at a new address. */
+    public boolean isSameFolder(StoreAddress other) {
+        return bucket.equals(other.bucket) && prefix.equals(other.prefix);
+    }
+
     /** What every key of the store starts with. */
     String root() {
         return prefix.isEmpty() ? "" : prefix + "/";

@@ -26,11 +26,14 @@ import cutline.store.StoreCheck;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backup that cannot finish ends and frees the lock, and one that can is left alone. */
 class BackupEndingTest {
@@ -136,6 +139,20 @@ class BackupEndingTest {
 
         assertThat(control.operations().running()).isEmpty();
         abandoned.settle(_ -> archive);
+        assertThat(control.operations().result(ID)).map(Result::done).contains(true);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"bucket", "copy"})
+    void andSoItDoesAtANewEndpointOrInACopy(String bucket) {
+        control.operations().publishCut(ID, ClusterTime.MAX);
+        archive.decide(new Outcome(ID, ClusterTime.MAX, null, clock.now(), false, 0, 0, 0, List.of()));
+        abandoned.abandon(cancelled);
+        StoreAddress moved = new StoreAddress(bucket, "", "http://127.0.0.1:1");
+        control.settings().put(Rows.ONLY, new Settings(moved, null, Duration.ofDays(7), true, null));
+
+        abandoned.settle(Map.of(moved, archive)::get);
+
         assertThat(control.operations().result(ID)).map(Result::done).contains(true);
     }
 
