@@ -92,6 +92,7 @@ final class PeriodicTasks implements AutoCloseable {
                         erasures.answerRequests(archive);
                         new LiveIds(context.cluster(), archive.store()).answerQuestions();
                     }));
+            every(OFTEN, "copy earlier erasures to the cluster", () -> asLogHolder(erasures::adoptOnce));
             every(
                     SOMETIMES.multipliedBy(4),
                     "compare the store's records with the cluster's",

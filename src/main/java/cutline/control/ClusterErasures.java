@@ -34,7 +34,11 @@ public final class ClusterErasures {
 
     private final Rows<Erasure> erasures;
     private final Rows<Request> requests;
+    private final Rows<Adopted> adoption;
     private final Origins origins;
+    private volatile boolean hasAdopted;
+
+    public record Adopted(boolean done) {}
 
     /** For the erasures that end at {@code through}. */
     public record Request(ClusterTime through) {}
@@ -42,6 +46,7 @@ public final class ClusterErasures {
     public ClusterErasures(Table own, Control control) {
         this.erasures = new Rows<>(own, "erased/", Erasure.class);
         this.requests = new Rows<>(control.table(), "forget/", Request.class);
+        this.adoption = new Rows<>(control.table(), "erasures-adopted", Adopted.class);
         this.origins = new Origins(control);
     }
 
@@ -63,11 +68,27 @@ public final class ClusterErasures {
             List<Erasure> found = archive.erasures().from(through).stream()
                     .filter(erasure -> erasure.through().equals(through))
                     .toList();
-            found.forEach(erasure -> erasures.insert(Erasures.nameOf(erasure), erasure));
+            found.forEach(this::keep);
             if (!found.isEmpty() || request.age().compareTo(REQUESTS_KEPT) > 0) {
                 requests.delete(request);
             }
         }
+    }
+
+    /**
+     * Release 0.2.0 recorded them in the store alone. They are taken on trust once, as the cluster cannot tell later ones from a
+     * thief's.
+     */
+    public void adoptOnce(Archive archive) {
+        if (!hasAdopted && adoption.get(Rows.ONLY).isEmpty()) {
+            archive.erasures().from(ClusterTime.MIN).forEach(this::keep);
+            adoption.insert(Rows.ONLY, new Adopted(true));
+        }
+        hasAdopted = true;
+    }
+
+    private void keep(Erasure erasure) {
+        erasures.insert(Erasures.nameOf(erasure), erasure);
     }
 
     /** Gives the store those that it lacks and still needs. */

@@ -33,7 +33,8 @@ class StoreRecordsTest {
 
     private final ManualClock clock = new ManualClock();
     private final Control control = new Control(new MemoryTable(clock), new Silence());
-    private final ClusterErasures erasures = new ClusterErasures(new MemoryTable(clock), control);
+    private final MemoryTable ownTable = new MemoryTable(clock);
+    private final ClusterErasures erasures = new ClusterErasures(ownTable, control);
     private final Archive store = backedUp();
     private final Archive olderCopy = backedUp();
 
@@ -116,6 +117,18 @@ class StoreRecordsTest {
         erasures.copyTo(store);
         erasures.expireWith(store);
         assertThat(erasures.all()).isEmpty();
+    }
+
+    @Test
+    void thoseThatAnEarlierReleaseLeftInTheStoreAreKeptTooButNoLaterOneUnasked() {
+        store.erasures().add(erasure(10));
+        erasures.adoptOnce(store);
+        store.erasures().add(erasure(20));
+        new ClusterErasures(ownTable, control).adoptOnce(store);
+
+        erasures.copyTo(olderCopy);
+
+        assertThat(olderCopy.erasures().from(ClusterTime.MIN)).containsExactly(erasure(10));
     }
 
     @Test
