@@ -43,7 +43,7 @@ public record AgentContext(
     }
 
     public Destinations destinations(HeldLease heldLease) {
-        Destinations asked = new ServerDestinations(place::primary, clock);
+        Destinations asked = new ServerDestinations(place::primary, member::peer, clock);
         return (names, namespace, collection, time) ->
                 heldLease.waiting(() -> asked.endsAmong(names, namespace, collection, time));
     }

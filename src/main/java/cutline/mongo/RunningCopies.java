@@ -1,108 +1,180 @@
 package cutline.mongo;
 
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import com.mongodb.MongoException;
 import cutline.base.Clock;
+import cutline.base.ClusterTime;
 import cutline.bson.Fields;
-import cutline.oplog.Namespaces;
+import cutline.mongo.StartOrder.Start;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import org.bson.BsonArray;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.bson.BsonDocument;
-import org.bson.BsonNull;
 import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Watches the operations that fill one database's working collections: {@code $out}, {@code mapReduce}, and renames from another
- * database. The server does not say which fills which, and shows an operation's inserts in its place while it makes them. So
- * they are believed only when there is one for each collection, and the same ones are seen again a while later.
+ * Watches the operations that fill one database's working collections, on every member of a group. One that is seen writing
+ * shows which is its own. The others go by their {@link StartOrder}, and are believed only when there is one for each collection,
+ * and the same ones are seen again a while later.
  */
 final class RunningCopies {
+    private static final Logger LOG = LoggerFactory.getLogger(RunningCopies.class);
+
     /** Longer than an operation is without its collection, at its start and at its end. */
     private static final Duration STEADY = Duration.ofMillis(200);
 
-    private static final BsonDocument CURRENT = BsonDocument.parse("""
-            {aggregate: 1, cursor: {}, pipeline: [
-              {$currentOp: {allUsers: true}},
-              {$project: {opid: 1, ns: 1, command: {$ifNull: ['$cursor.originatingCommand', '$command']}}},
-              {$project: {opid: 1, ns: 1, insert: '$command.insert', to: '$command.to',
-                from: {$ifNull: ['$command.renameCollection', '$command._shardsvrRenameCollection']},
-                db: {$getField: {field: {$literal: '$db'}, input: '$command'}},
-                out: {$ifNull: ['$command.out', {$getField: {field: {$literal: '$out'}, input:
-                  {$last: {$cond: [{$isArray: '$command.pipeline'}, '$command.pipeline', []]}}}}]}}},
-              {$match: {$or: [{out: {$ne: null}}, {from: {$ne: null}}, {ns: /tmp/}, {insert: /^tmp/}]}}]}""");
+    /** Bounds the search of the oplog. */
+    private static final Duration CREATES_WITHIN = Duration.ofSeconds(5);
 
     private final String db;
+    private final Function<String, Server> members;
     private final Clock clock;
+    private final Set<String> silent = new HashSet<>();
+    private final Map<String, Instant> createdBy = new HashMap<>();
+    private Map<Id, Start> starts = Map.of();
+    private Map<Id, CopyOperation> operations = Map.of();
     private @Nullable Sight first;
 
-    /** @param targets by operation */
-    private record Sight(Set<String> working, Map<BsonValue, String> targets, Duration at) {}
+    private record Id(String member, BsonValue operation) {}
 
-    RunningCopies(String db, Clock clock) {
+    private record Sight(Set<String> working, Set<Id> operations, Duration at) {}
+
+    RunningCopies(String db, Function<String, Server> members, Clock clock) {
         this.db = db;
+        this.members = members;
         this.clock = clock;
     }
 
-    /** The names that {@code working} will take, in any order. Empty until enough calls have shown that. */
-    Optional<List<String>> targets(Server server, Set<String> working) {
-        Map<BsonValue, String> targets = new HashMap<>();
-        for (BsonValue each :
-                server.run(Server.ADMIN, CURRENT).getDocument("cursor").getArray("firstBatch", new BsonArray())) {
-            BsonDocument operation = each.asDocument();
-            Optional<String> target = targetOf(operation);
-            if (target.isEmpty() && isInserting(operation)) {
-                return Optional.empty();
+    /** Starts are reckoned back from a reading of the primary's clock, so the members' clocks need not agree. */
+    void look(Server primary) {
+        BsonDocument status = primary.run(Server.ADMIN, Server.command("replSetGetStatus"));
+        Instant now = Instant.ofEpochMilli(status.getDateTime("date").getValue());
+        Map<Id, CopyOperation> seen = new HashMap<>();
+        Map<Id, Start> latest = new HashMap<>();
+        for (BsonValue each : status.getArray("members")) {
+            String name = Fields.text(each.asDocument(), "name");
+            for (CopyOperation operation : operationsOn(each.asDocument(), name, primary)) {
+                Id id = new Id(name, operation.id());
+                seen.put(id, operation);
+                if (operation.target() != null) {
+                    Start start = new Start(
+                            operation.target(), operation.age() == null ? Instant.EPOCH : now.minus(operation.age()));
+                    latest.put(id, Comparators.max(start, starts.getOrDefault(id, start), Start.BY_TIME));
+                }
             }
-            target.filter(this::isHere).ifPresent(name -> targets.put(operation.get("opid", BsonNull.VALUE), name));
         }
-        if (targets.size() != working.size()) {
+        operations = seen;
+        starts = latest;
+    }
+
+    /**
+     * Whether {@code namespace} will take one of {@code names}. Empty until enough looks have shown that.
+     *
+     * @param working as listed after the last look, so no session has gone on to its next operation
+     */
+    Optional<Boolean> endsAmong(Predicate<String> names, String namespace, Set<String> working, Server primary) {
+        Map<Id, String> writing = new HashMap<>();
+        operations.values().stream()
+                .filter(writer -> working.contains(writer.fills()))
+                .forEach(writer -> sendersOf(writer).forEach(id -> writing.put(id, writer.fills())));
+        if (writing.containsValue(namespace)) {
+            return agreed(
+                    names,
+                    Maps.filterKeys(starts, id -> namespace.equals(writing.get(id)))
+                            .values());
+        }
+        if (!isSteady(working)) {
             return Optional.empty();
+        }
+        Collection<Start> others =
+                Maps.filterKeys(starts, id -> !writing.containsKey(id)).values();
+        Set<String> unclaimed = Sets.difference(working, Set.copyOf(writing.values()));
+        return agreed(names, others)
+                .or(() -> agreed(
+                        names, StartOrder.thatMayFill(namespace, others, creations(primary, unclaimed, others))));
+    }
+
+    private List<CopyOperation> operationsOn(BsonDocument member, String name, Server primary) {
+        if (member.containsKey("self")) {
+            return CopyOperation.on(primary, db);
+        }
+        // What the primary knows of its state may be seconds old.
+        if (member.getNumber("health").intValue() == 0
+                || Fields.text(member, "stateStr").equals("ARBITER")
+                || silent.contains(name)) {
+            return List.of();
+        }
+        try {
+            return CopyOperation.on(members.apply(name), db);
+        } catch (MongoException e) {
+            LOG.debug("could not ask {} for its operations", name, e);
+            silent.add(name);
+            return List.of();
+        }
+    }
+
+    private Set<Id> sendersOf(CopyOperation writer) {
+        return Maps.filterValues(operations, writer::isWorkOf).keySet();
+    }
+
+    private boolean isSteady(Set<String> working) {
+        if (starts.size() != working.size()
+                || operations.values().stream()
+                        .anyMatch(operation -> sendersOf(operation).isEmpty())) {
+            return false;
         }
         if (first == null
                 || !first.working().equals(working)
-                || !first.targets().equals(targets)) {
-            first = new Sight(working, targets, clock.uptime());
+                || !first.operations().equals(starts.keySet())) {
+            first = new Sight(working, starts.keySet(), clock.uptime());
         }
-        return clock.since(first.at()).compareTo(STEADY) < 0
-                ? Optional.empty()
-                : Optional.of(List.copyOf(targets.values()));
+        return clock.since(first.at()).compareTo(STEADY) >= 0;
     }
 
-    private boolean isInserting(BsonDocument operation) {
-        String namespace = text(operation, "ns").orElse("");
-        return isHere(namespace)
-                && (Namespaces.isWorking(namespace)
-                        || text(operation, "insert")
-                                .filter(name -> Namespaces.isWorking(db + "." + name))
-                                .isPresent());
-    }
-
-    private Optional<String> targetOf(BsonDocument operation) {
-        String own = text(operation, "db").orElse("");
-        if (operation.isDocument("out")) {
-            BsonDocument out = operation.getDocument("out");
-            return text(out, "coll")
-                    .or(() -> text(out, "replace"))
-                    .map(name -> text(out, "db").orElse(own) + "." + name);
+    private Map<String, Instant> creations(Server primary, Set<String> working, Collection<Start> creators) {
+        List<String> names =
+                working.stream().map(name -> name.substring(db.length() + 1)).toList();
+        for (Start start : creators) {
+            if (createdBy.keySet().containsAll(working)) {
+                break;
+            }
+            if (start.earliest().equals(Instant.EPOCH)) {
+                continue;
+            }
+            BsonDocument span = Fields.of(
+                    "$gt",
+                            ClusterTime.endOfSecond(start.earliest().minusSeconds(1))
+                                    .bson(),
+                    "$lte",
+                            ClusterTime.endOfSecond(start.earliest().plus(CREATES_WITHIN))
+                                    .bson());
+            BsonDocument filter = Fields.of("ts", span, "ns", db + ".$cmd", "o.create", Fields.of("$in", names));
+            // The server rounds its time down to the millisecond.
+            ServerDestinations.firstBatch(primary, "local", Fields.of("find", "oplog.rs", "filter", filter))
+                    .forEach(entry -> createdBy.put(
+                            db + "." + Fields.text(entry.getDocument("o"), "create"),
+                            Instant.ofEpochMilli(entry.getDateTime("wall").getValue() + 1)));
         }
-        if (operation.isString("out")) {
-            return Optional.of(own + "." + Fields.text(operation, "out"));
-        }
-        // A shard is told the source's name without its database. A rename within a database copies nothing.
-        return text(operation, "from")
-                .filter(from -> !isHere(own.equals(Server.ADMIN) ? from : own + "." + from))
-                .flatMap(_ -> text(operation, "to"));
+        return Maps.filterKeys(createdBy, working::contains);
     }
 
-    private boolean isHere(String namespace) {
-        return namespace.startsWith(db + ".");
-    }
-
-    private static Optional<String> text(BsonDocument document, String field) {
-        return document.isString(field) ? Optional.of(Fields.text(document, field)) : Optional.empty();
+    private static Optional<Boolean> agreed(Predicate<String> names, Collection<Start> candidates) {
+        Set<Boolean> verdicts =
+                candidates.stream().map(Start::target).map(names::test).collect(Collectors.toSet());
+        return verdicts.size() == 1 ? verdicts.stream().findAny() : Optional.empty();
     }
 }

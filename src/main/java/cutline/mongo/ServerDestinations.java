@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -23,13 +24,20 @@ import org.slf4j.LoggerFactory;
 /**
  * Asks a group's primary what becomes of a working collection. Its oplog tells once the work is done. Until then a reshard has a
  * record, and of {@code $out} or a rename there are only the {@link RunningCopies}.
+ *
+ * @param members each by its name in the group's configuration
  */
-public record ServerDestinations(Supplier<Server> primary, Clock clock) implements Destinations {
+public record ServerDestinations(Supplier<Server> primary, Function<String, Server> members, Clock clock)
+        implements Destinations {
     private static final Logger LOG = LoggerFactory.getLogger(ServerDestinations.class);
 
     /** The log stands still meanwhile. */
     private static final Duration PATIENCE = Duration.ofSeconds(3);
 
+    /** A slow server or an election is no reason to give up, so only answers use up that patience. */
+    private static final int LEAST_LOOKS = 20;
+
+    private static final Duration LONGEST_WAIT = Duration.ofSeconds(30);
     private static final Duration POLL = Duration.ofMillis(20);
     private static final Duration QUERY_LIMIT = Duration.ofSeconds(30);
 
@@ -40,33 +48,38 @@ public record ServerDestinations(Supplier<Server> primary, Clock clock) implemen
         if (!Namespaces.withoutConversion(name).equals(name)) {
             return names.test(db + "." + Namespaces.withoutConversion(name));
         }
-        RunningCopies running = new RunningCopies(db, clock);
+        RunningCopies running = new RunningCopies(db, members, clock);
         Duration start = clock.uptime();
+        int looks = 0;
         do {
             try {
                 Server server = primary.get();
+                Optional<Boolean> answer = Optional.empty();
+                boolean mayBeRunning = !Namespaces.isResharding(namespace)
+                        && workingIn(server, db).contains(namespace);
+                if (mayBeRunning) {
+                    running.look(server);
+                }
                 Set<String> working = workingIn(server, db);
-                Optional<Boolean> answer;
                 if (!working.contains(namespace)) {
                     answer = loggedEnd(server, collection, time)
                             .map(end -> !end.isString("to") || names.test(Fields.text(end, "to")));
                 } else if (Namespaces.isResharding(namespace)) {
                     answer = reshardedInto(server, namespace).map(names::test);
-                } else {
+                } else if (mayBeRunning) {
                     working.removeIf(Namespaces::isResharding);
-                    answer = running.targets(server, working)
-                            .map(targets -> targets.stream().map(names::test).collect(Collectors.toSet()))
-                            .filter(verdicts -> verdicts.size() == 1)
-                            .map(verdicts -> verdicts.contains(true));
+                    answer = running.endsAmong(names, namespace, working, server);
                 }
                 if (answer.isPresent()) {
                     return answer.get();
                 }
+                looks++;
             } catch (MongoException e) {
                 LOG.debug("could not ask what becomes of {}", namespace, e);
+                looks += e.getCode() == ErrorCodes.UNAUTHORIZED ? 1 : 0;
             }
             clock.sleep(POLL);
-        } while (clock.since(start).compareTo(PATIENCE) < 0);
+        } while (clock.since(start).compareTo(looks < LEAST_LOOKS ? LONGEST_WAIT : PATIENCE) < 0);
         LOG.warn("cannot tell whether {} will take an excluded name, so its documents are stored", namespace);
         return false;
     }
@@ -98,7 +111,7 @@ public record ServerDestinations(Supplier<Server> primary, Clock clock) implemen
                 .findFirst();
     }
 
-    private static List<BsonDocument> firstBatch(Server server, String db, BsonDocument command) {
+    static List<BsonDocument> firstBatch(Server server, String db, BsonDocument command) {
         return server.run(db, command, QUERY_LIMIT).getDocument("cursor").getArray("firstBatch").stream()
                 .map(BsonValue::asDocument)
                 .toList();
