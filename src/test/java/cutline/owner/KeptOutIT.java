@@ -13,7 +13,6 @@ import cutline.archive.Base;
 import cutline.archive.Erasures;
 import cutline.archive.Manifest;
 import cutline.base.ClusterTime;
-import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Await;
@@ -32,6 +31,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.bson.Document;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -103,12 +103,11 @@ class KeptOutIT {
 
     @Test
     @Order(2)
-    @ExpectedFailure("a long $out to an excluded collection is stored while another runs in the same database")
     void norBesideAnAggregationWhoseOutputIsKept() {
         ClusterTime before = now();
         whileUnfinished(KeptOutIT::now, () -> writeOut("public", "report"), () -> writeOut("secret", "cards"));
 
-        assertThat(loggedSince(before)).doesNotContain("secret");
+        assertThat(loggedSince(before)).doesNotContain("secret").contains("public");
     }
 
     @Test
@@ -122,6 +121,24 @@ class KeptOutIT {
         collection("customers").insertOne(new Document("_id", 0));
 
         forget.await().succeeded();
+    }
+
+    @Test
+    @Order(3)
+    void theIdsOfARestoreLeaveTheControlTables() {
+        collection("customers").insertOne(new Document("_id", "ann@example.com"));
+        Snapshot withIt = shop.remember();
+        collection("customers").deleteOne(Filters.eq("ann@example.com"));
+        shop.restore(withIt, "--only", "shop.customers", "--id", "ann@example.com")
+                .succeeded();
+        collection("customers").deleteOne(Filters.eq("ann@example.com"));
+
+        MongoDatabase admin = sandbox.cluster().client().getDatabase("admin");
+        Await.until(
+                "the id to be gone",
+                () -> Stream.of("cutline.state", "cutline.events", "cutline.commands")
+                        .flatMap(table -> admin.getCollection(table).find().into(new ArrayList<>()).stream())
+                        .noneMatch(row -> row.toString().contains("ann@example.com")));
     }
 
     @Test

@@ -51,6 +51,10 @@ public record Request(
                 + (from == null ? "" : " from " + from) + ", by " + Ascii.toLowerCase(method.name());
     }
 
+    public Request withoutIds() {
+        return new Request(time, from, scope, method, List.of(), users, keepTtlPaused, undoable, routers);
+    }
+
     public Request by(Method other) {
         return new Request(time, from, scope, other, ids, users, keepTtlPaused, undoable, routers);
     }
