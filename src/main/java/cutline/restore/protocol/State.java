@@ -104,6 +104,12 @@ public record State(
         return new State(operation, request, token, next, placement, tasks, block, frozen, dirty, verdict);
     }
 
+    /** For one that has ended. An id may name a person, who may ask to be erased. */
+    State withoutIds() {
+        return new State(
+                operation, request.withoutIds(), token, phase, placement, tasks, block, frozen, dirty, verdict);
+    }
+
     State withTask(String task) {
         List<String> more =
                 Stream.concat(tasks.stream(), Stream.of(task)).distinct().toList();

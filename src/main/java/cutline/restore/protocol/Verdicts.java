@@ -107,7 +107,7 @@ public record Verdicts(Control control) {
                         latest -> latest.operation().equals(state.operation())
                                         && latest.phase() == from
                                         && Objects.equals(latest.verdict(), state.verdict())
-                                ? latest.in(to)
+                                ? latest.in(to).withoutIds()
                                 : latest);
     }
 
