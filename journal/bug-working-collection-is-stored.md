@@ -13,7 +13,5 @@ Found by a model that wrote none of the code.
 |---|---|
 | Leave out every working collection in such a database | Each `$out` to a kept collection would make it missing, and cause a copy |
 | Hold the writes back like a transaction's, until the rename | A reshard of a kept collection would be held for hours, on the agent's disk and in the oplog, and then stop the log |
-| Match the operation to its collection | The server shows the inserts in the place of the pipeline, and never both names at once |
 
-**What is left.** If running operations of one database write to both kinds of name, or one runs on a secondary, the answer is unknown and the documents are stored.
-`KeptOutIT.norBesideAnAggregationWhoseOutputIsKept` shows it.
+A `$out` on a secondary, or beside one to a kept collection, has [its own entry](bug-out-beside-another-is-stored.md).
