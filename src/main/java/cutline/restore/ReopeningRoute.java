@@ -10,6 +10,7 @@ import cutline.store.FreshView;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -91,6 +92,11 @@ final class ReopeningRoute implements Route {
     @Override
     public Optional<String> laterWrite(TaskDispatcher dispatcher) {
         return call(current -> current.laterWrite(dispatcher));
+    }
+
+    @Override
+    public Optional<String> lostDefinition(ClusterTime blockedAt, Set<UUID> exposed) {
+        return call(current -> current.lostDefinition(blockedAt, exposed));
     }
 
     @Override

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What happens between a partial restore's first check and its switch. Each test has a database of its own. */
@@ -63,6 +64,87 @@ class PartialSwitchIT {
 
         kept.addAll(ids(db, "orders"));
         assertThat(kept).containsAll(acknowledged);
+    }
+
+    @Test
+    void undoingItBringsBackEveryViewThatItDiscarded() {
+        Rewinding db = withCollections("undone_views", "orders");
+        Snapshot good = db.remember();
+        AtomicInteger next = new AtomicInteger();
+        Set<String> acknowledged = ConcurrentHashMap.newKeySet();
+        Document done;
+        try (RepeatedWrite _ = new RepeatedWrite(Duration.ofMillis(50), () -> {
+            db.run("{create: 'v%d', viewOn: 'orders', pipeline: []}".formatted(next.incrementAndGet()));
+            acknowledged.add("v" + next.get());
+        })) {
+            done = db.restoring().restore(good, "--only", db.db());
+        }
+        Set<String> kept = names(db);
+
+        assertThat(done.getString("reason")).contains("blocked", "To undo it");
+        Attempts.undo(sandbox, done, "--only", db.db());
+
+        kept.addAll(names(db));
+        assertThat(kept).containsAll(acknowledged);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            index   | {createIndexes: 'orders', indexes: [{key: {n: 1}, name: 'n'}]}
+            options | {collMod: 'orders', validator: {n: 1}}
+            view    | {collMod: 'all', viewOn: 'orders', pipeline: [{$limit: 1}]}
+            """)
+    void aDefinitionThatChangesDuringTheSwitchDeniesTheUndo(String kind, String command) {
+        Rewinding db = withCollections("late_" + kind, "orders");
+        db.run("{create: 'all', viewOn: 'orders', pipeline: []}");
+        Snapshot good = db.remember();
+        Cli.Running restore;
+        try (Trap rename = Trap.on(db.restoring().client(), "renameCollection")) {
+            restore = db.restoring().start(good, "--only", db.db());
+            rename.awaitHits(1);
+            db.run(command);
+        }
+
+        assertThat(restore.await().succeeded().json().getString("reason")).contains("cannot be undone exactly");
+    }
+
+    @Test
+    void aCollectionThatIsRenamedOntoItDuringTheSwitchDeniesTheUndo() {
+        Rewinding db = withCollections("onto", "orders", "newer");
+        Snapshot good = db.remember();
+        Cli.Running restore;
+        try (Trap rename = Trap.on(db.restoring().client(), "renameCollection")) {
+            restore = db.restoring().start(good, "--only", "onto.orders");
+            rename.awaitHits(1);
+            db.admin("{renameCollection: 'onto.newer', to: 'onto.orders', dropTarget: true}");
+        }
+
+        assertThat(restore.await().succeeded().json().getString("reason")).contains("cannot be undone exactly");
+    }
+
+    @Test
+    void aRewindsOwnChangesToDefinitionsAreNotTakenForAClients() {
+        Rewinding db = withCollections("redefined", "orders", "renamed");
+        db.run("""
+                {createIndexes: 'orders', indexes: [{key: {a: 1}, name: 'dropped'}, {key: {b: 1}, name: 'hidden'},
+                    {key: {at: 1}, name: 'at', expireAfterSeconds: 60}]}""");
+        db.run("{create: 'all', viewOn: 'orders', pipeline: []}");
+        db.insert("system.js", 1, _ -> "{_id: 'kept'}");
+        Snapshot good = db.remember();
+        db.run("{dropIndexes: 'orders', index: 'dropped'}");
+        db.run("{collMod: 'orders', index: {name: 'hidden', hidden: true}}");
+        db.run("{createIndexes: 'orders', indexes: [{key: {c: 1}, name: 'surplus'}]}");
+        db.run("{drop: 'all'}");
+        db.run("{create: 'all', timeseries: {timeField: 't'}}");
+        db.run("{create: 'later', viewOn: 'orders', pipeline: []}");
+        db.insert("system.js", 1, _ -> "{_id: 'surplus'}");
+        db.rename("renamed", "away");
+
+        Cli.Result result = db.start(good, "--only", db.db()).await();
+
+        assertThat(result.succeeded().json().getString("reason"))
+                .contains("To undo it")
+                .doesNotContain("blocked", "loaded");
     }
 
     @Test
@@ -298,6 +380,14 @@ class PartialSwitchIT {
 
     private static BsonDocument withId(int id) {
         return new BsonDocument("_id", new BsonInt32(id));
+    }
+
+    private static Set<String> names(Rewinding db) {
+        return db.restoring()
+                .client()
+                .getDatabase(db.db())
+                .listCollectionNames()
+                .into(new HashSet<>());
     }
 
     private static Set<Integer> ids(Rewinding db, String name) {

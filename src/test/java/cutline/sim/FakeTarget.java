@@ -140,6 +140,11 @@ record FakeTarget(World world, SimProcess process, String restore) implements Ta
     }
 
     @Override
+    public boolean isRedefinedSince(ClusterTime time, Scope scope) {
+        return false;
+    }
+
+    @Override
     public Optional<ClusterTime> closeTicket(String operation) {
         return Optional.empty();
     }

@@ -55,7 +55,7 @@ record OtherClients(Target target, HeldLease heldLease, Clock clock) {
         Set<UUID> live = Set.copyOf(
                 Maps.filterKeys(target.collections(scope::touches), name -> name.ordinary() && scope.covers(name))
                         .values());
-        return target.isInUseSince(since, live);
+        return target.isInUseSince(since, live) || target.isRedefinedSince(since, scope);
     }
 
     /** Ask before writes are blocked. */

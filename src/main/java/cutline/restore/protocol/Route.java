@@ -5,6 +5,7 @@ import cutline.past.Name;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 
 /**
  * One way to bring the target to the time asked for. The leader calls the steps in the order given here. A successor
@@ -56,6 +57,15 @@ public interface Route {
 
     /** Part of the proof: describes a client's write on top of what {@link #change} restored. It denies success. */
     default Optional<String> laterWrite(TaskDispatcher dispatcher) {
+        return Optional.empty();
+    }
+
+    /**
+     * After {@link #finish}: describes a client's change to a definition, after {@code blockedAt}, that the restore has discarded.
+     *
+     * @param exposed the collections that it has discarded, or has rewritten while clients could write
+     */
+    default Optional<String> lostDefinition(ClusterTime blockedAt, Set<UUID> exposed) {
         return Optional.empty();
     }
 

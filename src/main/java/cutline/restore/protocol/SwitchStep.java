@@ -76,6 +76,7 @@ record SwitchStep(Target target, Route route, TaskDispatcher dispatcher, Leaders
         // Unblocked, a rewind may have overwritten a write without seeing it.
         Set<UUID> exposed = leadership.state().block().asked() ? swaps.switchedOut() : swaps.formerlyLive();
         return target.clientWriteSince(blockedAt, exposed)
+                .or(() -> route.lostDefinition(blockedAt, exposed))
                 .or(() -> Optional.of("until writes were blocked").filter(_ -> blockedLate));
     }
 

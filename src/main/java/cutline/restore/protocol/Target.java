@@ -79,6 +79,12 @@ public interface Target {
     /** Whether there was such a write, other than a delete that may be expiry's. */
     boolean isInUseSince(ClusterTime time, Set<UUID> collections);
 
+    /**
+     * Whether a collection, index, view or stored script of {@code scope} was made, changed, renamed or removed after
+     * {@code time}. Ask before the restore's first live change.
+     */
+    boolean isRedefinedSince(ClusterTime time, Scope scope);
+
     /** Like {@link #clientWriteSince}, for transactions alone. */
     Optional<String> clientTransactionSince(ClusterTime time, Set<UUID> collections);
 

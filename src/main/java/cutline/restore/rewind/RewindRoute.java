@@ -22,6 +22,7 @@ import cutline.restore.protocol.TaskDispatcher;
 import cutline.restore.protocol.TaskRun;
 import cutline.restore.protocol.UndoPoint;
 import cutline.restore.route.FinalCheck;
+import cutline.restore.route.LostDefinitions;
 import cutline.restore.route.MetadataRestorer;
 import cutline.restore.route.RestoreContext;
 import cutline.restore.schema.Balancing;
@@ -157,6 +158,11 @@ public final class RewindRoute implements Route {
                 ? Switch.laterWrite(job.target(), rounds(dispatcher).provedAt(), Set.copyOf(kept(dispatcher)))
                 : Optional.empty();
         return sinceProof.or(rounds(dispatcher)::unrepaired);
+    }
+
+    @Override
+    public Optional<String> lostDefinition(ClusterTime blockedAt, Set<UUID> exposed) {
+        return new LostDefinitions(job).firstSince(blockedAt, exposed, new OwnCommands(job.desired())::include);
     }
 
     @Override

@@ -12,6 +12,7 @@ import cutline.mongo.Rejected;
 import cutline.mongo.Server;
 import cutline.mongo.Sessions;
 import cutline.past.Name;
+import cutline.restore.audit.DefinitionChange;
 import cutline.restore.audit.OplogSince;
 import cutline.restore.audit.OplogWrites;
 import cutline.restore.audit.PrimaryMoves;
@@ -229,6 +230,11 @@ public record MongoTarget(Hosts hosts) implements Target {
         return !collections.isEmpty()
                 && searchOplogs(time, oplog -> OplogWrites.firstBesideExpiry(oplog.primary(), time, collections))
                         .isPresent();
+    }
+
+    @Override
+    public boolean isRedefinedSince(ClusterTime time, Scope scope) {
+        return DefinitionChange.since(hosts, time).stream().anyMatch(change -> change.concerns(scope));
     }
 
     @Override

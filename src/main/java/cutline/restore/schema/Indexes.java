@@ -182,6 +182,15 @@ public record Indexes(Endpoint group, Name name, UUID uuid) {
                 .toList();
     }
 
+    /** The definitions in a logged {@code createIndexes}, or in an entry of an index build. */
+    public static List<BsonDocument> builtBy(BsonDocument command) {
+        return command.isArray("indexes")
+                ? command.getArray("indexes").stream()
+                        .map(BsonValue::asDocument)
+                        .toList()
+                : List.of(command.getDocument("spec", command));
+    }
+
     static Set<String> names(List<BsonDocument> specs) {
         return specs.stream().map(CatalogEntry::indexName).collect(Collectors.toCollection(TreeSet::new));
     }

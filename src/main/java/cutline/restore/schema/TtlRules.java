@@ -10,10 +10,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
-import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,9 +84,7 @@ public final class TtlRules {
         Predicate<BsonDocument> isWanted =
                 spec -> Objects.equals(seconds(spec), wanted.get(CatalogEntry.indexName(spec)));
         if (!command.containsKey("collMod")) {
-            return command.getArray("indexes", new BsonArray(List.of(command.getDocument("spec", command)))).stream()
-                    .map(BsonValue::asDocument)
-                    .allMatch(spec -> spec.containsKey(SECONDS) && isWanted.test(spec));
+            return Indexes.builtBy(command).stream().allMatch(spec -> spec.containsKey(SECONDS) && isWanted.test(spec));
         }
         BsonDocument index = command.getDocument("index", new BsonDocument());
         return Set.of("collMod", "index", SECONDS).containsAll(command.keySet())

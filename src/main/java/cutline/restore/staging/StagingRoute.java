@@ -10,10 +10,12 @@ import cutline.restore.protocol.Swap;
 import cutline.restore.protocol.TaskDispatcher;
 import cutline.restore.protocol.UndoPoint;
 import cutline.restore.route.FinalCheck;
+import cutline.restore.route.LostDefinitions;
 import cutline.restore.route.MetadataRestorer;
 import cutline.restore.route.RestoreContext;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 
@@ -84,6 +86,11 @@ public abstract class StagingRoute implements Route {
         if (blocksWrites()) {
             new FinalCheck(job).run(blockedAt);
         }
+    }
+
+    @Override
+    public Optional<String> lostDefinition(ClusterTime blockedAt, Set<UUID> exposed) {
+        return new LostDefinitions(job).firstSince(blockedAt, exposed, _ -> false);
     }
 
     @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.mongodb.ConnectionString;
+import cutline.base.ClusterTime;
 import cutline.base.Refused;
 import cutline.bson.Fields;
 import cutline.kit.Lab;
@@ -13,6 +14,7 @@ import cutline.past.CollectionAt;
 import cutline.past.Name;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.Planned;
+import cutline.restore.plan.Scope;
 import cutline.restore.staging.OpenFiles;
 import java.io.IOException;
 import java.util.Collections;
@@ -65,6 +67,32 @@ class MongoTargetIT {
 
         target.drop(live, before.get(staging));
         assertThat(target.collections(db::equals)).doesNotContainKey(live);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            true  | onto     | admin | {renameCollection: 'onto.other', to: 'onto.live', dropTarget: true}
+            true  | away     | admin | {renameCollection: 'away.live', to: 'away.elsewhere'}
+            true  | sharding | admin | {shardCollection: 'sharding.live', key: {_id: 1}}
+            true  | index    | index | {createIndexes: 'live', indexes: [{key: {n: 1}, name: 'n'}]}
+            true  | rule     | rule  | {collMod: 'live', validator: {n: 1}}
+            true  | gone     | gone  | {drop: 'live'}
+            true  | view     | view  | {create: 'all', viewOn: 'other', pipeline: []}
+            true  | js       | js    | {insert: 'system.js', documents: [{_id: 'f'}, {_id: 'g'}]}
+            false | near     | near  | {create: 'outside', viewOn: 'live', pipeline: []}
+            false | next     | next  | {collMod: 'other', validator: {n: 1}}
+            false | data     | data  | {insert: 'live', documents: [{create: 'live'}, {}]}
+            """)
+    void aChangeToADefinitionIsSeenIfItIsInTheScope(boolean seen, String db, String sentTo, String command) {
+        MongoTarget target = new MongoTarget(hosts);
+        List.of("live", "other").forEach(name -> create(new Name(db, name), false, false));
+        Scope scope = new Scope(List.of(db + ".live", db + ".all", db + ".system.js"), null);
+        ClusterTime before = target.now();
+
+        hosts.router().run(sentTo, BsonDocument.parse(command));
+
+        assertThat(target.isRedefinedSince(before, scope)).isEqualTo(seen);
+        assertThat(target.isRedefinedSince(target.now(), scope)).isFalse();
     }
 
     @Test
