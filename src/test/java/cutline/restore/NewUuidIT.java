@@ -95,6 +95,43 @@ final class NewUuidIT {
         shop.restoring().assertHolds(good);
     }
 
+    /** The move takes along what is rewound in place and what is staged. A second one comes as the former is being loaded. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMovePrimaryDuringTheRewriteMakesARewindStageAgain(boolean twice) {
+        Rewinding db = Rewinding.in(sandbox, "rewritten" + twice);
+        List.of("kept", "dropped").forEach(name -> db.insert(name, 2, "{_id: %d}"::formatted));
+        Rewinding slow = Rewinding.in(sandbox, "held" + twice);
+        slow.shardByK("orders");
+        Snapshot good = db.remember();
+        db.delete("kept", "{_id: 1}");
+        db.collection("dropped").drop();
+        slow.insert("orders", 1, _ -> "{k: 1}");
+        Cli.Running restore;
+        try (Trap fill = Trap.on(sandbox.cluster().shard(1).primary().client(), "insert")) {
+            try (Trap rewrite = Trap.on(
+                    sandbox.cluster().shard(0).primary().client(),
+                    "delete",
+                    "namespace: '%s.orders'".formatted(slow.db()))) {
+                restore = db.start(good);
+                rewrite.awaitHits(1);
+                movePrimary(db, 1);
+            }
+            if (twice) {
+                fill.awaitHits(1);
+                movePrimary(db, 0);
+            }
+        }
+
+        restore.await().succeeded();
+        movePrimary(db, 0);
+        db.restoring().assertHolds(good);
+    }
+
+    private static void movePrimary(Rewinding db, int shard) {
+        db.admin("{movePrimary: '%s', to: '%s'}".formatted(db.db(), db.shard(shard)));
+    }
+
     private static String indexes(Rewinding db, String collection) {
         return db.run("{listIndexes: '%s'}".formatted(collection)).toJson();
     }

@@ -1,18 +1,24 @@
 package cutline.restore.audit;
 
+import com.google.common.collect.Lists;
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
 import cutline.bson.Fields;
 import cutline.mongo.Endpoint;
+import cutline.mongo.Server;
 import cutline.past.Name;
 import cutline.restore.fence.Hosts;
+import cutline.restore.plan.Scope;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.bson.BsonDocument;
+import org.bson.BsonRegularExpression;
 
 /**
  * Finds the copies that {@code movePrimary} has made, which passes the write block. It creates each unsharded collection on
@@ -21,6 +27,11 @@ import org.bson.BsonDocument;
 public record PrimaryMoves(Hosts hosts) {
     private static final String CREATE = "create";
     private static final String DROP = "drop";
+
+    /** The old primary shard has a row there for as long as the move runs. */
+    private static final String COORDINATORS = "system.sharding_ddl_coordinators";
+
+    private static final BsonRegularExpression MOVE = new BsonRegularExpression("^movePrimary");
 
     private record Command(Endpoint group, ClusterTime time, String verb, Name name, UUID collection) {
         boolean makesCopyOf(Command drop) {
@@ -49,6 +60,29 @@ public record PrimaryMoves(Hosts hosts) {
             }
         }
         return copies;
+    }
+
+    public boolean isRunning(Predicate<String> databases) {
+        BsonDocument filter = Fields.of("_id.operationType", MOVE);
+        return namesAny(databases, group -> group.find(Server.CONFIG, COORDINATORS, filter));
+    }
+
+    /** Whether or not it succeeded. */
+    public boolean hasEndedSince(ClusterTime time, Predicate<String> databases) {
+        BsonDocument filter =
+                Fields.of("ts", Fields.of("$gt", time.bson()), "op", "d", "ns", new Name(Server.CONFIG, COORDINATORS));
+        filter.putAll(Fields.of("o._id.operationType", MOVE));
+        return namesAny(
+                databases,
+                group -> Lists.transform(
+                        group.find(OplogSince.LOCAL, OplogSince.OPLOG, filter), entry -> entry.getDocument("o")));
+    }
+
+    private boolean namesAny(Predicate<String> databases, Function<Endpoint, List<BsonDocument>> coordinators) {
+        return Parallel.map(Hosts.SIDE_BY_SIDE, hosts.dataGroups(), coordinators).stream()
+                .flatMap(List::stream)
+                .map(coordinator -> Scope.db(Fields.text(coordinator.getDocument("_id"), "namespace")))
+                .anyMatch(databases);
     }
 
     private static List<Command> commandsOn(Endpoint group, ClusterTime since) {

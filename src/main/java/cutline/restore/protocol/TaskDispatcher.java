@@ -74,10 +74,17 @@ public final class TaskDispatcher {
 
     /** Waits until what each group has saved for {@code task} passes {@code enough}. */
     public <T extends Record> void await(String task, Class<T> type, Predicate<T> enough) {
-        await(
-                task,
-                (_, report) -> report.saved().containsKey(task)
-                        && enough.test(Records.fromDocument(report.saved().get(task), type)));
+        await(task, (_, report) -> hasSaved(report, task, type, enough));
+    }
+
+    /** The same, but not for a group that has ended the task. */
+    public <T extends Record> void awaitUnlessDone(String task, Class<T> type, Predicate<T> enough) {
+        await(task, (_, report) -> report.done().contains(task) || hasSaved(report, task, type, enough));
+    }
+
+    private static <T extends Record> boolean hasSaved(Report report, String task, Class<T> type, Predicate<T> enough) {
+        return report.saved().containsKey(task)
+                && enough.test(Records.fromDocument(report.saved().get(task), type));
     }
 
     /** What the groups have saved for {@code task}. No target shard is left out: silence must not pass for good news. */

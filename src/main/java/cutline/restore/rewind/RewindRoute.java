@@ -3,6 +3,7 @@ package cutline.restore.rewind;
 import com.google.common.collect.HashBiMap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import com.mongodb.MongoException;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Units;
@@ -53,6 +54,7 @@ public final class RewindRoute implements Route {
     private final Stagings stagings;
     private final ShardWork work;
     private final StagingWatches guard;
+    private final MovedDatabases moves;
     private final MetadataRestorer metadata;
     private final Preflight preflight;
     private final List<String> remarks = new ArrayList<>();
@@ -65,6 +67,7 @@ public final class RewindRoute implements Route {
         this.stagings = new Stagings(job, taskArguments, horizons);
         this.work = new ShardWork(job, taskArguments, horizons);
         this.guard = new StagingWatches(job);
+        this.moves = new MovedDatabases(job);
         this.metadata = new MetadataRestorer(job);
         this.preflight = new Preflight(job);
     }
@@ -109,6 +112,13 @@ public final class RewindRoute implements Route {
 
     @Override
     public void change(TaskDispatcher dispatcher, ClusterTime blockedAt) {
+        moves.leading(rounds(dispatcher), () -> {
+            change(dispatcher);
+            return true;
+        });
+    }
+
+    private void change(TaskDispatcher dispatcher) {
         guard.keepUpDuring(dispatcher, stagings.through(Task.FIRST_BLOCKED_ROUND), rounds(dispatcher)::run);
         repairStaging(dispatcher);
         metadata.freeNames(dispatcher);
@@ -117,6 +127,16 @@ public final class RewindRoute implements Route {
 
     @Override
     public Optional<List<Swap>> replan(TaskDispatcher dispatcher) {
+        Rounds rounds = rounds(dispatcher);
+        return moves.leading(rounds, () -> {
+            if (rounds.isLoadOrdered(rounds.current())) {
+                change(dispatcher);
+            }
+            return latestPlan(dispatcher);
+        });
+    }
+
+    private Optional<List<Swap>> latestPlan(TaskDispatcher dispatcher) {
         int last = rounds(dispatcher).current();
         if (renamed(dispatcher).isEmpty()
                 && IntStream.rangeClosed(Task.FIRST_BLOCKED_ROUND + 1, last)
@@ -172,7 +192,11 @@ public final class RewindRoute implements Route {
 
     @Override
     public void work(TaskRun taskRun) {
-        work.run(taskRun);
+        try {
+            work.run(taskRun);
+        } catch (MongoException e) {
+            throw moves.afterAnyMove(e);
+        }
     }
 
     @Override
@@ -223,12 +247,22 @@ public final class RewindRoute implements Route {
     private void repairStaging(TaskDispatcher dispatcher) {
         try {
             requireStagingIntact(dispatcher);
+            requireStagingUnmoved(dispatcher);
         } catch (Failure changed) {
             if (stagings.haveBeenRedone(rounds(dispatcher).current())) {
                 throw changed;
             }
             job.heldLease().post("staging again, as " + changed.getMessage());
-            rounds(dispatcher).stageAgain();
+            rounds(dispatcher).orderStagingAgain();
+            rounds(dispatcher).run();
+        }
+    }
+
+    /** The watch over staging passes over the drops of a {@code movePrimary}, which are logged as a migration's. */
+    private void requireStagingUnmoved(TaskDispatcher dispatcher) {
+        int round = rounds(dispatcher).current();
+        if (!stagings.through(round).isEmpty()) {
+            built(dispatcher, round, job.target().collections(scope::touches));
         }
     }
 

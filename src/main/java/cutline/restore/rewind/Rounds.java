@@ -45,6 +45,9 @@ record Rounds(
 
     void run() {
         int round = current();
+        if (isLoadOrdered(round)) {
+            round++; // Its own staging may have been cut short.
+        }
         RoundState state = RoundState.startOf(round);
         while (!state.isFinal()) {
             state = step(state, round);
@@ -80,10 +83,14 @@ record Rounds(
     private RoundState.Facts facts(int round) {
         return new RoundState.Facts(
                 round,
-                taskArguments.find(loadAfter(round)).isPresent(),
+                isLoadOrdered(round),
                 firstRewrittenBefore(round).isPresent(),
                 !damage(round).collections().isEmpty(),
                 hasBegunRewriting(round));
+    }
+
+    boolean isLoadOrdered(int round) {
+        return taskArguments.find(loadAfter(round)).isPresent();
     }
 
     private boolean hasBegunRewriting(int round) {
@@ -157,15 +164,14 @@ record Rounds(
         return true;
     }
 
-    /** After {@link #run}: throws away all that is staged, stages it anew, and proves the rest again. */
-    void stageAgain() {
+    /** The next {@link #run} throws away all that is staged, stages it anew, and proves the rest again. */
+    void orderStagingAgain() {
         int round = current();
         List<UUID> staged = stagings.through(round).stream()
                 .flatMap(staging -> staging.collections().stream())
                 .map(collection -> collection.source().uuid())
                 .toList();
         taskArguments.fix(loadAfter(round), () -> new Order(horizon(round), staged));
-        run();
     }
 
     /** After {@link #run}, how many documents were wrong when the rewriting began. */

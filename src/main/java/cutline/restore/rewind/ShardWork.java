@@ -2,6 +2,7 @@ package cutline.restore.rewind;
 
 import com.google.common.collect.Sets;
 import cutline.base.ClusterTime;
+import cutline.base.Failure;
 import cutline.base.Units;
 import cutline.diff.BodyFile;
 import cutline.diff.CollectionPair;
@@ -56,7 +57,7 @@ final class ShardWork implements AutoCloseable {
         }
         Order order = taskArguments.require(taskRun.task());
         switch (task.kind()) {
-            case FILL -> new Staging(job, taskRun.task(), horizons.planned(order)).fill(taskRun);
+            case FILL -> fill(taskRun, task, order);
             case SURVEY -> {
                 Damage damage = estimateIfLarge(task, order).orElseGet(() -> damageOf(taskRun, survey(order)));
                 findUnloggedChanges(taskRun, task, order);
@@ -73,6 +74,19 @@ final class ShardWork implements AutoCloseable {
             latest.close();
         }
         bodyFile.close();
+    }
+
+    /** Past the point of no return, a fill that a move has spoiled is left for the leader to order again. */
+    private void fill(TaskRun taskRun, Task task, Order order) {
+        Staging staging = new Staging(job, taskRun.task(), horizons.planned(order));
+        try {
+            staging.fill(taskRun);
+        } catch (Failure failure) {
+            if (task.round() <= Task.FIRST_BLOCKED_ROUND || !new MovedDatabases(job).hasMovedSince(order.horizon())) {
+                throw failure;
+            }
+            staging.abandon(taskRun);
+        }
     }
 
     private static Set<UUID> givenUp(TaskRun taskRun, Order order) {

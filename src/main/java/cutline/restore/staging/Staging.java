@@ -48,7 +48,7 @@ public record Staging(RestoreContext job, String task, List<Planned> collections
     /** For the leader, once the collections exist. */
     public void awaitFilled(TaskDispatcher dispatcher) {
         dispatcher.start(task);
-        dispatcher.await(task, FillProgress.class, FillProgress::inserted);
+        dispatcher.awaitUnlessDone(task, FillProgress.class, FillProgress::inserted);
         requireCounts(dispatcher);
         dispatcher.awaitDone(task);
     }
@@ -75,6 +75,11 @@ public record Staging(RestoreContext job, String task, List<Planned> collections
     /** For every group's holder, when it is given {@link #task}. */
     public void fill(TaskRun taskRun) {
         new Filler(job, collections, taskRun).run();
+    }
+
+    /** Ends a {@link #fill} that has failed, with nothing verified. So {@link #built} fails if the group had a part. */
+    public void abandon(TaskRun taskRun) {
+        taskRun.save(FillProgress.START);
     }
 
     /** For the leader, after {@link #build}: one for each group, which goes on where its holder left off. */

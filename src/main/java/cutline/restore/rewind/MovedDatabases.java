@@ -1,0 +1,67 @@
+package cutline.restore.rewind;
+
+import com.mongodb.MongoException;
+import cutline.base.ClusterTime;
+import cutline.base.Failure;
+import cutline.mongo.ErrorCodes;
+import cutline.restore.audit.PrimaryMoves;
+import cutline.restore.route.RestoreContext;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.function.Supplier;
+
+/**
+ * Takes a rewind that has begun to change live data past a client's {@code movePrimary}, which no block stops. While that runs,
+ * the database's unsharded collections take no writes. Afterwards they are copies that nothing has verified, staging included.
+ */
+record MovedDatabases(RestoreContext job) {
+    private static final Duration LOOK_EVERY = Duration.ofMillis(250);
+
+    /** Writes may be blocked, so a client that never stops moving databases has to fail the rewind in the end. */
+    private static final int MOST_TRIES = 5;
+
+    /** For the leader. If {@code step} fails after a move, it is repeated with an order to stage everything again. */
+    <T> T leading(Rounds rounds, Supplier<T> step) {
+        ClusterTime since =
+                Objects.requireNonNull(rounds.dispatcher().state().block().at());
+        for (int tries = 1; ; tries++) {
+            try {
+                return step.get();
+            } catch (MongoException e) {
+                throw afterAnyMove(e);
+            } catch (Failure failure) {
+                if (tries == MOST_TRIES || !hasMovedSince(since)) {
+                    throw failure;
+                }
+                since = job.target().now();
+                job.heldLease().post("staging again after a client's movePrimary, as " + failure.getMessage());
+                rounds.orderStagingAgain();
+            }
+        }
+    }
+
+    /** Waits for a move that is running. A shard's failure would be final, so it asks before it reports one. */
+    boolean hasMovedSince(ClusterTime time) {
+        awaitEnd();
+        return moves().hasEndedSince(time, job.request().scope()::touches);
+    }
+
+    /** Holds {@code thrown} back until a move that has caused it is over, so that a long one costs a single attempt. */
+    MongoException afterAnyMove(MongoException thrown) {
+        if (thrown.getCode() == ErrorCodes.MOVE_PRIMARY_IN_PROGRESS) {
+            awaitEnd();
+        }
+        return thrown;
+    }
+
+    private void awaitEnd() {
+        while (moves().isRunning(job.request().scope()::touches)) {
+            job.heldLease().note("waiting for a movePrimary to end");
+            job.heldLease().pause(LOOK_EVERY);
+        }
+    }
+
+    private PrimaryMoves moves() {
+        return new PrimaryMoves(job.hosts());
+    }
+}
