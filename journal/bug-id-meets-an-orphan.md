@@ -6,6 +6,7 @@ Found by a model that wrote none of the code.
 
 **Cause.** A router deletes no orphan, and the insert collides with it.
 
-**Fix.** It is a refusal that names the cause and says when to try again. Deleting the orphan is left to the shard.
+**Fix.** At first a refusal that named the cause, which left the operator to wait 15 minutes. Now `OrphanDeletion`, which was written for `undo`, deletes that one
+orphan if the shard has scheduled it anyway, and the transaction is tried again. Any other document with the id is still refused.
 
-**Test.** `OnlyWhatIsNamedIT.anOrphanInTheWayIsNamed`.
+**Test.** `OnlyWhatIsNamedIT.anOrphanInTheWayIsDeleted`, and `anotherTenantsDocumentInTheWayIsNotTakenForAnOrphan`.

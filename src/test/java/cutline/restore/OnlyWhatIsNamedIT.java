@@ -145,7 +145,7 @@ final class OnlyWhatIsNamedIT {
     }
 
     @Test
-    void anOrphanInTheWayIsNamed() {
+    void anOrphanInTheWayIsDeleted() {
         Rewinding db = Rewinding.in(sandbox, "orphaned");
         db.shardByK("orders");
         insert(db, "orders", "{_id: 7, k: 1}");
@@ -153,8 +153,25 @@ final class OnlyWhatIsNamedIT {
         changeKey(db, "{_id: 7, k: 1}", 11);
         db.move("orders", 10, 20, 1, false);
 
-        assertRefused(restore(good, "--only", "orphaned.orders", "--id", "7"), "orphan", "No live data was changed");
-        assertHolds(db, "orders", "{_id: 7, k: 11}");
+        restore(good, "--only", "orphaned.orders", "--id", "7").succeeded();
+
+        assertHolds(db, "orders", "{_id: 7, k: 1}");
+    }
+
+    @Test
+    void anotherTenantsDocumentInTheWayIsNotTakenForAnOrphan() {
+        Rewinding db = Rewinding.in(sandbox, "neighbour");
+        db.shardByK("orders");
+        insert(db, "orders", "{_id: 7, k: 1}");
+        Snapshot good = db.remember();
+        db.delete("orders", "{}");
+        insert(db, "orders", "{_id: 7, k: 2}");
+
+        assertRefused(
+                restore(good, "--only", "neighbour.orders", "--id", "{_id: 7, k: 1}"),
+                "holds another with that _id",
+                "No live data was changed");
+        assertHolds(db, "orders", "{_id: 7, k: 2}");
     }
 
     @Test

@@ -6,10 +6,13 @@ import com.mongodb.client.ClientSession;
 import cutline.base.ClusterTime;
 import cutline.base.Refused;
 import cutline.bson.Fields;
+import cutline.bson.RawDocument;
+import cutline.bson.ShardKey;
 import cutline.mongo.Endpoint;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.Rejected;
 import cutline.mongo.ServerErrors;
+import cutline.mongo.ShardVersion;
 import cutline.past.Name;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.Planned;
@@ -18,6 +21,7 @@ import cutline.restore.protocol.UndoPoint;
 import cutline.restore.route.Ticket;
 import cutline.restore.schema.InsertOptions;
 import java.util.List;
+import java.util.UUID;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;
 import org.bson.RawBsonDocument;
@@ -32,7 +36,7 @@ record ExchangeTransaction(Hosts hosts, Scope scope, Planned collection, Ticket 
 
     enum Outcome {
         COMMITTED,
-        /** Another write came first. The same exchange may pass next time. */
+        /** Another write came first, or an orphan was in the way. The same exchange may pass next time. */
         CONFLICT,
         /** A document with one of the ids has come, gone, or changed its shard key. */
         OUTDATED
@@ -65,7 +69,9 @@ record ExchangeTransaction(Hosts hosts, Scope scope, Planned collection, Ticket 
             if (!delete(router, session) || !due.leaves(id -> find(router, session, id))) {
                 return Outcome.OUTDATED;
             }
-            due.incoming().forEach(document -> insert(router, session, document));
+            if (!due.incoming().stream().allMatch(document -> insert(router, session, document))) {
+                return Outcome.CONFLICT;
+            }
             return hosts.isSharded() || ticket.use(router, session) ? Outcome.COMMITTED : Outcome.CONFLICT;
         } catch (MongoException e) {
             if (e.getCode() != ErrorCodes.WRITE_CONFLICT) {
@@ -94,20 +100,37 @@ record ExchangeTransaction(Hosts hosts, Scope scope, Planned collection, Ticket 
         return router.firstBatchIn(session, name().db(), due.findKeysOf(id));
     }
 
-    private void insert(Endpoint router, ClientSession session, RawBsonDocument document) {
+    /** False if it has had to delete an orphan, which ends the transaction. */
+    private boolean insert(Endpoint router, ClientSession session, RawBsonDocument document) {
         BsonDocument insert = Fields.of("insert", name().collection(), "documents", List.of(document));
         insert.putAll(InsertOptions.asTheyWere(collection.source()));
         try {
             router.writeIn(session, name().db(), insert);
+            return true;
         } catch (Rejected rejected) {
             if (hosts.isSharded() && rejected.code() == ErrorCodes.DUPLICATE_KEY && ServerErrors.isOfId(rejected)) {
+                if (deleteOrphanOf(RawDocument.of(document).copy())) {
+                    return false;
+                }
                 DocumentKey key = DocumentKey.of(document, List.of());
                 throw new Refused("the shard that would take the document " + key + " holds another with that _id;"
-                        + " if no client sees that, it is an orphan of a migration, so restore again once the shard has"
-                        + " deleted it, by default 15 minutes after the migration");
+                        + " if no client sees that, a migration is copying it or has left it, so restore again once that"
+                        + " has ended");
             }
             throw rejected;
         }
+    }
+
+    /** On the shard that owns {@code document}'s range. False if that has none. */
+    private boolean deleteOrphanOf(byte[] document) {
+        return hosts.config("collections", Fields.of("_id", name())).stream().anyMatch(tracked -> {
+            UUID uuid = tracked.getBinary("uuid").asUuid();
+            String owner = hosts.chunks(uuid)
+                    .orElseThrow(() -> new MongoException("the ranges of " + name() + " changed as they were read"))
+                    .shardOf(ShardKey.of(tracked.getDocument("key")).ofDocument(document));
+            BsonDocument version = ShardVersion.of(tracked, hosts.chunkVersion(uuid, owner));
+            return new OrphanDeletion(tracked).attempt(hosts.shard(owner), version, document);
+        });
     }
 
     private Name name() {

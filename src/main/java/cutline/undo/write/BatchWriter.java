@@ -8,6 +8,7 @@ import cutline.base.Clock;
 import cutline.job.HeldLease;
 import cutline.mongo.ErrorCodes;
 import cutline.mongo.ServerErrors;
+import cutline.restore.documents.OrphanDeletion;
 import cutline.undo.write.DamagedDocument.Obstacle;
 import cutline.undo.write.UndoTransaction.CommitUnknown;
 import cutline.undo.write.UndoTransaction.DocumentRefused;
@@ -120,7 +121,9 @@ public final class BatchWriter {
         for (DamagedDocument document : documents) {
             byte[] wanted = recent.update(document).likelyResult();
             if (wanted != null && routes instanceof Routes.Chunked chunked) {
-                any |= new OrphanDeletion(collection, chunked).attempt(routes.shardOf(wanted), document.id());
+                String shard = routes.shardOf(wanted);
+                any |= new OrphanDeletion(chunked.collection())
+                        .attempt(collection.shard(shard), routes.versionFor(shard), document.id());
             }
         }
         return any;
