@@ -95,7 +95,7 @@ final class NewUuidIT {
         shop.restoring().assertHolds(good);
     }
 
-    /** The move takes along what is rewound in place and what is staged. A second one comes as the former is being loaded. */
+    /** The move takes along what is rewound in place and what is staged. A second one spoils the staging that replaces that. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aMovePrimaryDuringTheRewriteMakesARewindStageAgain(boolean twice) {
@@ -106,6 +106,9 @@ final class NewUuidIT {
         Snapshot good = db.remember();
         db.delete("kept", "{_id: 1}");
         db.collection("dropped").drop();
+        if (twice) {
+            db.collection("kept").drop(); // Or its load would be the first to be held.
+        }
         slow.insert("orders", 1, _ -> "{k: 1}");
         Cli.Running restore;
         try (Trap fill = Trap.on(sandbox.cluster().shard(1).primary().client(), "insert")) {
@@ -126,6 +129,8 @@ final class NewUuidIT {
         restore.await().succeeded();
         movePrimary(db, 0);
         db.restoring().assertHolds(good);
+        assertThat(sandbox.cli().run("events").out())
+                .contains(twice ? "after a client's movePrimary" : "staging again");
     }
 
     private static void movePrimary(Rewinding db, int shard) {
