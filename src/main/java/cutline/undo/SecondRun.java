@@ -7,12 +7,11 @@ import cutline.control.Control;
 import cutline.control.Row;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 
 /**
- * An undo of a whole span whose end is left to the newest time. Typed again, it must not reach the good writes that have been
- * made since the first run.
+ * An undo of a whole span whose end is left to the newest time. Typed again, it must neither reach the good writes that have
+ * been made since the first run, nor start in the middle of the damage.
  */
 public final class SecondRun {
     private SecondRun() {}
@@ -26,23 +25,25 @@ public final class SecondRun {
         List<UndoState> alike = earlier.stream()
                 .filter(undo -> isSameLine(undo.request(), request))
                 .toList();
-        Optional<ClusterTime> firstEnd = alike.stream()
-                .map(undo -> undo.request().until())
-                .filter(request.since()::isBefore)
-                .reduce(ClusterTime::min);
-        if (firstEnd.isPresent()) {
-            return request.endingAt(firstEnd.get().min(request.until()));
-        }
-        // A start such as '5 minutes ago' has moved on, past all that the first run took back.
         for (UndoState undo : alike) {
-            if (undo.summary() != null
-                    && request.since().isBefore(undo.summary().endedAt())) {
-                throw new Refused("this span holds the writes of undo " + undo.id() + ", and none that it took back."
-                        + " To run that again give " + undo.request().spanOptions()
+            if (startsInside(undo, request.since())) {
+                throw new Refused("this span starts later than that of undo " + undo.id() + ", so it could bring back"
+                        + " what that one took back. To run that again give "
+                        + undo.request().spanOptions()
                         + "; for another span, name its end with --until");
             }
         }
-        return request;
+        return request.endingAt(alike.stream()
+                .map(undo -> undo.request().until())
+                .filter(request.since()::isBefore)
+                .reduce(request.until(), ClusterTime::min));
+    }
+
+    /** As '5 minutes ago' soon does. The second of two writes that cancelled out would then be taken back alone. */
+    private static boolean startsInside(UndoState undo, ClusterTime since) {
+        ClusterTime end =
+                undo.summary() == null ? undo.request().until() : undo.summary().endedAt();
+        return since.isAfter(undo.request().since()) && since.isBefore(end);
     }
 
     /** Conflicts lead the operator to add counters, so those may differ. */

@@ -14,6 +14,8 @@ import org.bson.BsonDocument;
 import org.bson.RawBsonDocument;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the agents are asked to do, given what was typed. */
 final class UndoRequestTest {
@@ -38,10 +40,10 @@ final class UndoRequestTest {
 
     @Test
     void theSameOpenEndedLineEndsWhereItDidTheFirstTime() {
-        List<UndoState> earlier = List.of(ended(request(0, 10, false, null)));
+        List<UndoState> earlier = List.of(ended(request(1, 10, false, null)));
 
         assertThat(SecondRun.limit(earlier, request(0, 50, false, null))).isEqualTo(request(0, 10, false, null));
-        assertThat(SecondRun.limit(earlier, request(3, 50, false, null))).isEqualTo(request(3, 10, false, null));
+        assertThat(SecondRun.limit(earlier, request(1, 50, false, null))).isEqualTo(request(1, 10, false, null));
     }
 
     @Test
@@ -57,11 +59,12 @@ final class UndoRequestTest {
                 .isEqualTo(wider);
     }
 
-    @Test
-    void aStartThatHasMovedOnMustNotTakeBackTheFirstRun() {
+    @ParameterizedTest
+    @ValueSource(ints = {3, 15})
+    void aStartThatHasMovedIntoTheFirstSpanOrRunIsRefused(int since) {
         List<UndoState> earlier = List.of(ended(request(0, 10, false, null)));
 
-        assertThatThrownBy(() -> SecondRun.limit(earlier, request(15, 50, false, null)))
+        assertThatThrownBy(() -> SecondRun.limit(earlier, request(since, 50, false, null)))
                 .isInstanceOf(Refused.class)
                 .hasMessageContaining("--since 0,0 --until 0,10");
     }
