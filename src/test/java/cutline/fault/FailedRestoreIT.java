@@ -16,6 +16,9 @@ import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.ReplicaSet;
+import cutline.store.server.Fault;
+import cutline.store.server.FaultyStoreProxy.Rule;
+import cutline.store.server.StoreCall;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -104,10 +107,15 @@ class FailedRestoreIT {
     @ValueSource(strings = {RestoreDrill.LOAD, RestoreDrill.REWIND})
     void aDamagedObjectFailsItBeforeAnyLiveChange(String method) throws IOException {
         List<Path> objects = StoredObjects.large(drill.sandbox);
-        StoredObjects.flipABitInEach(objects);
+        String restore;
+        // An agent that met the damage before the order would withdraw the time, and the command would refuse it.
+        try (Rule _ = drill.store.inject(FailedRestoreIT::isAnAgentsReadOfData, Fault.HOLD)) {
+            restore = restores.start(method);
+            StoredObjects.flipABitInEach(objects);
+        }
         Result result;
         try {
-            result = restores.awaitEnd(restores.start(method));
+            result = restores.awaitEnd(restore);
         } finally {
             StoredObjects.flipABitInEach(objects);
         }
@@ -166,6 +174,13 @@ class FailedRestoreIT {
         home.awaitHealthy();
 
         restores.requireExact(restore);
+    }
+
+    private static boolean isAnAgentsReadOfData(StoreCall call) {
+        return call.isGet()
+                && call.target().contains("/slots/")
+                && drill.sandbox.agents().stream()
+                        .anyMatch(agent -> agent.handle().pid() == call.pid());
     }
 
     private static void awaitIdle() {
