@@ -14,4 +14,9 @@ snapshot. It is an ordinary epoch and an ordinary image, so no reader changes. A
 **Not built.** Leaving a shard out of the window until it owns something: the balancer gives it a range within seconds, and a rewind would miss its writes. An empty base with the whole oplog on top:
 the shard's own `admin` and `config` collections are older than that.
 
-**Still open.** A copy that begins after the member's snapshot history has moved on, 5 minutes by default. `ChangedTopologyIT` has it as an expected failure.
+**A late copy** finds that the member's snapshots have moved on, after 5 minutes by default. The log now goes back to the joining whenever the oplog does, and `image/EarlierImage` works that
+moment's image out from the late copy: what the log does not mention was as it was copied, and what it first mentions by an insert did not exist. The result is again an ordinary image.
+It costs the reading of that oplog before the backup ends, and the late copy is uploaded only to be dropped. The tests are `EarlierImageTest` and `ChangedTopologyIT.soCanOneThatTheShardsSnapshotsNoLongerReach`.
+
+**Still open.** If something that the shard came with has changed before the late copy, its earlier value is in no snapshot and no oplog, and the copy counts from its own time.
+`EarlierImageTest` has that as an expected failure.

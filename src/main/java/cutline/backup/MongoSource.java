@@ -13,6 +13,7 @@ import cutline.image.ImageCopy;
 import cutline.image.ImageRequest;
 import cutline.job.AgentContext;
 import cutline.job.HeldLease;
+import cutline.job.LogWait;
 import cutline.job.PollBackoff;
 import cutline.log.Joining;
 import cutline.mongo.NoOp;
@@ -105,7 +106,7 @@ public record MongoSource(AgentContext context, Archive archive) implements Sour
 
     /** Whether no list of excluded names, which may have been replaced since, has kept a write out of the log. */
     private boolean hasLoggedAllSince(ClusterTime time, HeldLease heldLease) {
-        awaitSettled(freshTime(), heldLease);
+        LogWait.untilSettled(context, archive, freshTime(), heldLease);
         KeyRange catalog = KeyRange.of(Key.CATALOG);
         List<RunRef> runs = archive.group(group(), archive.contents())
                 .logRuns(time, ClusterTime.MAX)
@@ -113,13 +114,6 @@ public record MongoSource(AgentContext context, Archive archive) implements Sour
         try (Cursor<Version> marks =
                 new RunReader(archive.store()).scan(runs, catalog).filter(CatalogEdit::isExclusion)) {
             return !marks.hasNext();
-        }
-    }
-
-    private void awaitSettled(ClusterTime time, HeldLease heldLease) {
-        PollBackoff backoff = new PollBackoff(heldLease, context.clock());
-        while (archive.log(group().id()).tail().state().isBehind(time)) {
-            backoff.pause("waiting for the log of " + group().name());
         }
     }
 
@@ -134,7 +128,7 @@ public record MongoSource(AgentContext context, Archive archive) implements Sour
         if (excluded.version() == 0) {
             return false;
         }
-        awaitSettled(time, heldLease);
+        LogWait.untilSettled(context, archive, time, heldLease);
         GroupView stored = archive.group(group(), archive.contents());
         ClusterTime settled = stored.log().settled();
         return stored.coverage().baseFor(settled).isPresent()

@@ -3,6 +3,7 @@ package cutline.image;
 import com.google.common.collect.Streams;
 import cutline.archive.Archive;
 import cutline.archive.Base;
+import cutline.archive.GroupView;
 import cutline.archive.LogPosition;
 import cutline.archive.Manifest;
 import cutline.base.Clock;
@@ -12,6 +13,7 @@ import cutline.chain.ChainWriter;
 import cutline.fold.CatalogEntry;
 import cutline.job.AgentContext;
 import cutline.job.HeldLease;
+import cutline.job.LogWait;
 import cutline.mongo.Member;
 import cutline.mongo.NoOp;
 import cutline.mongo.Release;
@@ -27,6 +29,8 @@ import cutline.run.RunWriter;
 import cutline.run.Sorter;
 import cutline.run.Version;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * that time until the image's last read: for any other, the log has an insert or a delete.
  */
 public final class ImageCopy {
-    private static final int CATALOG_RUN_BYTES = 8 << 20;
+    private static final int RUN_BYTES = 8 << 20;
 
     private final AgentContext context;
     private final Member member;
@@ -88,9 +92,12 @@ public final class ImageCopy {
             copy.storeCatalog();
         }
         Committed committed = readCommitted(chain, writer, heldLease);
+        ClusterTime time;
         try (StuckTransactions stuck = new StuckTransactions(context, heldLease)) {
-            return copy.finish(group, committed, copy.copyCollections(committed, release, stuck));
+            time = copy.copyCollections(committed, release, stuck);
         }
+        return copy.finishAtNotBefore(archive, new EarlierImage.Copy(committed.runs(), time))
+                .orElseGet(() -> copy.finish(committed.runs(), writer.state().from(), time, List.of()));
     }
 
     /** After a forced reconfig, committed chunks may hold writes that the group has lost and the log never had. */
@@ -129,7 +136,7 @@ public final class ImageCopy {
     }
 
     private Chunk uploadCatalog(Snapshots snapshots) {
-        try (Sorter sorter = new Sorter(CATALOG_RUN_BYTES)) {
+        try (Sorter sorter = new Sorter(RUN_BYTES)) {
             ExcludedCollections excluded = new ExcludedCollections(request.excluded(), context.destinations(heldLease));
             ClusterTime from = snapshots.listCatalog((entry, time) -> {
                 Unsupported.refuse(entry, request.excluded());
@@ -142,12 +149,7 @@ public final class ImageCopy {
                                 .toBytes()));
                 heldLease.progressed();
             });
-            try (Cursor<Version> sorted = sorter.sorted()) {
-                List<RunRef> runs = Streams.stream(RunWriter.cut(sorted, CATALOG_RUN_BYTES))
-                        .map(writer::put)
-                        .toList();
-                return new Chunk(runs, from, List.of());
-            }
+            return new Chunk(upload(sorter.sorted()), from, List.of());
         }
     }
 
@@ -183,16 +185,43 @@ public final class ImageCopy {
         }
     }
 
-    private Base finish(String group, Committed committed, ClusterTime time) {
-        List<RunRef> runs = committed.runs();
+    /** Where the member could not be read as it was then, the log may still show what it held. */
+    private Optional<Base> finishAtNotBefore(Archive archive, EarlierImage.Copy copy) {
+        ClusterTime time = request.notBefore();
+        if (!request.atNotBefore() || !copy.copiedBy().isAfter(time)) {
+            return Optional.empty();
+        }
+        LogWait.untilSettled(context, archive, copy.copiedBy(), heldLease);
+        GroupView stored = archive.group(context.group(), archive.contents());
+        return EarlierImage.at(time, copy, stored, reader, heldLease::progressed)
+                .map(this::upload)
+                .map(runs -> finish(runs, time, time, runs));
+    }
+
+    private List<RunRef> upload(Cursor<Version> sorted) {
+        try (sorted) {
+            return Streams.stream(RunWriter.cut(sorted, RUN_BYTES))
+                    .map(writer::put)
+                    .toList();
+        }
+    }
+
+    private Base finish(List<RunRef> runs, ClusterTime from, ClusterTime time, List<RunRef> uncommitted) {
         String manifest = writer.put(Manifest.encode(runs));
         ImageState state = writer.state();
-        long storedBytes = RunRef.storedBytes(runs);
-        Base base = new Base(group, state.epoch(), state.from(), time, manifest, committed.rawBytes(), storedBytes);
+        Base base = new Base(
+                context.group().id(),
+                state.epoch(),
+                from,
+                time,
+                manifest,
+                RunRef.rawBytes(runs),
+                RunRef.storedBytes(runs));
         writer.commitLast(
                 witnessed(new ImageState(state.epoch(), state.from(), state.firstLink(), base)),
                 List.of(),
-                List.of(manifest));
+                Stream.concat(uncommitted.stream().map(RunRef::object), Stream.of(manifest))
+                        .toList());
         heldLease.report(base.rawBytes(), base.rawBytes());
         return base;
     }

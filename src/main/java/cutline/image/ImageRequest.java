@@ -7,7 +7,7 @@ import cutline.oplog.ExcludedNames;
  * @param epoch the log's open epoch; chunks committed in another do not count
  * @param notBefore no snapshot may be earlier; it is within the epoch, and this process has gossiped it
  * @param bytesPerSecond the limit on reading, or 0 for none
- * @param atNotBefore whether to copy the group as it was at {@code notBefore} itself, as far as the member still can. The log
+ * @param atNotBefore whether to copy the group as it was at {@code notBefore} itself, as far as the member or the log still shows it. The log
  *     must have left nothing out since
  */
 public record ImageRequest(

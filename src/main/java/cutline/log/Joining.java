@@ -9,7 +9,7 @@ import java.util.Optional;
 
 /**
  * When a shard joined, by the config group's stored log. Every later time needs that shard, so its log and its first image
- * start there if its member still can.
+ * start there if its member's oplog reaches that far back.
  */
 public final class Joining {
     private Joining() {}

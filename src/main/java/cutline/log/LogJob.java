@@ -94,15 +94,15 @@ public final class LogJob implements Job {
     private void beginEpoch(ChainWriter<LogState, RunRef> chain, HeldLease heldLease) {
         Optional<ClusterTime> joined = unloggedJoining(heldLease);
         Oplog oplog = new Oplog(context, heldLease);
-        ClusterTime readFrom = oplog.startOfOpenTransactions();
+        ClusterTime ofOpen = oplog.startOfOpenTransactions();
         // A transaction that the search missed was decided before this no-op, so the epoch does not need it.
         ClusterTime start = NoOp.write(context.place().primary());
-        Optional<ClusterTime> entryAtJoining = joined.filter(start::isAfter).flatMap(oplog::entryForImageAt);
+        Optional<ClusterTime> entryAtJoining =
+                joined.filter(start::isAfter).flatMap(time -> oplog.reachBack(ofOpen, time));
         if (entryAtJoining.isPresent()) {
             // What is not understood there, such as the end of an earlier transaction, must not hold up the log.
             mayGoBack = false;
             start = joined.get();
-            readFrom = readFrom.min(entryAtJoining.get());
         }
         if (context.group().leads() && !chain.state().epochs().isEmpty()) {
             // Anything may have happened in the gap.
@@ -114,7 +114,7 @@ public final class LogJob implements Job {
                 chain,
                 heldLease,
                 new Epoch(chain.state().nextEpochNumber(), start, start, shards, null),
-                readFrom,
+                entryAtJoining.orElse(ofOpen),
                 null);
     }
 

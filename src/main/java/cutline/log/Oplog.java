@@ -10,7 +10,6 @@ import cutline.mongo.MajorityPoint;
 import cutline.mongo.OpenTransactions;
 import cutline.mongo.RawCursor;
 import cutline.mongo.Server;
-import cutline.mongo.SnapshotHistory;
 import java.time.Duration;
 import java.util.Optional;
 import org.bson.BsonDocument;
@@ -55,18 +54,23 @@ final class Oplog {
         }
     }
 
-    /** The last entry up to {@code time}. Empty if that is gone, or if the member could no longer be copied as it was then. */
-    Optional<ClusterTime> entryForImageAt(ClusterTime time) {
-        Server member = context.member().server();
-        if (!SnapshotHistory.reaches(member, time)) {
-            return Optional.empty();
-        }
-        BsonDocument last = BsonDocument.parse(
-                        "{find: 'oplog.rs', sort: {$natural: -1}, limit: 1, readConcern: {level: 'majority'}}")
-                .append("filter", new BsonDocument("ts", new BsonDocument("$lte", time.bson())));
-        try (RawCursor cursor = member.open(LOCAL, last)) {
-            return cursor.batch().stream().findFirst().map(Oplog::timeOf);
-        }
+    /**
+     * Moves {@code start}, an entry that the member has committed, back far enough to see every entry after {@code time}.
+     * Empty if the member has dropped some of those.
+     */
+    Optional<ClusterTime> reachBack(ClusterTime start, ClusterTime time) {
+        ClusterTime earlier = firstEntryFrom(time).map(start::min).orElse(start);
+        return firstEntryFrom(ClusterTime.MIN)
+                .filter(oldest -> !oldest.isAfter(time))
+                .map(_ -> earlier);
+    }
+
+    private Optional<ClusterTime> firstEntryFrom(ClusterTime time) {
+        return open(context.member().server(), time).map(cursor -> {
+            try (cursor) {
+                return timeOf(cursor.batch().getFirst());
+            }
+        });
     }
 
     /**

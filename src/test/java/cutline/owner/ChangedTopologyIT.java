@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.mongodb.ConnectionString;
 import cutline.base.ClusterTime;
-import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.AgentSpec;
@@ -76,12 +75,17 @@ class ChangedTopologyIT {
     }
 
     @Test
-    @ExpectedFailure(
-            "The seconds after addShard are lost if the shard's copy begins after its snapshot history has moved on")
     void soCanOneThatTheShardsSnapshotsNoLongerReach() {
         Shop shop = Shop.open(LAB.sandbox(ClusterSpec.sharded(1).members(1).withoutLogins()));
-        Node joined = shop.sandbox().cluster().addShard().primary();
+        LocalCluster cluster = shop.sandbox().cluster();
+        ReplicaSet shard = cluster.addShard();
+        Node joined = shard.primary();
         ClusterTime justAfter = ClusterTime.of(shop.judge().time());
+        Snapshot empty = shop.judge().now();
+        cluster.admin(new Document("movePrimary", Shop.DATABASE).append("to", shard.name()));
+        shop.order("before the shard has an agent");
+        Snapshot filled = shop.judge().now();
+        shop.order("later");
         joined.admin(Document.parse("{setParameter: 1, minSnapshotHistoryWindowInSeconds: 1}"));
         try (Connector connector = new Connector(new ConnectionString(joined.uri()))) {
             Await.until("its history to move on", () -> {
@@ -94,6 +98,8 @@ class ChangedTopologyIT {
         shop.backUp();
 
         assertThat(shop.archive().view().window().spans()).anyMatch(span -> span.contains(justAfter));
+        shop.assertRestores(filled);
+        shop.assertRestores(empty);
     }
 
     @Test

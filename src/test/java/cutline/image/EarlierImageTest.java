@@ -1,0 +1,125 @@
+package cutline.image;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import cutline.archive.Archive;
+import cutline.archive.Epoch;
+import cutline.archive.Group;
+import cutline.archive.LogState;
+import cutline.base.ClusterTime;
+import cutline.chain.ChainWriter;
+import cutline.fold.CatalogEdit;
+import cutline.fold.CatalogEntry;
+import cutline.kit.ExpectedFailure;
+import cutline.run.Cursor;
+import cutline.run.Key;
+import cutline.run.RunReader;
+import cutline.run.RunRef;
+import cutline.run.RunWriter;
+import cutline.run.Runs;
+import cutline.run.Version;
+import cutline.run.Version.Kind;
+import cutline.store.MemoryStore;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.bson.BsonDocument;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A shard joins with one collection, is given another, and is copied late. */
+class EarlierImageTest {
+    private static final Group SHARD = new Group("s", "one", "one", Group.Role.SHARD);
+    private static final int OLD = 0;
+    private static final int NEW = 1;
+    private static final long JOINED = 10;
+    private static final long COPIED = 20;
+
+    private final Archive archive = new Archive(new MemoryStore());
+    private long loggedThrough = COPIED + 5;
+
+    @Test
+    void itHasWhatTheLogLeftAloneAndNothingThatCameLater() {
+        List<Version> images = imagesAfter(
+                        document(OLD, 2, 12, Kind.INSERT),
+                        document(OLD, 2, 13, Kind.REPLACE),
+                        document(NEW, 1, 14, Kind.REPLACE),
+                        document(OLD, 3, COPIED + 1, Kind.DELETE))
+                .orElseThrow();
+
+        assertThat(images)
+                .extracting(Version::key)
+                .containsExactly(
+                        Key.ofCatalogEntry(Runs.collection(OLD)), Runs.documentKey(OLD, 1), Runs.documentKey(OLD, 3));
+        assertThat(images).allMatch(image -> image.time().value() == JOINED && image.kind() == Kind.IMAGE);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"REPLACE", "DIFF", "DELETE"})
+    void thereIsNoneIfADocumentOfThatTimeHasChanged(Kind change) {
+        assertThat(imagesAfter(document(OLD, 1, COPIED, change))).isEmpty();
+    }
+
+    @Test
+    void norIfACollectionOfThatTimeIsGone() {
+        assertThat(imagesAfter(entry(2, 15, Kind.DELETE))).isEmpty();
+    }
+
+    @Test
+    void norIfTheLogHasLeftWritesOut() {
+        assertThat(imagesAfter(CatalogEdit.exclusion(Runs.collection(NEW), new ClusterTime(15), 0)))
+                .isEmpty();
+    }
+
+    @Test
+    void norIfTheLogEndedDuringTheCopy() {
+        loggedThrough = COPIED - 1;
+
+        assertThat(imagesAfter()).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure("The seconds after addShard are lost if what the shard came with changes before a late copy")
+    void theTimeOfJoiningIsKeptEvenSo() {
+        assertThat(imagesAfter(document(OLD, 1, 15, Kind.REPLACE))).isPresent();
+    }
+
+    private Optional<List<Version>> imagesAfter(Version... changes) {
+        ChainWriter<LogState, RunRef> log = archive.log(SHARD.id()).takeOver(1, "log");
+        RunRef slice = log.put(RunWriter.write(Stream.concat(
+                        Stream.of(entry(NEW, 11, Kind.INSERT), document(NEW, 1, 12, Kind.INSERT)), Stream.of(changes))
+                .sorted()
+                .toList()));
+        Epoch epoch = new Epoch(1, new ClusterTime(JOINED), new ClusterTime(loggedThrough), List.of(), null);
+        log.commit(log.state().with(epoch, null, 0), List.of(slice), List.of(slice.object()));
+        RunRef copy = Runs.put(
+                archive.store(),
+                "copy",
+                List.of(
+                        entry(OLD, COPIED - 1, Kind.IMAGE),
+                        entry(NEW, COPIED - 1, Kind.IMAGE),
+                        document(OLD, 1, COPIED - 1, Kind.IMAGE),
+                        document(OLD, 1, COPIED, Kind.IMAGE),
+                        document(OLD, 2, COPIED, Kind.IMAGE),
+                        document(OLD, 3, COPIED, Kind.IMAGE),
+                        document(NEW, 1, COPIED, Kind.IMAGE)));
+        return EarlierImage.at(
+                        new ClusterTime(JOINED),
+                        new EarlierImage.Copy(List.of(copy), new ClusterTime(COPIED)),
+                        archive.group(SHARD, archive.contents()),
+                        new RunReader(archive.store()),
+                        () -> {})
+                .map(Cursor::toList);
+    }
+
+    private static Version entry(int collection, long time, Kind kind) {
+        CatalogEntry entry =
+                new CatalogEntry("db", "c" + collection, Runs.collection(collection), new BsonDocument(), List.of());
+        return Runs.version(entry.key(), time, kind, entry.toBytes());
+    }
+
+    private static Version document(int collection, int id, long time, Kind kind) {
+        return Runs.version(Runs.documentKey(collection, id), time, kind, Runs.document(id));
+    }
+}
