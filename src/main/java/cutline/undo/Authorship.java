@@ -16,7 +16,9 @@ final class Authorship {
     private final Map<String, ClusterTime> firstMatches = new HashMap<>();
 
     /** By undo, its own write. */
-    private final Map<String, ClusterTime> undoWrites = new HashMap<>();
+    private final Map<String, UndoWrite> undoWrites = new HashMap<>();
+
+    private record UndoWrite(UndoState undo, ClusterTime time) {}
 
     Authorship(UndoRequest request, EarlierUndos earlier) {
         this.request = request;
@@ -27,7 +29,7 @@ final class Authorship {
         ClusterTime time = judged.write().time();
         judged.damageFor().forEach(undo -> firstMatches.putIfAbsent(undo, time));
         if (judged.author() != null) {
-            undoWrites.putIfAbsent(judged.author().id(), time);
+            undoWrites.putIfAbsent(judged.author().id(), new UndoWrite(judged.author(), time));
         }
     }
 
@@ -41,9 +43,29 @@ final class Authorship {
     }
 
     private Author of(UndoState undo, Span damage) {
+        Author author = byWhatItTookBack(undo, damage);
+        boolean indirect =
+                author == Author.CLIENT && undoWrites.values().stream().anyMatch(write -> ties(write, undo, damage));
+        return indirect ? Author.INDIRECT_UNDO : author;
+    }
+
+    /** If the damage is an undo's, it may have brought back what {@code undo} then took away. */
+    private boolean ties(UndoWrite write, UndoState undo, Span damage) {
+        if (damage.contains(write.time())) {
+            return mayTakeBackAnUndo(write.undo());
+        }
+        return undo.request().covers(write.time()) && of(write.undo(), damage) != Author.CLIENT;
+    }
+
+    private boolean mayTakeBackAnUndo(UndoState undo) {
+        return undo.request().reverses() != null || earlier.wroteWithin(undo.request());
+    }
+
+    private Author byWhatItTookBack(UndoState undo, Span damage) {
         UndoRequest other = undo.request();
         if (other.reverses() != null) {
-            return isAmong(undoWrites.get(other.reverses()), damage)
+            UndoWrite reversedWrite = undoWrites.get(other.reverses());
+            return reversedWrite != null && damage.contains(reversedWrite.time())
                     ? Author.UNDO
                     : earlier.reversedBy(undo)
                             .map(reversed -> of(reversed, damage))

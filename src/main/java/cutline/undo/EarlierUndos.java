@@ -26,6 +26,7 @@ final class EarlierUndos {
     private static final byte[] NO_BODY = {};
 
     private final Map<String, UndoState> byId;
+    private final UUID collection;
     private final Span history;
     private final List<Run> runs;
 
@@ -35,6 +36,7 @@ final class EarlierUndos {
     /** {@code history} excludes its start. */
     EarlierUndos(List<UndoState> all, UUID collection, Span history) {
         this.byId = Maps.uniqueIndex(all, UndoState::id);
+        this.collection = collection;
         this.history = history;
         this.runs =
                 all.stream().flatMap(undo -> runOf(undo, collection, history)).toList();
@@ -58,6 +60,15 @@ final class EarlierUndos {
     /** Whether the history holds all of the span of {@code undo}, and so shows which write its {@code --bad} chose. */
     boolean seesSpanOf(UndoState undo) {
         return !undo.request().since().isBefore(history.from());
+    }
+
+    /** Whether the span of {@code request} may hold an undo's write, also where it is before the history. */
+    boolean wroteWithin(UndoRequest request) {
+        Span span = new Span(request.since(), request.until());
+        return byId.values().stream()
+                .flatMap(undo -> runOf(undo, collection, span))
+                .findAny()
+                .isPresent();
     }
 
     Optional<UndoState> reversedBy(UndoState undo) {

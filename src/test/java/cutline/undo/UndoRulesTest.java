@@ -133,6 +133,38 @@ final class UndoRulesTest {
         }
     }
 
+    /** Any undo may be taken back, by its id or by its span. Where that leaves doubt, the counter is listed. */
+    @Test
+    void undosOfUndosNeverTakeTheDamageOffTwiceOrLeaveItUnlisted() {
+        int damage = 1000;
+        for (int seed = 0; seed < 5 * HISTORIES; seed++) {
+            Random random = new Random(seed);
+            int right = 5;
+            Story story = new Story(List.of(counter(right), counter(right + damage)));
+            story.undo(ofCounter(0, 1, null));
+            for (int step = 0; step < 8; step++) {
+                UndoState any = story.undos.get(random.nextInt(story.undos.size()));
+                int horizon =
+                        (int) Objects.requireNonNull(any.scope()).horizon().value();
+                switch (random.nextInt(4)) {
+                    case 0 -> {
+                        DocumentPlan plan = story.undo(ofCounter(0, 1, null)).orElseThrow();
+                        assertThat(plan.fate().isConflict() || count(story) == right)
+                                .as("seed %d", seed)
+                                .isTrue();
+                    }
+                    case 1 -> story.reverse(any);
+                    case 2 -> story.undo(ofCounter(horizon, horizon + 1, null));
+                    default -> {
+                        right++;
+                        story.set("count", count(story) + 1);
+                    }
+                }
+                assertThat(count(story)).as("seed %d", seed).isIn(right, right + damage);
+            }
+        }
+    }
+
     /** Each job adds to the counter and leaves its own mark. Equal amounts are likely. */
     @Test
     void eachOfSeveralJobsComesOffACounterOnceInAnyOrder() {
@@ -398,21 +430,24 @@ final class UndoRulesTest {
 
         void reverseLastUndo(String... fields) {
             if (!undos.isEmpty()) {
-                UndoState last = undos.getLast();
-                ClusterTime horizon = Objects.requireNonNull(last.scope()).horizon();
-                undo(new UndoRequest(
-                        "db.c",
-                        horizon,
-                        horizon.next(),
-                        true,
-                        null,
-                        null,
-                        List.of(fields),
-                        List.of("count"),
-                        last.id(),
-                        Pace.GENTLE,
-                        List.of()));
+                reverse(undos.getLast(), fields);
             }
+        }
+
+        void reverse(UndoState undo, String... fields) {
+            ClusterTime horizon = Objects.requireNonNull(undo.scope()).horizon();
+            undo(new UndoRequest(
+                    "db.c",
+                    horizon,
+                    horizon.next(),
+                    true,
+                    null,
+                    null,
+                    List.of(fields),
+                    List.of("count"),
+                    undo.id(),
+                    Pace.GENTLE,
+                    List.of()));
         }
 
         DamageTracker track(UndoRequest request) {

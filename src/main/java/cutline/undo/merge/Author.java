@@ -13,5 +13,7 @@ public enum Author {
     /** An undo of some of the damage and of nothing else, or the reversal of one. */
     PARTIAL_UNDO,
     /** An undo that may have taken back both some of the damage and other writes. What it took off a counter proves nothing. */
-    OVERLAPPING_UNDO
+    OVERLAPPING_UNDO,
+    /** An undo that is tied to the damage through other undos. It may have brought it back, or taken it away. */
+    INDIRECT_UNDO
 }

@@ -89,6 +89,10 @@ final class ValueReversal {
         switch (author) {
             case UNDO, PARTIAL_UNDO, OVERLAPPING_UNDO -> noteUndo(after, author);
             case CLIENT, RELAPSE, RESTORE -> noteClient(after, author != Author.CLIENT);
+            case INDIRECT_UNDO -> {
+                noteClient(after, true);
+                counter = null;
+            }
         }
         latest = after;
         Map<String, ValueReversal> damagedParts = parts();
