@@ -4,8 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.mongodb.MongoCommandException;
-import com.mongodb.MongoNodeIsRecoveringException;
-import com.mongodb.MongoNotPrimaryException;
 import cutline.base.Refused;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
@@ -17,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import org.bson.BsonDocument;
 import org.bson.RawBsonDocument;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +61,12 @@ public final class FilterJudge {
     /** It asks the server nothing that it can judge itself, so it works while that server is down. */
     public static FilterJudge unchecked(BsonDocument filter, BsonDocument collectionOptions, @Nullable Server server) {
         return new FilterJudge(filter, Definitions.collation(collectionOptions), server);
+    }
+
+    /** Of the documents that a partial index holds, under the index's own collation. Empty for any other index. */
+    public static Optional<FilterJudge> ofPartialIndex(BsonDocument index, Server server) {
+        return Optional.ofNullable(index.getDocument("partialFilterExpression", null))
+                .map(filter -> unchecked(filter, index, server));
     }
 
     public static boolean hasCollation(BsonDocument collectionOptions) {
@@ -150,10 +155,9 @@ public final class FilterJudge {
         List<byte[]> matches = new ArrayList<>();
         try (RawCursor cursor = judge.open(Server.ADMIN, aggregate)) {
             cursor.forEach(matches::add);
-        } catch (MongoNotPrimaryException | MongoNodeIsRecoveringException e) {
-            throw e;
         } catch (MongoCommandException e) {
-            throw e.getErrorCode() == ErrorCodes.UNAUTHORIZED ? e : new InvalidFilter(e.getErrorMessage());
+            boolean refused = ServerErrors.judge(e, Server.ADMIN, aggregate) instanceof Rejected;
+            throw refused && !ServerErrors.isUnauthorized(e) ? new InvalidFilter(e.getErrorMessage()) : e;
         }
         return matches;
     }

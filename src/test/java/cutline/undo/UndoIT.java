@@ -41,6 +41,8 @@ import org.bson.codecs.BsonDocumentCodec;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The undo command on two shards, with the server as the judge. {@code -Dundo.mongodb} names another version. */
 final class UndoIT {
@@ -172,6 +174,43 @@ final class UndoIT {
                         tuple(6, "another document now holds its unique value"),
                         tuple(7, "the validator refuses the result"),
                         tuple(8, "as it was, a TTL index would delete it now"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"sparse: true", "partialFilterExpression: {seat: {$gte: 100}}"})
+    void anIndexThatLeavesDocumentsOutTiesNoneOfThemToAConflict(String option) {
+        Undoing seats = new Undoing(sandbox, "left" + option.length())
+                .run("{createIndexes: '%s', indexes: [{key: {phone: 1}, name: 'phone', unique: true, " + option + "},"
+                        + " {key: {seat: 1}, name: 'seat', unique: true}]}");
+        seats.insert(7, "{_id: %d, seat: %<d}"::formatted);
+        ClusterTime since = seats.now();
+        seats.update("{_id: 0}", "{$set: {seat: 100}}");
+        for (int id = 1; id < 7; id += 2) {
+            for (int[] move : new int[][] {{id, -1}, {id + 1, id}, {id, id + 1}}) {
+                seats.update("{_id: %d}".formatted(move[0]), "{$set: {seat: %d}}".formatted(move[1]));
+            }
+        }
+        ClusterTime until = seats.now();
+        seats.insert("{_id: 99, seat: 0}");
+
+        assertThat(seats.undo(since, until)).containsEntry("undone", 6).containsEntry("conflicts", 1);
+    }
+
+    @Test
+    void aPartialExpiryIsJudgedUnderItsCollation() {
+        Undoing orders = new Undoing(sandbox, "drafts")
+                .run("{createIndexes: '%s', indexes: [{key: {at: 1}, name: 'ttl', expireAfterSeconds: 2000000000,"
+                        + " partialFilterExpression: {state: 'draft'}, collation: {locale: 'en', strength: 2}}]}");
+        String at = "{$date: '" + Instant.now() + "'}";
+        orders.insert(2, i -> "{_id: %d, state: '%s', at: %s}".formatted(i, i == 0 ? "Draft" : "Paid", at));
+        ClusterTime since = orders.now();
+        orders.update("{}", "{$set: {state: 'open'}}");
+        ClusterTime until = orders.now();
+        orders.run("{collMod: '%s', index: {name: 'ttl', expireAfterSeconds: 0}}");
+
+        assertThat(orders.listed(orders.undo(since, until), "conflicts"))
+                .extracting(conflict -> conflict.get("_id"), conflict -> conflict.get("reason"))
+                .containsExactly(tuple(0, "as it was, a TTL index would delete it now"));
     }
 
     @Test

@@ -1,20 +1,23 @@
 package cutline.restore.ttl;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
 import cutline.bson.Fields;
 import cutline.bson.RawDocument;
 import cutline.mongo.Endpoint;
+import cutline.mongo.FilterJudge;
 import cutline.mongo.Server;
 import cutline.restore.schema.TtlRules;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.bson.BsonArray;
 import org.bson.BsonDateTime;
 import org.bson.BsonDocument;
 import org.bson.BsonValue;
-import org.bson.RawBsonDocument;
+import org.jspecify.annotations.Nullable;
 
 /** Tells which documents one collection's TTL rules would delete at the server's next pass. */
 public final class DueDocuments {
@@ -24,7 +27,12 @@ public final class DueDocuments {
     private final List<Deadline> deadlines = new ArrayList<>();
 
     /** Documents that match {@code filter} go if they have a date at {@code path} that is before {@code millis}. */
-    private record Deadline(List<String> path, long millis, BsonDocument filter) {}
+    private record Deadline(
+            List<String> path, long millis, @Nullable FilterJudge filter) {
+        boolean hasPassed(byte[] document) {
+            return hasDateBefore(RawDocument.of(document).decodeFor(List.of(path.getFirst())), path, millis);
+        }
+    }
 
     /** {@code server} only gives the time, and evaluates the filters of partial indexes. A time series is given as its buckets. */
     public DueDocuments(Endpoint server, BsonDocument options, List<BsonDocument> indexes) {
@@ -49,29 +57,27 @@ public final class DueDocuments {
     }
 
     public long count(List<byte[]> documents) {
-        long due = 0;
-        List<BsonDocument> undecided = new ArrayList<>();
-        List<String> dated =
-                deadlines.stream().map(deadline -> deadline.path().getFirst()).toList();
-        int bytes = 0;
-        for (byte[] raw : documents) {
-            BsonDocument document = RawDocument.of(raw).decodeFor(dated);
-            List<Deadline> passed = deadlines.stream()
-                    .filter(deadline -> hasDateBefore(document, deadline.path(), deadline.millis()))
-                    .toList();
-            if (passed.stream().anyMatch(deadline -> deadline.filter().isEmpty() || raw.length > BYTES_IN_COMMAND)) {
-                due++;
-            } else if (!passed.isEmpty()) {
-                undecided.add(Fields.of("$literal", new RawBsonDocument(raw)));
-                bytes += raw.length;
+        BitSet due = new BitSet();
+        for (Deadline deadline : deadlines) {
+            List<Integer> undecided = new ArrayList<>();
+            for (int i = 0; i < documents.size(); i++) {
+                byte[] document = documents.get(i);
+                if (!deadline.hasPassed(document)) {
+                    continue;
+                }
+                if (deadline.filter() == null || document.length > BYTES_IN_COMMAND) {
+                    due.set(i);
+                } else {
+                    undecided.add(i);
+                }
             }
-            if (bytes > BYTES_IN_COMMAND) {
-                due += countOnServer(undecided);
-                undecided.clear();
-                bytes = 0;
+            FilterJudge filter = deadline.filter();
+            if (filter != null) {
+                Endpoint.retrying(() -> filter.matching(Lists.transform(undecided, documents::get))).stream()
+                        .forEach(place -> due.set(undecided.get(place)));
             }
         }
-        return due + countOnServer(undecided);
+        return due.cardinality();
     }
 
     private void add(BsonDocument definition, String path, Instant now) {
@@ -80,30 +86,8 @@ public final class DueDocuments {
             deadlines.add(new Deadline(
                     Splitter.on('.').splitToList(path),
                     now.toEpochMilli() - TimeUnit.SECONDS.toMillis(seconds),
-                    definition.getDocument("partialFilterExpression", new BsonDocument())));
+                    FilterJudge.ofPartialIndex(definition, server.server()).orElse(null)));
         }
-    }
-
-    private long countOnServer(List<BsonDocument> literals) {
-        if (literals.isEmpty()) {
-            return 0;
-        }
-        List<BsonDocument> matches = deadlines.stream()
-                .map(deadline -> Fields.of(
-                        "$and",
-                        List.of(
-                                deadline.filter(),
-                                Fields.of(
-                                        String.join(".", deadline.path()),
-                                        Fields.of("$lt", new BsonDateTime(deadline.millis()))))))
-                .toList();
-        List<BsonDocument> pipeline = List.of(
-                Fields.of("$documents", literals),
-                Fields.of("$match", Fields.of("$or", matches)),
-                Fields.of("$count", "n"));
-        return server.all(Server.ADMIN, Fields.of("aggregate", 1, "pipeline", pipeline, "cursor", Fields.of())).stream()
-                .mapToLong(result -> result.getNumber("n").longValue())
-                .sum();
     }
 
     private static boolean hasDateBefore(BsonValue value, List<String> path, long millis) {

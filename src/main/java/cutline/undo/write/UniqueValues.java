@@ -2,8 +2,11 @@ package cutline.undo.write;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
+import cutline.bson.Field;
 import cutline.bson.Fields;
 import cutline.filter.FieldPath;
+import cutline.mongo.Endpoint;
+import cutline.mongo.FilterJudge;
 import cutline.run.Key;
 import cutline.undo.merge.RawValue;
 import cutline.undo.write.DamagedDocument.Obstacle;
@@ -128,26 +131,39 @@ public final class UniqueValues {
         waiting.push(ring);
     }
 
-    /** It only guides the order, so it may go by the store's last state, and find too many. */
+    /** It goes by the store's last state. One too many may join a ring, and is then listed with any conflict there. */
     private Stream<Key> holdersFor(DamagedDocument document) {
         byte[] wanted = document.likelyResult();
         if (wanted == null) {
             return Stream.empty();
         }
         return collection.indexes().stream()
-                .filter(index -> Fields.flag(index, "unique", false))
+                .filter(index -> Fields.flag(index, "unique", false) && isIn(index, wanted))
                 .flatMap(index -> holdersIn(index, wanted).stream());
+    }
+
+    private boolean isIn(BsonDocument index, byte[] document) {
+        if (Fields.flag(index, "sparse", false)) {
+            return index.getDocument("key").keySet().stream()
+                    .anyMatch(path -> !fieldsAt(path, document).isEmpty());
+        }
+        return FilterJudge.ofPartialIndex(index, collection.router().server())
+                .map(filter -> Endpoint.retrying(() -> filter.matches(document)))
+                .orElse(true);
+    }
+
+    private static List<Field> fieldsAt(String path, byte[] document) {
+        return new FieldPath(Splitter.on('.').splitToList(path)).fieldsIn(document);
     }
 
     private Set<Key> holdersIn(BsonDocument index, byte[] wanted) {
         List<BsonDocument> terms = new ArrayList<>();
         terms.add(index.getDocument("partialFilterExpression", new BsonDocument()));
         for (String path : index.getDocument("key").keySet()) {
-            List<BsonValue> values = new FieldPath(Splitter.on('.').splitToList(path))
-                    .fieldsIn(wanted).stream()
-                            .map(field -> RawValue.of(field).decode())
-                            .flatMap(value -> value.isArray() ? value.asArray().stream() : Stream.of(value))
-                            .toList();
+            List<BsonValue> values = fieldsAt(path, wanted).stream()
+                    .map(field -> RawValue.of(field).decode())
+                    .flatMap(value -> value.isArray() ? value.asArray().stream() : Stream.of(value))
+                    .toList();
             terms.add(Fields.of(path, Fields.of("$in", values.isEmpty() ? List.of(BsonNull.VALUE) : values)));
         }
         BsonDocument collation = index.getDocument("collation", Fields.of("locale", "simple"));
