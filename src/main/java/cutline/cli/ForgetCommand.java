@@ -31,6 +31,7 @@ import cutline.mongo.Cluster;
 import cutline.mongo.Server;
 import cutline.past.ErasedDocuments;
 import cutline.past.Name;
+import cutline.restore.protocol.UndoPoint;
 import cutline.store.MissingObject;
 import cutline.store.ObjectStore;
 import cutline.store.Stores;
@@ -143,6 +144,7 @@ final class ForgetCommand implements Runnable {
         store.post("forget", "Recorded " + what + " as erased");
         Optional<String> rival = restoreOrUndoSince(cluster.control(), endedBefore);
         UndoList.erase(cluster.control(), erasure);
+        UndoPoint.erase(cluster.control(), erasure);
         awaitCopy(isInCluster);
         if (rival.isPresent()) {
             throw new Failure(

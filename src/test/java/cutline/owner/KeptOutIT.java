@@ -124,7 +124,7 @@ class KeptOutIT {
     }
 
     @Test
-    @Order(3)
+    @Order(4)
     void theIdsOfARestoreLeaveTheControlTables() {
         collection("customers").insertOne(new Document("_id", "ann@example.com"));
         Snapshot withIt = shop.remember();
@@ -133,16 +133,16 @@ class KeptOutIT {
                 .succeeded();
         collection("customers").deleteOne(Filters.eq("ann@example.com"));
 
+        cli.json("forget", "shop.customers", "--id", "ann@example.com", "--yes");
+
         MongoDatabase admin = sandbox.cluster().client().getDatabase("admin");
-        Await.until(
-                "the id to be gone",
-                () -> Stream.of("cutline.state", "cutline.events", "cutline.commands")
-                        .flatMap(table -> admin.getCollection(table).find().into(new ArrayList<>()).stream())
-                        .noneMatch(row -> row.toString().contains("ann@example.com")));
+        assertThat(Stream.of("cutline.state", "cutline.events", "cutline.commands")
+                        .flatMap(table -> admin.getCollection(table).find().into(new ArrayList<>()).stream()))
+                .noneMatch(row -> row.toString().contains("ann@example.com"));
     }
 
     @Test
-    @Order(4)
+    @Order(5)
     void forgetWorksOverDamageThatHasBeenMended() {
         Archive archive = shop.archive();
         archive.store()
@@ -160,7 +160,7 @@ class KeptOutIT {
     }
 
     @Test
-    @Order(5)
+    @Order(6)
     void theStoreThatACollectionWasLoadedFromDoesNotBringThemBack() {
         collection("guests").insertMany(List.of(new Document("_id", 1), new Document("_id", 2)));
         Snapshot withIt = shop.remember();
@@ -186,7 +186,7 @@ class KeptOutIT {
     }
 
     @Test
-    @Order(6)
+    @Order(7)
     void anOlderCopyDoesNotBringThemBackOnceTheStoreIsLost() {
         try (LocalStore other = new LocalStore(LAB.newFolder())) {
             other.start();

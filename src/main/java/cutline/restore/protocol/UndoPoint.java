@@ -1,14 +1,18 @@
 package cutline.restore.protocol;
 
+import cutline.archive.Erasure;
 import cutline.base.ClusterTime;
 import cutline.control.Control;
 import cutline.control.Row;
 import cutline.control.Rows;
+import cutline.past.ErasedDocuments;
 import cutline.restore.plan.Scope;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.bson.BsonDocument;
+import org.bson.BsonNull;
 
 /**
  * The moment just before a partial restore. Naming something that did not exist at the time asked for is taken for a
@@ -34,6 +38,26 @@ public record UndoPoint(ClusterTime time, Scope scope, List<BsonDocument> ids) {
                         .reversed())
                 .skip(MOST_KEPT)
                 .forEach(rows.table()::delete);
+    }
+
+    /** Drops the erased ids. A point that is left with none would stand for its whole collection, so it goes. */
+    public static void erase(Control control, Erasure erasure) {
+        ErasedDocuments erased = ErasedDocuments.of(erasure.ids());
+        Rows<UndoPoint> rows = rows(control);
+        for (Row<UndoPoint> row : rows.list()) {
+            UndoPoint point = row.value();
+            List<BsonDocument> left = point.ids.stream()
+                    .filter(key -> !erased.containsId(key.get("_id", BsonNull.VALUE)))
+                    .toList();
+            if (left.size() == point.ids.size() || Collections.disjoint(point.scope.only(), erasure.names())) {
+                continue;
+            }
+            if (left.isEmpty()) {
+                rows.delete(row);
+            } else {
+                rows.replace(row, new UndoPoint(point.time, point.scope, left));
+            }
+        }
     }
 
     private static Rows<UndoPoint> rows(Control control) {
