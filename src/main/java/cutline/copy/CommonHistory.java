@@ -8,6 +8,7 @@ import cutline.copy.Documents.Document;
 import cutline.owner.CopyFence;
 import cutline.store.ObjectStore;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.Optional;
 
 /** Proves that a copy is an earlier state of its source. So a wipe does not spread, and two histories never mix. */
@@ -23,10 +24,10 @@ final class CommonHistory {
                 throw CopyFence.diverged(key);
             }
         });
-        // No version of the ledger is ever deleted.
+        // No version of the ledger is ever deleted, but a store that began as a copy has only some of the earlier ones.
         copied.records()
                 .ledger()
-                .filter(key -> source.store().list(key, 1).isEmpty())
+                .filter(key -> source.store().list(key, 1).isEmpty() && !listsLastBackupOf(copied, now))
                 .ifPresent(key -> {
                     throw CopyFence.diverged(key);
                 });
@@ -37,6 +38,15 @@ final class CommonHistory {
             requireOn(source.layers(id), group.layersTail(), copy.store(), held.layersTail());
             return id;
         });
+    }
+
+    private static boolean listsLastBackupOf(StoreState copied, StoreState now) {
+        return copied.view()
+                .ledger()
+                .lastDone()
+                .flatMap(last ->
+                        now.view().ledger().backup(last.id()).filter(same -> Objects.equals(same.time(), last.time())))
+                .isPresent();
     }
 
     private static void requireOn(Chain<?, ?> chain, Link<?, ?> tail, ObjectStore copy, Link<?, ?> copiedTail) {

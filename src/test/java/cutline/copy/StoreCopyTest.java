@@ -395,6 +395,30 @@ class StoreCopyTest {
     }
 
     @Test
+    void aCopyGoesOnFromTheStoreThatItsClusterHasMovedToButNotFromAnothersCopy() {
+        fullBackup();
+        run();
+        group.advance(5, 3);
+        backup();
+        Archive stranger = new Archive(new MemoryStore());
+        ModelGroup other = new ModelGroup(stranger, ModelGroup.PLAIN, new Random(2), 40);
+        other.storeSomeHours();
+        Stream.of("a", "b", "c").forEach(other::done);
+
+        assertThatThrownBy(() -> run(movedFrom(stranger), copy)).hasMessageContaining("the copy's ledger/");
+        run(movedFrom(source), copy);
+
+        assertExactAndReaches(group.now());
+    }
+
+    private Archive movedFrom(Archive left) {
+        Archive moved = new Archive(new MemoryStore());
+        run(left, moved);
+        new CopyFence(moved.store()).takeOver();
+        return moved;
+    }
+
+    @Test
     void aStoreIsNoCopyOfItself() {
         fullBackup();
         List<Listed> before = sourceStore.list("");
@@ -601,7 +625,11 @@ class StoreCopyTest {
     }
 
     private StoreCopy.Copied run(Archive into) {
-        return new StoreCopy(source, into, new StoreCopy.Watcher() {
+        return run(source, into);
+    }
+
+    private StoreCopy.Copied run(Archive from, Archive into) {
+        return new StoreCopy(from, into, new StoreCopy.Watcher() {
                     @Override
                     public void progress(long bytesDone, long bytesFound) {}
 
