@@ -14,6 +14,7 @@ import cutline.control.AgentInfo;
 import cutline.control.BackupRules;
 import cutline.control.Control;
 import cutline.control.LiveAgents;
+import cutline.control.MoveLock;
 import cutline.control.Operation;
 import cutline.control.Row;
 import cutline.control.Rows;
@@ -153,6 +154,12 @@ final class InitCommand implements Runnable {
     }
 
     private Saved save(Cluster connected) {
+        try (MoveLock lock = new MoveLock(connected.control())) {
+            return save(connected, lock);
+        }
+    }
+
+    private Saved save(Cluster connected, MoveLock lock) {
         Control control = connected.control();
         requireKeyIfAgentsHaveOne(control);
         while (true) {
@@ -160,7 +167,11 @@ final class InitCommand implements Runnable {
             Optional<Settings> old = current.map(Row::value);
             StoreAddress store = store(old.map(Settings::store));
             boolean moved = !old.map(Settings::store).equals(Optional.of(store));
-            old.filter(saved -> !saved.store().isSameFolder(store)).ifPresent(_ -> requireIdleToMove(control));
+            boolean leaves =
+                    old.filter(saved -> !saved.store().isSameFolder(store)).isPresent();
+            if (leaves) {
+                lock.requireIdle();
+            }
             if (moved) {
                 requireRightToChooseStore(connected);
                 Stores.requireUnredirected(store);
@@ -178,7 +189,8 @@ final class InitCommand implements Runnable {
                 Archive archive = new Archive(opened);
                 CopyFence fence = new CopyFence(opened);
                 if (moved && old.isPresent() && isAnotherStore(control, store, archive)) {
-                    requireIdleToMove(control);
+                    leaves = true;
+                    lock.requireIdle();
                 }
                 fence.finishLastRun();
                 archive.ledger().register(Topology.leadingGroup(connected));
@@ -206,6 +218,9 @@ final class InitCommand implements Runnable {
                 RetentionChange retention = retentionChange(settings, old, history, now);
                 KeepChange keeping = new KeepChange(oldKept, !isEmpty, policy, now);
                 confirm(retention, keeping);
+                if (leaves) {
+                    lock.hold();
+                }
                 claim(new StoreOwnership(connected, store, archive));
                 fence.takeOver();
                 archive.exclusions().set(rules.excluded());
@@ -307,12 +322,6 @@ final class InitCommand implements Runnable {
         return new CopyFence(archive.store()).isCopy()
                 || control.copies().get(address.describe()).isPresent()
                 || archive.ledger().read().groups().isEmpty();
-    }
-
-    private static void requireIdleToMove(Control control) {
-        control.operations().running().ifPresent(operation -> {
-            throw new Refused("the store cannot change while " + operation.describe() + " is running");
-        });
     }
 
     /** Marks the store as this cluster's, or is refused because it is another's. */

@@ -10,8 +10,10 @@ import org.bson.BsonDocument;
 
 /** All of a cluster's control tables. */
 public record Control(Table table, CappedTables cappedTables) {
+    static final String SETTINGS = "settings";
+
     public Rows<Settings> settings() {
-        return new Rows<>(table, "settings", Settings.class);
+        return new Rows<>(table, SETTINGS, Settings.class);
     }
 
     public Settings requireSettings() {

@@ -63,7 +63,7 @@ public final class Operations {
         // The result is read after the lock, because it is written before the lock is released.
         if (other.id().equals(operation.id()) || hasEnded(operation.id())) {
             if (!other.holdsLock()) {
-                lock.delete(row);
+                vacate(row);
             }
             return true;
         }
@@ -72,18 +72,53 @@ public final class Operations {
             release(other.id());
             return false;
         }
+        if (MoveLock.isInForce(row)) {
+            throw new Refused(Refused.Kind.CONFLICT, "'cutline init' is moving the store; try again in a minute");
+        }
+        if (MoveLock.isMove(row)) {
+            vacate(row);
+            return false;
+        }
         sending.run();
         return lock.replace(row, operation).isPresent();
     }
 
     /** After this, no request that is on its way can start an operation. A command that is still trying tries again. */
     public void voidRequests() {
-        lock.deleteIf(Rows.ONLY, operation -> !operation.holdsLock());
+        while (!lock.get(Rows.ONLY)
+                .filter(row -> !row.value().holdsLock())
+                .map(this::vacate)
+                .orElse(true)) {
+            // The row has changed under it.
+        }
     }
 
     /** The same, for requests whose senders have given up. */
     public void voidOldRequests() {
-        lock.deleteAll(row -> !row.value().holdsLock() && row.age().compareTo(VACANCY_LASTS) > 0);
+        lock.list().stream()
+                .filter(row -> !row.value().holdsLock() && row.age().compareTo(VACANCY_LASTS) > 0)
+                .forEach(this::vacate);
+    }
+
+    /** False if the row has changed. A {@link MoveLock} stays while it is in force. */
+    private boolean vacate(Row<Operation> vacancy) {
+        if (MoveLock.isInForce(vacancy)) {
+            return true;
+        }
+        if (MoveLock.isMove(vacancy)) {
+            outdateSettings();
+        }
+        return lock.delete(vacancy);
+    }
+
+    /** Rewrites them as they are, whichever release wrote them, so that no compare-and-set from before can succeed. */
+    void outdateSettings() {
+        Table table = lock.table();
+        while (table.get(Control.SETTINGS)
+                .filter(row -> table.replace(row, row.value()).isEmpty())
+                .isPresent()) {
+            // The reading may have been stale.
+        }
     }
 
     public Optional<Operation> running() {
