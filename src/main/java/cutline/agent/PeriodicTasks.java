@@ -18,6 +18,7 @@ import cutline.inspect.LiveIds;
 import cutline.job.AgentContext;
 import cutline.log.Joining;
 import cutline.owner.StoreRecords;
+import cutline.owner.UnprovenCopies;
 import cutline.restore.Restores;
 import cutline.store.StoreAddress;
 import cutline.undo.FrozenHolderWatch;
@@ -68,6 +69,11 @@ final class PeriodicTasks implements AutoCloseable {
         every(SOMETIMES, "watch the running backup", new MajorityProbe(context, reader, state)::look);
         every(SOMETIMES, "delete ended leases", this::deleteEndedLeases);
         every(SOMETIMES, "start a new image", () -> reimage(reimage));
+        every(
+                SOMETIMES.multipliedBy(4),
+                "compare the store's full copies with the cluster's",
+                () -> asLogHolder(archive -> new UnprovenCopies(context.control(), archive)
+                        .reconcile(context.group(), context.clock().now())));
         if (!context.group().leads()) {
             every(
                     SOMETIMES.multipliedBy(3),

@@ -8,6 +8,7 @@ import cutline.control.Control;
 import cutline.control.Operation;
 import cutline.control.Result;
 import cutline.image.ImageCopy;
+import cutline.owner.UnprovenCopies;
 import java.util.List;
 
 /** Ends a backup: the outcome, then the chains, then the lock. Anyone may do it, and anyone may finish it. */
@@ -19,6 +20,7 @@ public record BackupFinisher(Control control, Archive archive) {
             ImageCopy.chain(archive, outcome.id(), group).close();
             return group;
         });
+        new UnprovenCopies(control, archive).note(outcome);
         return control.operations().finish(resultOf(outcome));
     }
 

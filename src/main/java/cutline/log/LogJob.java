@@ -21,6 +21,7 @@ import cutline.mongo.Coordinators;
 import cutline.mongo.NoOp;
 import cutline.oplog.NotUnderstood;
 import cutline.owner.StoreRecords;
+import cutline.owner.UnprovenCopies;
 import cutline.run.RunRef;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -69,6 +70,8 @@ public final class LogJob implements Job {
                 .register(context.group(), () -> context.control().leases().groupsHolding(Lease.LOG));
         // The store may be a copy, or have been put back. What it lacks must be there before it gets any later time.
         new StoreRecords(context.control(), archive).reconcile();
+        new UnprovenCopies(context.control(), archive)
+                .reconcile(context.group(), context.clock().now());
         if (context.group().leads()) {
             context.cluster().erasures().copyTo(archive);
         }
