@@ -120,11 +120,12 @@ public record TargetArchive(Control control, Optional<Archive> archive, Clock cl
     /** Records in the control tables which times {@code state}, whose outcome is decided, has left mixed. */
     static void settle(Control control, State state) {
         ClusterTime cleanAt = Objects.requireNonNull(state.verdict()).cleanAt();
-        ClusterTime blockedAt = state.block().at();
+        // Not the block's final time: a successor that has to block after all clears that, with the span begun.
+        ClusterTime blockingSince = state.block().since();
         if (cleanAt != null) {
             new DirtySpans(control).end(cleanAt);
-        } else if (blockedAt != null && state.frozen() == null && state.canLeaveMixture()) {
-            new DirtySpans(control).abandon(state.operation(), blockedAt);
+        } else if (blockingSince.isAfter(ClusterTime.MIN) && state.frozen() == null && state.canLeaveMixture()) {
+            new DirtySpans(control).abandon(state.operation(), blockingSince);
         }
         mirror(control, state);
     }

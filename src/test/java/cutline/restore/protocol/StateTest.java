@@ -1,9 +1,17 @@
 package cutline.restore.protocol;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import cutline.archive.DirtySpan;
 import cutline.base.ClusterTime;
+import cutline.control.Control;
+import cutline.control.DirtySpans;
+import cutline.control.ManualClock;
+import cutline.control.MemoryTable;
+import cutline.control.Rows;
+import cutline.control.Silence;
 import cutline.restore.plan.Placement;
 import cutline.restore.plan.Request;
 import cutline.restore.plan.Request.Method;
@@ -11,7 +19,7 @@ import cutline.restore.plan.Scope;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Which restores may repair what a failed one has left. */
+/** What a failed restore leaves, and which restores may repair that. */
 class StateTest {
     private static final int MORNING = 100;
     private static final int NOON = 200;
@@ -42,6 +50,26 @@ class StateTest {
 
         assertThatCode(() -> left.requireRepairedBy(request(NOON, Method.REWIND)))
                 .doesNotThrowAnyException();
+    }
+
+    /** A leader began the span and died. Its successor met a client's write, and was asking for the block. */
+    @Test
+    void aFailureBeforeTheFirstChangeLeavesNoSpanOpen() {
+        Control control = new Control(new MemoryTable(new ManualClock()), new Silence());
+        DirtySpans spans = new DirtySpans(control);
+        spans.begin("restore", ClusterTime.of(NOON, 1));
+        State cancelled = State.begin("restore", request(MORNING, Method.LOAD), Placement.NONE, null)
+                .with(new State.Block(false, true, ClusterTime.of(NOON, 2), null))
+                .in(Phase.BLOCKING)
+                .cancelled("cancelled");
+
+        TargetArchive.settle(control, cancelled);
+
+        assertThat(new Rows<>(control.table(), DirtySpans.ROW, DirtySpans.Spans.class)
+                        .value(Rows.ONLY)
+                        .orElseThrow()
+                        .spans())
+                .noneMatch(DirtySpan::isOpen);
     }
 
     private static State failIn(Phase phase, int second, State previous) {
