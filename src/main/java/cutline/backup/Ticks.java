@@ -1,8 +1,12 @@
 package cutline.backup;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Range;
 import cutline.archive.Archive;
+import cutline.archive.ArchiveView;
 import cutline.archive.Outcome;
+import cutline.archive.Span;
+import cutline.base.Damaged;
 import cutline.base.Refused;
 import cutline.control.BackupRules;
 import cutline.control.Control;
@@ -12,6 +16,7 @@ import cutline.control.Row;
 import cutline.control.Rows;
 import cutline.control.Schedule;
 import cutline.control.Settings;
+import cutline.store.MissingObject;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
@@ -60,10 +65,7 @@ public final class Ticks {
         try {
             if (control.operations().result(id).isEmpty()) {
                 BackupRequest request = new BackupRequest(
-                        needsFull(
-                                archive.contents().backups(),
-                                controlSnapshot.rules().fullCopy(),
-                                tick),
+                        needsFull(archive, controlSnapshot.rules().fullCopy(), tick),
                         controlSnapshot.rules().bytesPerSecond());
                 Backups.start(control, Backups.operation(id, STARTED_BY, settings.readAt(), request));
             }
@@ -102,6 +104,31 @@ public final class Ticks {
 
     private static Instant countsFrom(Row<Settings> settings) {
         return Objects.requireNonNullElse(settings.value().lastTick(), settings.writtenAt());
+    }
+
+    static boolean needsFull(Archive archive, BackupRules.@Nullable FullCopy full, Instant tick) {
+        List<Outcome> backups = archive.contents().backups();
+        if (full == null && fullCopies(backups).findAny().isEmpty()) {
+            return !hasRecentCopies(archive, tick);
+        }
+        return needsFull(backups, full, tick);
+    }
+
+    /** A short retention lets the last full copy's outcome go, but each base names the copy that it descends from. */
+    private static boolean hasRecentCopies(Archive archive, Instant tick) {
+        try {
+            ArchiveView view = archive.view();
+            List<Span> spans = view.window().spans();
+            // A copy that seems to lie ahead was made under a fast clock, and may be of any age.
+            Range<Instant> recent = Range.openClosed(tick.minus(FULL_EVERY), tick.plus(CLOCKS_MAY_DIFFER));
+            return !spans.isEmpty()
+                    && view.window().groupsAt(spans.getLast().to()).stream()
+                            .map(group -> view.group(group.id()).orElseThrow())
+                            .map(group -> group.lineOf(group.bases().getLast()).instant())
+                            .allMatch(copied -> recent.contains(copied));
+        } catch (Damaged | MissingObject | Refused noReasonToSkipTheTick) {
+            return false;
+        }
     }
 
     /** A full copy that fails is made up at the next tick. One that is cancelled waits for its next day and hour. */

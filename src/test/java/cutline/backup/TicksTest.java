@@ -2,12 +2,17 @@ package cutline.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import cutline.archive.Archive;
 import cutline.archive.Outcome;
 import cutline.base.ClusterTime;
+import cutline.compaction.Compactor;
+import cutline.compaction.ModelGroup;
 import cutline.control.BackupRules;
+import cutline.store.MemoryStore;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class TicksTest {
@@ -35,6 +40,24 @@ class TicksTest {
     @Test
     void oneThatHasExpiredWasNotMissed() {
         assertThat(needsFull(100, done(76, false), done(99, false))).isFalse();
+    }
+
+    @Test
+    void withoutARuleItIsAWeekAfterTheLastThoughThatHasExpired() {
+        Archive archive = new Archive(new MemoryStore());
+        ModelGroup group = new ModelGroup(archive, ModelGroup.PLAIN, new Random(1), 10);
+        Instant copied = group.now().instant();
+        assertThat(Ticks.needsFull(archive, null, copied)).isTrue();
+        group.done("full", group.copy("full", 1));
+        group.churn(86_400);
+        group.churn(86_400);
+        new Compactor(archive, ModelGroup.PLAIN, 1).settle();
+        archive.ledger().update(ledger -> ledger.withBackups(List.of()));
+
+        assertThat(Ticks.needsFull(archive, null, copied.plus(Duration.ofDays(6))))
+                .isFalse();
+        assertThat(Ticks.needsFull(archive, null, copied.plus(Duration.ofDays(7))))
+                .isTrue();
     }
 
     private static boolean needsFull(int hour, Outcome... backups) {
