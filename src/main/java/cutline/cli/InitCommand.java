@@ -28,6 +28,7 @@ import cutline.oplog.ExcludedNames;
 import cutline.owner.CopyFence;
 import cutline.owner.StoreOwnership;
 import cutline.owner.StoreRecords;
+import cutline.owner.UnprovenCopies;
 import cutline.restore.fence.Hosts;
 import cutline.store.KeyFile;
 import cutline.store.ObjectStore;
@@ -231,6 +232,10 @@ final class InitCommand implements Runnable {
                 records.adoptSettings();
                 if (moved) {
                     connected.erasures().copyTo(archive);
+                    // So that the very next backup copies them again.
+                    history.ledger()
+                            .groups()
+                            .forEach(group -> new UnprovenCopies(control, archive).reconcile(group, now));
                 }
             }
             if (approves) {
