@@ -6,6 +6,7 @@ import cutline.archive.Archive;
 import cutline.archive.LogPosition;
 import cutline.base.Clock;
 import cutline.base.Failure;
+import cutline.base.Fenced;
 import cutline.base.Records;
 import cutline.base.Refused;
 import cutline.control.Control;
@@ -211,6 +212,10 @@ final class Admission {
 
     private void requireApproved(StoreAddress address) {
         if (!address.equals(approved) && !place.cluster().storeApproval().allows(address)) {
+            if (!control.requireSettings().store().equals(address)) {
+                // The job began before init, and its successor takes the new address.
+                throw new Fenced("the store is no longer " + address.describe(), 0);
+            }
             throw new Refused("the settings name " + address.describe() + ", which no login with the role "
                     + Access.BACKUP.role() + " has chosen; run 'cutline init --store' as such a user");
         }

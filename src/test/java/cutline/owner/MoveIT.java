@@ -26,6 +26,7 @@ class MoveIT {
     @RegisterExtension
     static final Lab LAB = new Lab();
 
+    private static final String INDEXING = "hangCreateIndexesBeforeStartingIndexBuild";
     private static final String OLDER = "s3://" + LocalStore.BUCKET + "/older";
 
     private static Sandbox sandbox;
@@ -34,14 +35,33 @@ class MoveIT {
 
     @BeforeAll
     static void backUp() {
-        sandbox = LAB.sandbox(ClusterSpec.replicaSet().members(1));
+        sandbox = LAB.sandbox(ClusterSpec.replicaSet().members(1).testCommands());
         shop = Shop.open(sandbox, "--exclude", "shop.sessions");
         cli = shop.cli();
     }
 
     @Test
     void aNewEndpointAloneIsTheSameStore() {
-        cli.json("init", "--endpoint", "http://localhost:" + sandbox.store().port());
+        collection("parts").insertOne(new Document("code", 1));
+        collection("parts").createIndex(new Document("code", 1));
+        String[] load = {
+            "restore", "--yes", "--time", now(), "--only", "shop.parts", "--method", "load", "--wait-for-lock", "2min"
+        };
+        Cli.Running loading;
+        Document hold = new Document("configureFailPoint", INDEXING);
+        sandbox.cluster().admin(hold.append("mode", "alwaysOn"));
+        try {
+            loading = cli.start(load);
+            sandbox.cluster()
+                    .admin(new Document("waitForFailPoint", INDEXING)
+                            .append("timesEntered", 1)
+                            .append("maxTimeMS", 90_000));
+            cli.json("init", "--endpoint", "http://localhost:" + sandbox.store().port());
+            now();
+        } finally {
+            sandbox.cluster().admin(hold.append("mode", "off"));
+        }
+        loading.await().succeeded();
 
         shop.order("at the new address");
 
