@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -52,6 +53,16 @@ public final class Origins {
         return rows.list().stream()
                 .flatMap(row -> row.value().origins().stream())
                 .toList();
+    }
+
+    /** The collections that were loaded from {@code store}, by their UUIDs there, whatever endpoint it had then. */
+    public Set<UUID> sourcesIn(StoreAddress store) {
+        return rows.list().stream()
+                .map(Row::value)
+                .filter(loaded -> loaded.store().toString().equals(store.toString()))
+                .flatMap(loaded -> loaded.origins().stream())
+                .map(Origin::source)
+                .collect(Collectors.toSet());
     }
 
     /** For each store but the cluster's own, the collections that were loaded from there. */

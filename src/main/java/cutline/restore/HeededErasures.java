@@ -3,11 +3,16 @@ package cutline.restore;
 import com.mongodb.MongoServerException;
 import cutline.archive.Archive;
 import cutline.archive.Erasure;
+import cutline.control.Origins;
 import cutline.mongo.ErrorCodes;
 import cutline.restore.plan.Request;
+import cutline.store.StoreAddress;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -21,13 +26,18 @@ record HeededErasures(Restores restores, Request request) {
 
     /** The target's own store may be the very thing that was lost, so it gets only {@code patience}. */
     List<Erasure> read(Duration patience) {
-        Stream<Erasure> ofTarget = request.from() == null
-                ? inCluster().stream()
-                : Stream.concat(inCluster().stream(), inOwnStore(patience).stream())
-                        .map(HeededErasures::byUuidAlone);
-        return Stream.concat(restores.source(request.from()).erasures().from(request.time()).stream(), ofTarget)
+        StoreAddress from = request.from();
+        Stream<Erasure> ofTarget = from == null ? inCluster().stream() : ofTargetIn(from, patience);
+        return Stream.concat(restores.source(from).erasures().from(request.time()).stream(), ofTarget)
                 .distinct()
                 .toList();
+    }
+
+    /** A store that the collection was loaded from holds its past, where it may have had yet other UUIDs. */
+    private Stream<Erasure> ofTargetIn(StoreAddress other, Duration patience) {
+        Set<UUID> loaded = new Origins(restores.cluster().control()).sourcesIn(other);
+        return Stream.concat(inCluster().stream(), inOwnStore(patience).stream())
+                .map(erasure -> Collections.disjoint(loaded, erasure.collections()) ? byUuidAlone(erasure) : erasure);
     }
 
     /** An operator's command may not read them. Every agent may. */

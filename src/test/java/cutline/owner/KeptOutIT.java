@@ -163,6 +163,8 @@ class KeptOutIT {
     @Order(6)
     void theStoreThatACollectionWasLoadedFromDoesNotBringThemBack() {
         collection("guests").insertMany(List.of(new Document("_id", 1), new Document("_id", 2)));
+        Snapshot underAnotherUuid = shop.remember();
+        collection("guests").aggregate(List.of(Aggregates.out("guests"))).toCollection();
         Snapshot withIt = shop.remember();
         String[] fromOld = {
             "--from",
@@ -180,9 +182,11 @@ class KeptOutIT {
         collection("guests").deleteOne(Filters.eq(1));
         cli.json("forget", "shop.guests", "--id", "1", "--yes");
 
-        shop.restore(withIt, fromOld).succeeded();
+        for (Snapshot time : List.of(underAnotherUuid, withIt)) {
+            shop.restore(time, fromOld).succeeded();
 
-        assertThat(collection("guests").distinct("_id", Integer.class)).containsExactly(2);
+            assertThat(collection("guests").distinct("_id", Integer.class)).containsExactly(2);
+        }
     }
 
     @Test
