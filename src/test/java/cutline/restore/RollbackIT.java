@@ -2,6 +2,7 @@ package cutline.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.mongodb.MongoException;
 import com.mongodb.client.MongoDatabase;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
@@ -15,6 +16,7 @@ import cutline.lab.sandbox.Sandbox;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.bson.Document;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -60,6 +62,41 @@ class RollbackIT {
         Menagerie.insert(cluster.client(), "newer", "things", 1, _ -> "{}");
         cluster.restore(loaded);
         cluster.assertHolds(good);
+    }
+
+    /** A batch that followed the primary would come before those that the election undid. */
+    @Test
+    void aQuickElectionDoesNotDisorderACappedCollection() {
+        Sandbox sandbox = LAB.sandbox(ClusterSpec.sharded(1).testCommands());
+        Rewinding db = Rewinding.in(sandbox, Tollmere.DATABASE);
+        db.run("{create: 'log', capped: true, size: 100000000}");
+        db.insert("log", 12, i -> "{_id: %d, pad: '%s'}".formatted(i, "x".repeat(600_000)));
+        Rewinding.backedUp(sandbox);
+        Snapshot good = db.remember();
+        Node primary = sandbox.cluster().shard(0).primary();
+        List<Node> secondaries = sandbox.cluster().shard(0).secondaries();
+
+        Trap fill = Trap.on(primary.client(), "insert");
+        Cli.Running restore = db.restoring().start(good, "--only", db.db(), "--no-undo");
+        fill.awaitHits(1);
+        secondaries.forEach(secondary -> stopReplication(secondary, "alwaysOn"));
+        slowInserts(primary); // In place of the trap.
+        Await.until("inserts that only the primary has", () -> staged(primary) > 0);
+        primary.kill();
+        secondaries.forEach(secondary -> stopReplication(secondary, "off"));
+        Await.until("a new primary", () -> secondaries.stream().anyMatch(RollbackIT::stepsUp));
+
+        restore.await().succeeded();
+        db.restoring().assertHolds(good);
+    }
+
+    private static boolean stepsUp(Node member) {
+        try {
+            member.admin(new Document("replSetStepUp", 1).append("skipDryRun", true));
+            return true;
+        } catch (MongoException lost) {
+            return false;
+        }
     }
 
     /** Leaves the test time to step in. */

@@ -92,7 +92,7 @@ public record StagingCopy(RestoreContext job, String shard, Endpoint group, Plan
         }
     }
 
-    /** Only the primary is waited for; see {@link Barrier}. {@code merging} says that several shards' documents meet here. */
+    /** Unless the order counts, only the primary is waited for; see {@link Barrier}. {@code merging} says that several shards' documents meet here. */
     public void insert(List<byte[]> batch, boolean merging) {
         // In stretches, for the sake of a capped collection's order.
         for (int start = 0, end = 1; start < batch.size(); end++) {
@@ -111,7 +111,12 @@ public record StagingCopy(RestoreContext job, String shard, Endpoint group, Plan
     private void insertAsUsual(List<byte[]> batch, boolean merging) {
         List<RawBsonDocument> documents = Lists.transform(batch, RawBsonDocument::new);
         BsonDocument insert = command("insert");
-        insert.putAll(Fields.of("documents", documents, "ordered", false, "writeConcern", Fields.of("w", 1)));
+        insert.putAll(Fields.of("documents", documents, "ordered", false));
+        // If an election could undo this batch, the next might reach the new primary first, and a repeat cannot mend
+        // the order.
+        if (!source().keepsInsertionOrder()) {
+            insert.putAll(Fields.of("writeConcern", Fields.of("w", 1)));
+        }
         insert.putAll(InsertOptions.asTheyWere(source()));
         BsonArray duplicates = send(insert).getArray("writeErrors", new BsonArray());
         if (merging && !duplicates.isEmpty()) {
