@@ -20,6 +20,17 @@ public record FailedAttempts(int count, Instant since, String cause, long bytesD
 
     private static final int LONGEST_CAUSE = 1_000;
 
+    private static final String DIED = " died or lost contact";
+
+    static String deathOf(Holder holder) {
+        return "the agent of " + holder.host() + DIED;
+    }
+
+    /** Whether the last one ended with no error of its own. */
+    public boolean endedInDeath() {
+        return cause.endsWith(DIED);
+    }
+
     public boolean areTooMany(Instant now, Duration patience) {
         return count >= MOST && !now.isBefore(since.plus(patience));
     }

@@ -57,9 +57,8 @@ public final class Leases {
         return current.filter(Leases::isFree).flatMap(row -> {
             Holder next = new Holder(host, run, row.value().claimed().token() + 1);
             Lease last = row.value();
-            Lease counted = last.isHeld()
-                    ? last.failedWith("the agent of " + last.claimed().host() + " died or lost contact", row.readAt())
-                    : last;
+            Lease counted =
+                    last.isHeld() ? last.failedWith(FailedAttempts.deathOf(last.claimed()), row.readAt()) : last;
             return rows.replace(row, counted.claimedBy(next).in(Lease.State.HELD));
         });
     }

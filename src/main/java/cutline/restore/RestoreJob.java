@@ -13,12 +13,14 @@ import cutline.job.AgentContext;
 import cutline.job.HeldLease;
 import cutline.job.Job;
 import cutline.mongo.Access;
+import cutline.mongo.Endpoint;
 import cutline.past.ClusterAt;
 import cutline.past.GroupAt;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.DesiredState;
 import cutline.restore.plan.Placement;
 import cutline.restore.plan.Request;
+import cutline.restore.plan.Scope;
 import cutline.restore.protocol.Dirty;
 import cutline.restore.protocol.Leader;
 import cutline.restore.protocol.RestoreFinisher;
@@ -29,9 +31,13 @@ import cutline.restore.protocol.TargetArchive;
 import cutline.restore.protocol.Worker;
 import cutline.restore.route.MongoTarget;
 import cutline.restore.route.RestoreContext;
+import cutline.restore.schema.IndexBuilds;
+import cutline.restore.schema.LiveCatalog;
 import cutline.run.RunReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -69,6 +75,11 @@ public final class RestoreJob implements Job {
         Hosts hosts =
                 new Hosts(context.cluster(), request.routers(), heldLease::progressed, () -> requireCurrent(heldLease));
         TargetArchive history = restores.history();
+        if (heldLease.lease().failedAttempts().endedInDeath() && isBuildingIndexes(heldLease)) {
+            // The server goes on with a build, which may take hours and shows no bytes. So that death has held nothing
+            // up.
+            heldLease.advanced();
+        }
         if (context.group().leads()) {
             Leader.run(
                     heldLease,
@@ -87,6 +98,16 @@ public final class RestoreJob implements Job {
                     state -> new ReopeningRoute(() -> heldLease.waiting(() -> route(state, hosts, history, heldLease)))
                             .opened());
         }
+    }
+
+    private boolean isBuildingIndexes(HeldLease heldLease) {
+        Endpoint group = new Endpoint(context.place().primary(), heldLease::progressed);
+        Set<UUID> building = IndexBuilds.runningOn(group);
+        Scope scope = request.scope();
+        return !building.isEmpty()
+                && LiveCatalog.read(group, scope::touches).collections().entrySet().stream()
+                        .filter(collection -> building.contains(collection.getValue()))
+                        .anyMatch(collection -> collection.getKey().inStaging() || scope.covers(collection.getKey()));
     }
 
     /** A cancel takes no lease away. */

@@ -3,8 +3,12 @@ package cutline.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
+import com.mongodb.ConnectionString;
 import com.mongodb.client.ClientSession;
 import cutline.base.ClusterTime;
+import cutline.control.Control;
+import cutline.control.Lease;
+import cutline.control.Row;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Await;
@@ -13,6 +17,8 @@ import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.Sandbox;
+import cutline.mongo.Cluster;
+import cutline.restore.fence.Hosts;
 import cutline.store.server.Fault;
 import cutline.store.server.FaultyStoreProxy;
 import cutline.store.server.StoreCall;
@@ -204,6 +210,55 @@ class RestoreEndsIT {
 
         assertThat(failed.status()).as(failed.toString()).isOne();
         assertThat(failed.err()).contains("no agent of shard1", "No live data was changed");
+    }
+
+    /** Five that count would fail the restore, however long the build takes. */
+    @Test
+    void aHoldersDeathDoesNotCountWhileTheServerGoesOnWithItsIndexBuild() {
+        Rewinding db = Rewinding.in(sandbox, "built");
+        db.insert("orders", 5, i -> "{n: %d, pad: '%s'}".formatted(i, "x".repeat(1 << 20)));
+        db.run("{createIndexes: 'orders', indexes: [{key: {n: 1}, name: 'n'}]}");
+        Snapshot indexed = cluster.remember();
+        Node primary = sandbox.cluster().shard(0).primary();
+        String hang = "{configureFailPoint: 'hangAfterStartingIndexBuildUnlocked', mode: '%s'}";
+        long hits = Menagerie.run(primary.client(), "admin", hang.formatted("alwaysOn"))
+                .getNumber("count")
+                .longValue();
+        Cli.Running restore = cluster.start(indexed, "--only", "built", "--no-undo");
+        try {
+            Menagerie.run(
+                    primary.client(),
+                    "admin",
+                    "{waitForFailPoint: 'hangAfterStartingIndexBuildUnlocked', timesEntered: %d, maxTimeMS: 90000}"
+                            .formatted(hits + 1));
+            Lease first = awaitBuilding(0);
+            sandbox.agent(primary).kill();
+            sandbox.agent(primary).start();
+
+            assertThat(awaitBuilding(first.claimed().token()).failedAttempts().count())
+                    .isZero();
+        } finally {
+            primary.admin(Document.parse(hang.formatted("off")));
+            restore.await().succeeded();
+        }
+    }
+
+    /** The first shard's lease, once a holder after {@code token} is waiting for indexes. */
+    private static Lease awaitBuilding(long token) {
+        try (Cluster connected =
+                Cluster.connect(new ConnectionString(sandbox.cluster().uri()))) {
+            Control control = new Hosts(connected, connected.connector().hosts(), () -> {}).control();
+            String restore = control.operations().running().orElseThrow().id();
+            return Await.value(
+                    "the index build",
+                    () -> control.leases().of(restore).stream()
+                            .map(Row::value)
+                            .filter(lease -> lease.group().shard().equals("shard0")
+                                    && lease.claimed().token() > token)
+                            .filter(lease -> lease.claimed().equals(lease.active())
+                                    && lease.progress().note().startsWith("building"))
+                            .findAny());
+        }
     }
 
     private static void assertWritableFor(Duration span) throws Exception {
