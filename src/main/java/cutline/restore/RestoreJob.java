@@ -76,8 +76,7 @@ public final class RestoreJob implements Job {
                 new Hosts(context.cluster(), request.routers(), heldLease::progressed, () -> requireCurrent(heldLease));
         TargetArchive history = restores.history();
         if (heldLease.lease().failedAttempts().endedInDeath() && isBuildingIndexes(heldLease)) {
-            // The server goes on with a build, which may take hours and shows no bytes. So that death has held nothing
-            // up.
+            // The server goes on with a build, which shows no bytes. So that death has held nothing up.
             heldLease.advanced();
         }
         if (context.group().leads()) {

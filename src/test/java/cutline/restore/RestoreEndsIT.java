@@ -240,6 +240,7 @@ class RestoreEndsIT {
         } finally {
             primary.admin(Document.parse(hang.formatted("off")));
             restore.await().succeeded();
+            db.run("{dropDatabase: 1}");
         }
     }
 
