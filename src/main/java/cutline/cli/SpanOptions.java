@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 
 /** Mixed into a command, this gives it {@code --since} and {@code --until}. */
@@ -34,9 +35,9 @@ final class SpanOptions {
     @Nullable
     ClusterTime until;
 
-    /** Whether the end is left to the newest time, so that the same words mean a longer span later. */
-    boolean isOpenEnded() {
-        return until == null || until.equals(Times.LATEST);
+    /** Whether the same words give {@code command} a later end when they are typed again. */
+    static boolean isOpenEnded(CommandSpec command) {
+        return command.findOption("--until").originalStringValues().stream().allMatch(Times::movesOn);
     }
 
     /**

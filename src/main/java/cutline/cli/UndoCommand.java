@@ -29,7 +29,9 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 @Command(
         name = "undo",
@@ -104,6 +106,9 @@ final class UndoCommand implements Callable<Integer> {
     @Mixin
     Output output;
 
+    @Spec
+    CommandSpec spec;
+
     /** Without {@code --bad}, a span that grew during a wait for the lock would take back the good writes of that time. */
     private @Nullable Span beforeWaiting;
 
@@ -131,7 +136,7 @@ final class UndoCommand implements Callable<Integer> {
         UndoRequest request = Failovers.outlast(() -> SecondRun.limit(cluster.control(), asked));
         if (!request.until().equals(asked.until())) {
             output.note("This undo has been run before, so it ends where it did then, at "
-                    + request.until().describe() + ". To take back later writes too, name a time with --until.");
+                    + request.until().describe() + ". To take back later writes too, give --until a date and time.");
         }
         if (yes && !dryRun) {
             reading(() -> Undos.check(cluster, archive, request));
@@ -176,7 +181,7 @@ final class UndoCommand implements Callable<Integer> {
                 name,
                 times.from(),
                 times.to(),
-                span == null || !span.isOpenEnded(),
+                span == null || !SpanOptions.isOpenEnded(spec),
                 filter("--where", where),
                 filter("--bad", bad),
                 dotted(fields),

@@ -10,7 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 
 /**
- * An undo of a whole span whose end is left to the newest time. Typed again, it must neither reach the good writes that have
+ * An undo of a whole span whose end moves on with the clock or the log. Typed again, it must neither reach the good writes that have
  * been made since the first run, nor start in the middle of the damage.
  */
 public final class SecondRun {
@@ -30,7 +30,7 @@ public final class SecondRun {
                 throw new Refused("this span starts later than that of undo " + undo.id() + ", so it could bring back"
                         + " what that one took back. To run that again give "
                         + undo.request().spanOptions()
-                        + "; for another span, name its end with --until");
+                        + "; for another span, give --until a date and time");
             }
         }
         return request.endingAt(alike.stream()

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the operator asked to have taken back: the writes after {@code since}, through {@code until}.
  *
- * @param untilGiven whether the operator named the end, and did not leave it to the newest time. Null if unknown
+ * @param untilGiven whether the operator named a fixed end, and not one that moves on, as 'now' does. Null if unknown
  * @param where chooses the documents that match at either end. Both filters are {@link CarriedFilter carried}
  * @param bad chooses, for each document, only the write after which it first matches
  * @param reverses an earlier undo, to choose only its writes

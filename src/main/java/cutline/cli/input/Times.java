@@ -84,6 +84,14 @@ public final class Times {
         return CLUSTER_TIME.matcher(upper).matches() || (calendar.matches() && calendar.group("fraction") == null);
     }
 
+    /** Whether {@code text} means a later time when it is typed again. */
+    public static boolean movesOn(String text) {
+        String upper = Ascii.toUpperCase(QUOTES.trimFrom(text.strip()));
+        return upper.equals("LATEST")
+                || upper.equals("NOW")
+                || AGO.matcher(upper).matches();
+    }
+
     /** For a message: a whole second as that, and any other time in both spellings. */
     public static String exactly(ClusterTime time) {
         return (time.equals(ClusterTime.endOfSecond(time.instant())) ? "the end of " : "") + time.describe();

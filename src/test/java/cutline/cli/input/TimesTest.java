@@ -70,6 +70,13 @@ class TimesTest {
     }
 
     @Test
+    void onlyWordsMoveOn() {
+        assertThat(List.of(" Latest", "now", "'1 minute ago'", "an hour AGO")).allMatch(Times::movesOn);
+        assertThat(List.of("2027-01-05T14:03:07Z", "1799157787", "1799157787,4"))
+                .noneMatch(Times::movesOn);
+    }
+
+    @Test
     void wordsAreTimes() {
         assertThat(parse(" Latest")).isEqualTo(Times.LATEST);
         assertThat(parse("now").instant()).isEqualTo("2027-01-05T14:08:06Z");
