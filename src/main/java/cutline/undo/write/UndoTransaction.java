@@ -46,6 +46,9 @@ record UndoTransaction(
     /** Unauthorized, illegal operation, no such collection, not in a transaction, another UUID, writes blocked. */
     private static final Set<Integer> ABOUT_NO_DOCUMENT = Set.of(13, 20, 26, 263, 361, 371);
 
+    /** While a reshard runs, a shard turns down an update of the coming shard key. It takes a delete and an insert. */
+    private static final Set<Integer> CHANGES_SHARD_KEY = Set.of(283, 31025);
+
     /** The server would not store one of the documents, or not all at once. Nothing was written. */
     static final class DocumentRefused extends RuntimeException {
         /** The message is then Cutline's own, and holds no values. */
@@ -83,6 +86,17 @@ record UndoTransaction(
      * @param removeFirst whether all are deleted before any is stored, so that they can swap unique values
      */
     List<DamagedDocument> run(List<DamagedDocument> batch, boolean removeFirst) {
+        try {
+            return attempt(batch, removeFirst);
+        } catch (DocumentRefused refused) {
+            if (removeFirst || batch.size() > 1 || !CHANGES_SHARD_KEY.contains(refused.code())) {
+                throw refused;
+            }
+            return attempt(batch, true);
+        }
+    }
+
+    private List<DamagedDocument> attempt(List<DamagedDocument> batch, boolean removeFirst) {
         Optional<DueDocuments> ttl = collection.ttl();
         recent.freshen(routes, shard);
         List<DamagedDocument> known = batch.stream().map(recent::update).toList();
