@@ -52,7 +52,7 @@ public final class Outcomes {
 
     private static UndoReport undoReport(Cluster cluster, String id) {
         try {
-            return Failovers.outlast(() -> UndoReport.of(cluster.control(), id));
+            return Failovers.outlast(() -> UndoReport.of(cluster, id));
         } catch (MongoException e) {
             throw new UnknownOutcome(id, Errors.explain(e));
         }

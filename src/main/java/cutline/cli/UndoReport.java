@@ -5,12 +5,15 @@ import cutline.cli.output.Columns;
 import cutline.cli.output.Json;
 import cutline.control.Control;
 import cutline.inspect.TypedId;
+import cutline.mongo.Cluster;
 import cutline.past.ErasedDocuments;
+import cutline.restore.fence.Hosts;
 import cutline.undo.SplitTransaction;
 import cutline.undo.UndoCounts;
 import cutline.undo.UndoList;
 import cutline.undo.UndoState;
 import cutline.undo.UndoState.Summary;
+import cutline.undo.Undos;
 import cutline.undo.write.Conflict;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,11 +27,12 @@ record UndoReport(BsonDocument json, String text) {
 
     private static final int SHOWN = 5;
 
-    static UndoReport of(Control control, String id) {
-        return Failovers.outlast(() -> read(control, id));
+    static UndoReport of(Cluster cluster, String id) {
+        return Failovers.outlast(() -> read(cluster, id));
     }
 
-    private static UndoReport read(Control control, String id) {
+    private static UndoReport read(Cluster cluster, String id) {
+        Control control = cluster.control();
         UndoState state = UndoState.rows(control).value(id).orElse(null);
         Summary summary = state == null ? null : state.summary();
         if (state == null || summary == null) {
@@ -48,7 +52,8 @@ record UndoReport(BsonDocument json, String text) {
         if (counts.conflicts() + summary.splits() > 0) {
             lines.add("List them all with: cutline conflicts " + state.id());
         }
-        if (counts.undone() + counts.conflicts() > 0) {
+        if (counts.undone() + counts.conflicts() > 0
+                && !Undos.isOvertaken(new Hosts(cluster, state.request().routers(), () -> {}), state)) {
             lines.add("Take it back with: cutline undo " + state.request().namespace() + " --reverse " + state.id());
         }
         return new UndoReport(counts(counts, summary.splits(), summary.splitsKnown()), "\n" + String.join("\n", lines));

@@ -92,6 +92,17 @@ record UndoFinisher(UndoContext context) {
         } catch (MongoException | Failure | StoreUnavailable e) {
             context.lease().post("will tidy up later: " + e.getMessage());
         }
-        Undos.report(context.control(), state);
+        Undos.report(context.control(), state, state.stop() == null || state.scope() == null ? "" : advice(state));
+    }
+
+    private String advice(UndoState state) {
+        UndoRequest request = state.request();
+        if (!Undos.isOvertaken(context.hosts(), state)) {
+            return ". What it has undone stays so; run it again for the rest, with " + request.spanOptions();
+        }
+        return (". What it has undone stays so. No undo can finish it or take it back, as %1$s has since been dropped, renamed"
+                        + " or given a new UUID, as by movePrimary or a reshard. To mend the rest by hand, 'cutline restore"
+                        + " --only %1$s --time %2$s --as %1$s_before' gives the documents as they were")
+                .formatted(request.namespace(), request.since());
     }
 }

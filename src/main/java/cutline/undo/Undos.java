@@ -1,5 +1,6 @@
 package cutline.undo;
 
+import com.mongodb.MongoException;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.base.Clock;
@@ -18,6 +19,8 @@ import cutline.mongo.Cluster;
 import cutline.mongo.Endpoint;
 import cutline.owner.StoreOwnership;
 import cutline.past.CollectionAt;
+import cutline.restore.fence.Hosts;
+import cutline.restore.schema.LiveCatalog;
 import cutline.restore.ttl.DueDocuments;
 import java.time.Duration;
 import java.time.Instant;
@@ -107,7 +110,7 @@ public final class Undos {
                 undo,
                 latest -> latest.written() ? latest : latest.stopped("cancelled by " + cancelledBy, null));
         if (state.scope() == null) {
-            return report(control, state);
+            return report(control, state, "");
         }
         Duration start = clock.uptime();
         while (!control.operations().hasEnded(undo.id()) && clock.since(start).compareTo(AGENT_PATIENCE) < 0) {
@@ -146,19 +149,29 @@ public final class Undos {
                 .orElseThrow();
     }
 
-    /** Records the result, unless there is one, and frees the lock. */
-    static Result report(Control control, UndoState state) {
+    /** Whether the name has passed to another collection, or to none. No undo reads across that. */
+    public static boolean isOvertaken(Hosts hosts, UndoState state) {
+        UndoState.Scope scope = state.scope();
+        try {
+            return scope != null
+                    && !LiveCatalog.holds(hosts.router(), state.request().name(), scope.collection());
+        } catch (MongoException | Failure unknown) {
+            // Only advice depends on it, and that must not keep the result back.
+            return false;
+        }
+    }
+
+    /**
+     * Records the result, unless there is one, and frees the lock.
+     *
+     * @param advice follows the reason, if it was stopped
+     */
+    static Result report(Control control, UndoState state, String advice) {
         UndoState.Stop stop = state.stop();
         long bytesRead = control.leases().of(state.id()).stream()
                 .mapToLong(row -> row.value().progress().bytesRead())
                 .sum();
-        String reason = stop == null
-                ? null
-                : stop.reason()
-                        + (state.scope() == null
-                                ? ""
-                                : ". What it has undone stays so; run it again for the rest, with "
-                                        + state.request().spanOptions());
+        String reason = stop == null ? null : stop.reason() + advice;
         return control.operations()
                 .finish(new Result(
                         state.id(),

@@ -15,6 +15,7 @@ import com.mongodb.client.model.WriteModel;
 import com.mongodb.client.model.changestream.ChangeStreamDocument;
 import cutline.archive.Archive;
 import cutline.base.ClusterTime;
+import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Cli;
@@ -252,6 +253,9 @@ final class UndoIT {
         sandbox.awaitRestorable(orders.now());
 
         assertThat(sandbox.cli().run(line).succeeded().err()).contains("has been run before");
+        orders.assertHolds("{_id: 1}", "{_id: 2}");
+
+        sandbox.cli().json(ObjectArrays.concat(line, "--until=now"));
         orders.assertHolds("{_id: 1}", "{_id: 2}");
     }
 
@@ -497,6 +501,127 @@ final class UndoIT {
 
         assertThat(undo.await().succeeded().json()).containsEntry("undone", 3).containsEntry("conflicts", 0);
         orders.assertHolds("{_id: 0, k: 0, price: 10, n: 1}", "{_id: 1, k: 0, price: 10}", "{_id: 2, k: 0, price: 10}");
+    }
+
+    /** The commit takes effect, but its session is ended while it waits for a majority. */
+    @Test
+    void anInterruptedCommitCountsOnce() {
+        Undoing orders = new Undoing(sandbox, "interrupted");
+        orders.insert("{_id: 1, n: 5}");
+        ClusterTime since = orders.now();
+        orders.update("{}", "{$inc: {n: 50}}");
+        ClusterTime until = orders.now();
+        orders.update("{}", "{$inc: {n: 1}}");
+        failOnFirstShard(
+                "{times: 1}", "failCommands: ['commitTransaction'], writeConcernError: {code: 11601, errmsg: 'ended'}");
+
+        Document result = orders.undo(since, until, "--counter", "n");
+
+        assertThat(result).containsEntry("undone", 1).containsEntry("conflicts", 0);
+        orders.assertHolds("{_id: 1, n: 6}");
+        assertThat(sandbox.cli().run("events", result.getString("id")).out()).contains("commit is not known");
+    }
+
+    @Test
+    void aFieldThatIsBecomingTheShardKeyIsPutBack() {
+        Undoing orders = new Undoing(sandbox, "resharding").sharded();
+        orders.insert("{_id: 1, k: 0, price: 10}", "{_id: 2, k: 1, price: 3}");
+        ClusterTime since = orders.now();
+        orders.update("{}", "{$set: {price: 0}}");
+        ClusterTime until = orders.now();
+        Node config = sandbox.cluster().config().members().getFirst();
+        String pause = "{configureFailPoint: 'reshardingPauseCoordinatorBeforeBlockingWrites', mode: '%s'}";
+        config.admin(Document.parse("{setParameter: 1, reshardingMinimumOperationDurationMillis: 0}"));
+        config.admin(Document.parse(pause.formatted("alwaysOn")));
+        Document reshard = Document.parse("""
+                {reshardCollection: '%s', key: {price: 1}, _presetReshardedChunks: [
+                  {recipientShardId: '%s', min: {price: {$minKey: 1}}, max: {price: 5}},
+                  {recipientShardId: '%s', min: {price: 5}, max: {price: {$maxKey: 1}}}]}
+                """.formatted(
+                        orders.namespace(),
+                        sandbox.cluster().shard(0).name(),
+                        sandbox.cluster().shard(1).name()));
+        CompletableFuture<Void> resharding =
+                CompletableFuture.runAsync(() -> sandbox.cluster().admin(reshard), Thread::startVirtualThread);
+        Document result;
+        try {
+            Await.until(
+                    "the reshard to copy",
+                    () -> config.client()
+                                    .getDatabase("config")
+                                    .getCollection("reshardingOperations")
+                                    .countDocuments(new Document("state", "applying"))
+                            > 0);
+            result = orders.undo(since, until);
+        } finally {
+            config.admin(Document.parse(pause.formatted("off")));
+            resharding.join();
+        }
+
+        assertThat(orders.listed(result, "conflicts")).isEmpty();
+        orders.assertHolds("{_id: 1, k: 0, price: 10}", "{_id: 2, k: 1, price: 3}");
+    }
+
+    @Test
+    void anUndoThatMovePrimaryOvertakesAdvisesWhatStillWorks() {
+        Undoing orders = inDatabaseOfItsOwn("overtaken");
+        orders.insert("{_id: 1, price: 10}");
+        ClusterTime since = orders.now();
+        orders.update("{}", "{$set: {price: 0}}");
+        ClusterTime until = orders.now();
+        failOnFirstShard("'alwaysOn'", "failCommands: ['find'], errorCode: 112, namespace: 'overtaken.orders'");
+        Cli.Running undo = sandbox.cli().start(orders.command(since, until, "--yes"));
+        try {
+            awaitWaiting();
+            movePrimary(orders);
+        } finally {
+            failOnFirstShard("'off'", "");
+        }
+
+        Cli.Result failed = undo.await();
+        String advice = "restore --only overtaken.orders --time " + since + " --as overtaken.orders_before";
+        assertThat(failed.status()).isOne();
+        assertThat(failed.out() + failed.err()).contains(advice).doesNotContain("run it again", "--reverse");
+        sandbox.cli().json((advice + " --yes").split(" "));
+        new Undoing(sandbox, orders.db(), "orders_before").assertHolds("{_id: 1, price: 10}");
+    }
+
+    @Test
+    @ExpectedFailure("An undo cannot follow its collection through movePrimary or a reshard")
+    void anUndoIsReversedAfterMovePrimary() {
+        Undoing orders = inDatabaseOfItsOwn("rehomed");
+        orders.insert("{_id: 1, price: 10}");
+        ClusterTime since = orders.now();
+        orders.update("{}", "{$set: {price: 0}}");
+        Document undo = orders.undo(since, orders.now());
+        movePrimary(orders);
+        sandbox.awaitRestorable(orders.now());
+
+        sandbox.cli().run("undo", orders.namespace(), "--reverse", undo.getString("id"), "--yes");
+
+        orders.assertHolds("{_id: 1, price: 0}");
+    }
+
+    private static Undoing inDatabaseOfItsOwn(String db) {
+        sandbox.cluster()
+                .admin(new Document("enableSharding", db)
+                        .append("primaryShard", sandbox.cluster().shard(0).name()));
+        return new Undoing(sandbox, db, "orders");
+    }
+
+    private static void movePrimary(Undoing orders) {
+        sandbox.cluster()
+                .admin(new Document("movePrimary", orders.db())
+                        .append("to", sandbox.cluster().shard(1).name()));
+    }
+
+    private static void failOnFirstShard(String mode, String data) {
+        sandbox.cluster()
+                .shard(0)
+                .members()
+                .getFirst()
+                .admin(Document.parse("{configureFailPoint: 'failCommand', mode: %s, data: {appName: 'cutline', %s}}"
+                        .formatted(mode, data)));
     }
 
     private static void changeShardKey(Undoing orders, int id) {

@@ -18,8 +18,12 @@ import org.bson.Document;
 import org.bson.RawBsonDocument;
 
 /** Damages one collection of a sandbox and undoes that, as an operator would. Documents are given as Extended JSON. */
-record Undoing(Sandbox sandbox, String name) {
+record Undoing(Sandbox sandbox, String db, String name) {
     static final String DB = "shop";
+
+    Undoing(Sandbox sandbox, String name) {
+        this(sandbox, DB, name);
+    }
 
     /** The database's primary is the first shard, and only the tests move ranges. */
     static Sandbox backedUp(Sandbox sandbox) {
@@ -35,7 +39,7 @@ record Undoing(Sandbox sandbox, String name) {
     }
 
     String namespace() {
-        return DB + "." + name;
+        return db + "." + name;
     }
 
     MongoClient client() {
@@ -43,12 +47,12 @@ record Undoing(Sandbox sandbox, String name) {
     }
 
     MongoCollection<RawBsonDocument> collection() {
-        return client().getDatabase(DB).getCollection(name, RawBsonDocument.class);
+        return client().getDatabase(db).getCollection(name, RawBsonDocument.class);
     }
 
     /** {@code command} has {@code %s} for the collection. It fails on a write error too. */
     Undoing run(String command) {
-        BsonDocument reply = client().getDatabase(DB)
+        BsonDocument reply = client().getDatabase(db)
                 .runCommand(RawBsonDocument.parse(command.replace("%s", name)), BsonDocument.class);
         assertThat(reply).doesNotContainKey("writeErrors");
         return this;

@@ -1,0 +1,16 @@
+# An undo that `movePrimary` overtook gave advice that could not work
+
+A model that wrote none of the code found this.
+
+**How it showed.** The undo failed half done, and advised a second run or `--reverse`. Both were refused.
+
+**Cause.** `movePrimary` and a reshard give the collection a new UUID, and an undo reads the history of one.
+
+**Fix.** Of the advice only. The result asks the router whether the name is still that collection. If not, it gives the `restore --as` that shows the documents as they were.
+
+**Still open.** Such an undo can be neither finished nor reversed. Keys, receipts and the marks of earlier undos all hold the UUID, and the copy would have to be told from a `$out` or a load. That was not tried.
+
+**Test.** `UndoIT.anUndoThatMovePrimaryOvertakesAdvisesWhatStillWorks`. `anUndoIsReversedAfterMovePrimary` is an expected failure.
+
+Two other leads were no bugs. An interrupted commit is settled by the next holder's seal, whether or not it took effect (`anInterruptedCommitCountsOnce`).
+And a change stream shows a moved document's insert before its delete for a client's transaction too, though it did not for a lone update.
