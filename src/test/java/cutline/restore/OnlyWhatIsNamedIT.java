@@ -158,6 +158,33 @@ final class OnlyWhatIsNamedIT {
         assertHolds(db, "orders", "{_id: 7, k: 1}");
     }
 
+    /** Each try reads all the documents again, so one for each orphan would outlast the restore's patience. */
+    @Test
+    void manyOrphansCostOneMoreTry() {
+        Rewinding db = Rewinding.in(sandbox, "orphanage");
+        db.shardByK("orders");
+        db.insert("orders", 5, "{_id: %d, k: 1}"::formatted);
+        Snapshot good = db.remember();
+        db.delete("orders", "{}");
+        db.insert("orders", 5, "{_id: %d, k: 11}"::formatted);
+        db.move("orders", 10, 20, 1, false);
+        db.delete("orders", "{}");
+        long before = abortedTransactions();
+
+        restore(good, "--only=orphanage.orders", "--id=0", "--id=1", "--id=2", "--id=3", "--id=4")
+                .succeeded();
+
+        assertThat(db.collection("orders").countDocuments()).isEqualTo(5);
+        assertThat(abortedTransactions() - before).isLessThan(5);
+    }
+
+    private static long abortedTransactions() {
+        return Menagerie.run(sandbox.cluster().routers().getFirst().client(), "admin", "{serverStatus: 1}")
+                .getDocument("transactions")
+                .getNumber("totalAborted")
+                .longValue();
+    }
+
     @Test
     void anotherTenantsDocumentInTheWayIsNotTakenForAnOrphan() {
         Rewinding db = Rewinding.in(sandbox, "neighbour");

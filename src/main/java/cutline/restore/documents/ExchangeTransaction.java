@@ -13,6 +13,7 @@ import cutline.mongo.ErrorCodes;
 import cutline.mongo.Rejected;
 import cutline.mongo.ServerErrors;
 import cutline.mongo.ShardVersion;
+import cutline.past.ChunkTable;
 import cutline.past.Name;
 import cutline.restore.fence.Hosts;
 import cutline.restore.plan.Planned;
@@ -100,7 +101,7 @@ record ExchangeTransaction(Hosts hosts, Scope scope, Planned collection, Ticket 
         return router.firstBatchIn(session, name().db(), due.findKeysOf(id));
     }
 
-    /** False if it has had to delete an orphan, which ends the transaction. */
+    /** False if it has had to delete orphans, which ends the transaction. */
     private boolean insert(Endpoint router, ClientSession session, RawBsonDocument document) {
         BsonDocument insert = Fields.of("insert", name().collection(), "documents", List.of(document));
         insert.putAll(InsertOptions.asTheyWere(collection.source()));
@@ -109,7 +110,7 @@ record ExchangeTransaction(Hosts hosts, Scope scope, Planned collection, Ticket 
             return true;
         } catch (Rejected rejected) {
             if (hosts.isSharded() && rejected.code() == ErrorCodes.DUPLICATE_KEY && ServerErrors.isOfId(rejected)) {
-                if (deleteOrphanOf(RawDocument.of(document).copy())) {
+                if (deleteOrphans()) {
                     return false;
                 }
                 DocumentKey key = DocumentKey.of(document, List.of());
@@ -121,16 +122,22 @@ record ExchangeTransaction(Hosts hosts, Scope scope, Planned collection, Ticket 
         }
     }
 
-    /** On the shard that owns {@code document}'s range. False if that has none. */
-    private boolean deleteOrphanOf(byte[] document) {
-        return hosts.config("collections", Fields.of("_id", name())).stream().anyMatch(tracked -> {
+    /** Those of all the incoming documents, as each try costs a round trip for every one. False if none went. */
+    private boolean deleteOrphans() {
+        boolean any = false;
+        for (BsonDocument tracked : hosts.config("collections", Fields.of("_id", name()))) {
             UUID uuid = tracked.getBinary("uuid").asUuid();
-            String owner = hosts.chunks(uuid)
-                    .orElseThrow(() -> new MongoException("the ranges of " + name() + " changed as they were read"))
-                    .shardOf(ShardKey.of(tracked.getDocument("key")).ofDocument(document));
-            BsonDocument version = ShardVersion.of(tracked, hosts.chunkVersion(uuid, owner));
-            return new OrphanDeletion(tracked).attempt(hosts.shard(owner), version, document);
-        });
+            ShardKey key = ShardKey.of(tracked.getDocument("key"));
+            ChunkTable chunks = hosts.chunks(uuid)
+                    .orElseThrow(() -> new MongoException("the ranges of " + name() + " changed as they were read"));
+            for (RawBsonDocument incoming : due.incoming()) {
+                byte[] document = RawDocument.of(incoming).copy();
+                String owner = chunks.shardOf(key.ofDocument(document));
+                BsonDocument version = ShardVersion.of(tracked, hosts.chunkVersion(uuid, owner));
+                any |= new OrphanDeletion(tracked).attempt(hosts.shard(owner), version, document);
+            }
+        }
+        return any;
     }
 
     private Name name() {
