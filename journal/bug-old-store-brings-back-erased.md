@@ -10,4 +10,4 @@ Found by a model that wrote none of the code.
 - **Tests.** `KeptOutIT.theStoreThatACollectionWasLoadedFromDoesNotBringThemBack`; `NameHoldersTest`; `StoreRecordsTest` for the expiry.
 - **Cost.** One read and one write of a row in the switch. While such an erasure is overdue, an agent reads the other store's ledger once an hour. If it never can, the ids stay in `admin.cutline.erasures`.
 - **Not chosen.** Matching by name would leave out strangers' documents. A row for each restore would grow with every nightly refresh.
-- **What is left.** Release 0.2.0 left no such record. And a store that the cluster left, but never loaded from, does not hold an erasure past the floor.
+- **What is left.** Release 0.2.0 left no such record. Copies, and stores that were only left, have [their own entry](bug-copy-of-old-store-brings-back-erased.md).

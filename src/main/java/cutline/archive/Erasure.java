@@ -27,6 +27,10 @@ public record Erasure(
         return after.isBefore(to) && !through.isBefore(from);
     }
 
+    public Erasure about(List<String> otherNames, List<UUID> otherCollections) {
+        return new Erasure(otherNames, otherCollections, ids, after, through, madeAt);
+    }
+
     public boolean concerns(String namespace, UUID collection) {
         return names.contains(namespace) || collections.contains(collection);
     }

@@ -13,6 +13,7 @@ import cutline.cli.output.Output;
 import cutline.control.AgentInfo;
 import cutline.control.BackupRules;
 import cutline.control.Control;
+import cutline.control.EarlierStores;
 import cutline.control.LiveAgents;
 import cutline.control.MoveLock;
 import cutline.control.Operation;
@@ -237,6 +238,9 @@ final class InitCommand implements Runnable {
                             .groups()
                             .forEach(group -> new UnprovenCopies(control, archive).reconcile(group, now));
                 }
+            }
+            if (leaves) {
+                new EarlierStores(control).noteLeaving(old.orElseThrow().store());
             }
             if (approves) {
                 connected.storeApproval().approve(store);

@@ -13,11 +13,13 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,7 +37,7 @@ public final class ClusterErasures {
     private final Rows<Erasure> erasures;
     private final Rows<Request> requests;
     private final Rows<Adopted> adoption;
-    private final Origins origins;
+    private final Control control;
     private volatile boolean hasAdopted;
 
     public record Adopted(boolean done) {}
@@ -43,11 +45,46 @@ public final class ClusterErasures {
     /** For the erasures that end at {@code through}. */
     public record Request(ClusterTime through) {}
 
+    /** @param sources the collections that were loaded from each */
+    private record OtherStores(
+            Optional<String> own,
+            SetMultimap<StoreAddress, UUID> sources,
+            List<StoreAddress> left,
+            List<Row<CopyReport>> copies) {
+        static OtherStores of(Control control) {
+            return new OtherStores(
+                    control.settings()
+                            .value(Rows.ONLY)
+                            .map(settings -> settings.store().describe()),
+                    new Origins(control).sources(),
+                    new EarlierStores(control).left(),
+                    control.copies().list());
+        }
+
+        Stream<StoreAddress> thatMayHold(Erasure erasure) {
+            Stream<StoreAddress> loadedFrom = sources.keySet().stream()
+                    .filter(store -> erasure.collections().stream().anyMatch(sources.get(store)::contains));
+            return Stream.concat(left.stream(), loadedFrom).filter(this::isOther);
+        }
+
+        /** Agents cannot read a copy, but its next run takes the erasure along. */
+        boolean hasCopyWithout(Erasure erasure) {
+            return copies.stream()
+                    .map(Row::value)
+                    .anyMatch(copy ->
+                            isOther(copy.to()) && copy.through().instant().isBefore(erasure.madeAt()));
+        }
+
+        private boolean isOther(StoreAddress store) {
+            return !own.equals(Optional.of(store.describe()));
+        }
+    }
+
     public ClusterErasures(Table own, Control control) {
         this.erasures = new Rows<>(own, "erased/", Erasure.class);
         this.requests = new Rows<>(control.table(), "forget/", Request.class);
         this.adoption = new Rows<>(control.table(), "erasures-adopted", Adopted.class);
-        this.origins = new Origins(control);
+        this.control = control;
     }
 
     public List<Erasure> all() {
@@ -103,12 +140,12 @@ public final class ClusterErasures {
         }
     }
 
-    /** Drops them when the store does, but for those whose collection was loaded from another store. */
+    /** Drops them when the store does, but for those whose documents another store may have. */
     public void expireWith(Archive archive) {
         expire(archive, (_, _) -> true);
     }
 
-    /** Drops those too, once that store has been read and has none of their times. */
+    /** Drops those too, once each such store has been read and has none of their times. */
     public void expireWith(Archive archive, Function<StoreAddress, Archive> others) {
         Map<StoreAddress, ClusterTime> earliest = new HashMap<>();
         expire(
@@ -119,12 +156,13 @@ public final class ClusterErasures {
 
     private void expire(Archive archive, BiPredicate<StoreAddress, ClusterTime> reachesBackTo) {
         Supplier<ClusterTime> earliest = Suppliers.memoize(() -> earliestIn(archive));
-        Supplier<SetMultimap<StoreAddress, UUID>> sources = Suppliers.memoize(origins::sourcesElsewhere);
+        Supplier<OtherStores> others = Suppliers.memoize(() -> OtherStores.of(control));
         erasures.deleteAll(row -> row.value().through().isBefore(earliest.get())
-                && sources.get().asMap().entrySet().stream()
-                        .filter(store -> row.value().collections().stream().anyMatch(store.getValue()::contains))
-                        .noneMatch(store ->
-                                reachesBackTo.test(store.getKey(), row.value().through())));
+                && !others.get().hasCopyWithout(row.value())
+                && others.get()
+                        .thatMayHold(row.value())
+                        .noneMatch(
+                                store -> reachesBackTo.test(store, row.value().through())));
     }
 
     /** One that cannot be read now may come back. */
@@ -133,6 +171,9 @@ public final class ClusterErasures {
             Archive archive = others.apply(store);
             return archive.ledger().read().groups().isEmpty() ? ClusterTime.MAX : earliestIn(archive);
         } catch (Failure | StoreUnavailable e) {
+            if (e instanceof StoreUnavailable answer && answer.saysNoSuchBucket()) {
+                return ClusterTime.MAX;
+            }
             LOG.debug("cannot tell whether {} still has erased documents", store.describe(), e);
             return ClusterTime.MIN;
         }

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -20,14 +19,12 @@ public final class Origins {
     /** With the longest names, that many still fit into a row. */
     private static final int MOST_FOR_A_STORE = 40_000;
 
-    private final Control control;
     private final Rows<Loaded> rows;
 
     /** @param origins the newest first */
     public record Loaded(StoreAddress store, List<Origin> origins) {}
 
     public Origins(Control control) {
-        this.control = control;
         this.rows = new Rows<>(control.table(), "origins/", Loaded.class);
     }
 
@@ -55,25 +52,20 @@ public final class Origins {
                 .toList();
     }
 
-    /** The collections that were loaded from {@code store}, by their UUIDs there, whatever endpoint it had then. */
-    public Set<UUID> sourcesIn(StoreAddress store) {
+    /** The loads from any of {@code stores}, whatever endpoint it had then. */
+    public List<Origin> from(List<StoreAddress> stores) {
         return rows.list().stream()
                 .map(Row::value)
-                .filter(loaded -> loaded.store().toString().equals(store.toString()))
+                .filter(loaded -> stores.stream().anyMatch(loaded.store()::isSameFolder))
                 .flatMap(loaded -> loaded.origins().stream())
-                .map(Origin::source)
-                .collect(Collectors.toSet());
+                .toList();
     }
 
-    /** For each store but the cluster's own, the collections that were loaded from there. */
-    SetMultimap<StoreAddress, UUID> sourcesElsewhere() {
-        Optional<String> own = control.settings()
-                .value(Rows.ONLY)
-                .map(settings -> settings.store().describe());
+    /** For each store, the collections that were loaded from there. */
+    SetMultimap<StoreAddress, UUID> sources() {
         SetMultimap<StoreAddress, UUID> sources = HashMultimap.create();
         rows.list().stream()
                 .map(Row::value)
-                .filter(loaded -> !own.equals(Optional.of(loaded.store().describe())))
                 .forEach(loaded -> sources.putAll(loaded.store(), Lists.transform(loaded.origins(), Origin::source)));
         return sources;
     }

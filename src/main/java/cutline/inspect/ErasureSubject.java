@@ -2,15 +2,11 @@ package cutline.inspect;
 
 import com.google.common.collect.Lists;
 import cutline.archive.ArchiveView;
-import cutline.archive.Span;
 import cutline.base.ClusterTime;
-import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.bson.Fields;
 import cutline.control.Origin;
-import cutline.diff.ClusterLog;
-import cutline.diff.GroupLog;
 import cutline.fold.CatalogEntry;
 import cutline.oplog.Namespaces;
 import cutline.past.ClusterAt;
@@ -30,7 +26,6 @@ import org.bson.BsonValue;
 
 /** What the store knows of one name whose documents are to be recorded as erased. */
 public final class ErasureSubject {
-    private static final int GROUPS_AT_ONCE = 16;
     private static final int IDS_AT_ONCE = 32;
 
     private final ArchiveView view;
@@ -43,7 +38,7 @@ public final class ErasureSubject {
         this.view = view;
         this.reader = new RunReader(view.store());
         this.name = name;
-        NameHolders holders = readNames();
+        NameHolders holders = NameHolders.in(view, reader);
         origins.forEach(holders::add);
         List<CatalogEntry> entries =
                 holders.named(Set.of(name.toString(), name.db() + "." + Namespaces.BUCKETS_PREFIX + name.collection()));
@@ -72,7 +67,7 @@ public final class ErasureSubject {
                     seen.add(Lookup.id(revision.after()));
                 }
             });
-            keptBackups()
+            NameHolders.keptBackups(view, reader)
                     .filter(kept -> !kept.isExcluded(name.db(), name.collection()))
                     .forEach(kept -> kept.collection(name.db(), name.collection())
                             .ifPresent(collection ->
@@ -125,25 +120,5 @@ public final class ErasureSubject {
                 .limit(1)
                 .map(span -> ClusterAt.of(view, span.to(), reader))
                 .flatMap(cluster -> Stream.concat(cluster.soundCollections().stream(), cluster.excluded().stream()));
-    }
-
-    private NameHolders readNames() {
-        NameHolders holders = new NameHolders();
-        keptBackups().forEach(holders::add);
-        for (Span span : view.asLogged().window().spans()) {
-            ClusterLog log = ClusterLog.of(view, reader, span);
-            Parallel.map(GROUPS_AT_ONCE, log.groups(), GroupLog::catalogChanges).stream()
-                    .flatMap(List::stream)
-                    .forEach(holders::add);
-            holders.add(log.at(span.from()).withCatalogsRead());
-        }
-        return holders;
-    }
-
-    private Stream<ClusterAt> keptBackups() {
-        return view.restorable().stream()
-                .map(Span::from)
-                .filter(time -> time.isBefore(view.ledger().floor()))
-                .map(time -> ClusterAt.of(view, time, reader));
     }
 }

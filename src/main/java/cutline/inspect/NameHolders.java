@@ -6,12 +6,17 @@ import com.google.common.collect.Sets;
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.MutableGraph;
 import com.google.common.graph.Traverser;
+import cutline.archive.ArchiveView;
+import cutline.archive.Span;
 import cutline.base.ClusterTime;
+import cutline.base.Parallel;
 import cutline.control.Origin;
+import cutline.diff.ClusterLog;
 import cutline.diff.GroupLog;
 import cutline.fold.CatalogEntry;
 import cutline.oplog.Namespaces;
 import cutline.past.ClusterAt;
+import cutline.run.RunReader;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -31,6 +36,7 @@ import java.util.stream.Stream;
  * collections in turn, and a copy under another name has a life of its own.
  */
 final class NameHolders {
+    private static final int GROUPS_AT_ONCE = 16;
     private static final int SECONDS_TO_DROP_A_SOURCE = 2;
 
     private final List<Sighting> drops = new ArrayList<>();
@@ -57,6 +63,27 @@ final class NameHolders {
         boolean isOfUser() {
             return Namespaces.isUserCollection(entry.db(), entry.name());
         }
+    }
+
+    /** Reads every catalog change that {@code view} has. */
+    static NameHolders in(ArchiveView view, RunReader reader) {
+        NameHolders holders = new NameHolders();
+        keptBackups(view, reader).forEach(holders::add);
+        for (Span span : view.asLogged().window().spans()) {
+            ClusterLog log = ClusterLog.of(view, reader, span);
+            Parallel.map(GROUPS_AT_ONCE, log.groups(), GroupLog::catalogChanges).stream()
+                    .flatMap(List::stream)
+                    .forEach(holders::add);
+            holders.add(log.at(span.from()).withCatalogsRead());
+        }
+        return holders;
+    }
+
+    static Stream<ClusterAt> keptBackups(ArchiveView view, RunReader reader) {
+        return view.restorable().stream()
+                .map(Span::from)
+                .filter(time -> time.isBefore(view.ledger().floor()))
+                .map(time -> ClusterAt.of(view, time, reader));
     }
 
     void add(ClusterAt cluster) {
@@ -97,13 +124,7 @@ final class NameHolders {
      * @param alive those that still exist
      */
     List<UUID> withRelatives(String namespace, Set<UUID> alive) {
-        MutableGraph<UUID> copies =
-                GraphBuilder.undirected().allowsSelfLoops(true).build();
-        for (UUID collection : Sets.union(byCollection.keySet(), loadedFrom.keySet())) {
-            copies.addNode(collection);
-            originalsOf(collection).forEach(original -> copies.putEdge(collection, original));
-        }
-        Traverser<UUID> families = Traverser.forGraph(copies);
+        Traverser<UUID> families = families();
         UUID lastHolder = under(namespace)
                 .filter(each -> each.event() != Event.DROPPED)
                 .max(Sighting.BY_TIME)
@@ -124,6 +145,32 @@ final class NameHolders {
             }
         });
         return List.copyOf(found);
+    }
+
+    /** Those that have been seen of {@code collections} or under one of {@code namespaces}, and those that are the same. */
+    List<UUID> sameAsAny(List<UUID> collections, List<String> namespaces) {
+        Traverser<UUID> families = families();
+        return Stream.concat(
+                        collections.stream().filter(this::hasSeen),
+                        namespaces.stream().flatMap(this::under).map(Sighting::collection))
+                .distinct()
+                .flatMap(collection -> sameAs(collection, families).stream())
+                .distinct()
+                .toList();
+    }
+
+    boolean hasSeen(UUID collection) {
+        return byCollection.containsKey(collection);
+    }
+
+    private Traverser<UUID> families() {
+        MutableGraph<UUID> copies =
+                GraphBuilder.undirected().allowsSelfLoops(true).build();
+        for (UUID collection : Sets.union(byCollection.keySet(), loadedFrom.keySet())) {
+            copies.addNode(collection);
+            originalsOf(collection).forEach(original -> copies.putEdge(collection, original));
+        }
+        return Traverser.forGraph(copies);
     }
 
     private Set<UUID> sameAs(UUID collection, Traverser<UUID> families) {

@@ -3,16 +3,14 @@ package cutline.restore;
 import com.mongodb.MongoServerException;
 import cutline.archive.Archive;
 import cutline.archive.Erasure;
-import cutline.control.Origins;
+import cutline.inspect.ErasuresElsewhere;
 import cutline.mongo.ErrorCodes;
+import cutline.past.ClusterAt;
 import cutline.restore.plan.Request;
 import cutline.store.StoreAddress;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -25,19 +23,25 @@ record HeededErasures(Restores restores, Request request) {
     static final Duration FOR_WRITING = Duration.ofSeconds(10);
 
     /** The target's own store may be the very thing that was lost, so it gets only {@code patience}. */
-    List<Erasure> read(Duration patience) {
+    ClusterAt leaveOutOf(ClusterAt past, Duration patience) {
         StoreAddress from = request.from();
-        Stream<Erasure> ofTarget = from == null ? inCluster().stream() : ofTargetIn(from, patience);
-        return Stream.concat(restores.source(from).erasures().from(request.time()).stream(), ofTarget)
+        Stream<Erasure> ofTarget = from == null ? inCluster().stream() : ofTargetIn(from, past, patience);
+        return past.leavingOut(Stream.concat(restores.source(from).erasures().from(request.time()).stream(), ofTarget)
                 .distinct()
-                .toList();
+                .toList());
     }
 
-    /** A store that the collection was loaded from holds its past, where it may have had yet other UUIDs. */
-    private Stream<Erasure> ofTargetIn(StoreAddress other, Duration patience) {
-        Set<UUID> loaded = new Origins(restores.cluster().control()).sourcesIn(other);
-        return Stream.concat(inCluster().stream(), inOwnStore(patience).stream())
-                .map(erasure -> Collections.disjoint(loaded, erasure.collections()) ? byUuidAlone(erasure) : erasure);
+    private Stream<Erasure> ofTargetIn(StoreAddress other, ClusterAt past, Duration patience) {
+        List<Erasure> erasures = Stream.concat(inCluster().stream(), inOwnStore(patience).stream())
+                .filter(erasure -> erasure.overlaps(request.time(), request.time()))
+                .distinct()
+                .toList();
+        return erasures.isEmpty()
+                ? Stream.empty()
+                : erasures.stream()
+                        .map(
+                                new ErasuresElsewhere(restores.cluster().control(), other, restores.source(other), past)
+                                        ::translate);
     }
 
     /** An operator's command may not read them. Every agent may. */
@@ -62,11 +66,5 @@ record HeededErasures(Restores restores, Request request) {
                 .orTimeout(patience.toMillis(), TimeUnit.MILLISECONDS)
                 .exceptionally(_ -> List.of())
                 .join();
-    }
-
-    /** Another store may be an older copy of the target's own, or hold strangers under the same names. */
-    private static Erasure byUuidAlone(Erasure erasure) {
-        return new Erasure(
-                List.of(), erasure.collections(), erasure.ids(), erasure.after(), erasure.through(), erasure.madeAt());
     }
 }

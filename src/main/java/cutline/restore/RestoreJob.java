@@ -7,6 +7,7 @@ import cutline.base.Fenced;
 import cutline.base.Parallel;
 import cutline.base.Records;
 import cutline.base.Refused;
+import cutline.control.EarlierStores;
 import cutline.control.Operation;
 import cutline.control.Rows;
 import cutline.job.AgentContext;
@@ -34,6 +35,7 @@ import cutline.restore.route.RestoreContext;
 import cutline.restore.schema.IndexBuilds;
 import cutline.restore.schema.LiveCatalog;
 import cutline.run.RunReader;
+import cutline.store.StoreAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -141,6 +143,12 @@ public final class RestoreJob implements Job {
         Parallel.forEach(Hosts.SIDE_BY_SIDE, hosts.dataGroups(), group -> Access.RESTORE.require(group.server()));
         if (request.from() == null) {
             source.ledger().pin(operation.id(), request.time());
+        } else {
+            StoreAddress from = request.from();
+            source.ledger()
+                    .read()
+                    .leadingGroup()
+                    .ifPresent(leading -> new EarlierStores(context.control()).noteReading(from, leading));
         }
         method.begin(operation.id(), hosts, context.control());
         DesiredState desired = Parallel.await(checking);
@@ -169,11 +177,11 @@ public final class RestoreJob implements Job {
     private Route route(State state, Hosts hosts, TargetArchive history, HeldLease heldLease) {
         // Its time was checked at the start. Refusing it now could leave the cluster half restored.
         ArchiveView view = restores.source(request.from()).viewOnDemand().ignoringWithdrawals();
-        ClusterAt past = outlines()
+        ClusterAt stored = outlines()
                 .past()
                 .map(outline -> ClusterAt.of(view, outline, new RunReader(view.store())))
-                .orElseGet(() -> ClusterAt.of(view, request.time()))
-                .leavingOut(new HeededErasures(restores, request).read(HeededErasures.FOR_WRITING));
+                .orElseGet(() -> ClusterAt.of(view, request.time()));
+        ClusterAt past = new HeededErasures(restores, request).leaveOutOf(stored, HeededErasures.FOR_WRITING);
         DesiredState desired = DesiredState.of(past, request.scope(), state.placement(), hosts.isSharded());
         if (context.group().leads()) {
             // Its result names them, and they are not to be looked up while writes are blocked.

@@ -255,17 +255,11 @@ public record Restores(Cluster cluster, Function<StoreAddress, Archive> archives
     }
 
     private DesiredState checkOnce(Request request, Hosts hosts, @Nullable Dirty dirty) {
-        DesiredState desired = new TargetFit(
-                        hosts,
-                        request,
-                        ClusterAt.of(
-                                        source(request.from())
-                                                .view()
-                                                .about(request.scope().only()),
-                                        request.time())
-                                .withCatalogsRead()
-                                .leavingOut(new HeededErasures(this, request).read(HeededErasures.FOR_A_PLAN)))
-                .check(dirty);
+        ClusterAt stored = ClusterAt.of(
+                        source(request.from()).view().about(request.scope().only()), request.time())
+                .withCatalogsRead();
+        ClusterAt past = new HeededErasures(this, request).leaveOutOf(stored, HeededErasures.FOR_A_PLAN);
+        DesiredState desired = new TargetFit(hosts, request, past).check(dirty);
         if (!ErasedLeftOut.in(desired).isEmpty()) {
             LiveAgents.of(control()).requireSupport(ClusterErasures.FEATURE);
         }

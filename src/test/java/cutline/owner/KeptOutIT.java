@@ -2,6 +2,7 @@ package cutline.owner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.mongodb.MongoNamespace;
 import com.mongodb.WriteConcern;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
@@ -49,6 +50,7 @@ class KeptOutIT {
     private static Sandbox sandbox;
     private static Shop shop;
     private static Cli cli;
+    private static Snapshot beforeStaffBecameCrew;
 
     @BeforeAll
     static void backUp() {
@@ -162,6 +164,10 @@ class KeptOutIT {
     @Test
     @Order(6)
     void theStoreThatACollectionWasLoadedFromDoesNotBringThemBack() {
+        collection("staff").insertMany(List.of(new Document("_id", 1), new Document("_id", 2)));
+        beforeStaffBecameCrew = shop.remember();
+        collection("staff").renameCollection(new MongoNamespace(Shop.DATABASE, "crew"));
+        collection("crew").aggregate(List.of(Aggregates.out("crew"))).toCollection();
         collection("guests").insertMany(List.of(new Document("_id", 1), new Document("_id", 2)));
         Snapshot underAnotherUuid = shop.remember();
         collection("guests").aggregate(List.of(Aggregates.out("guests"))).toCollection();
@@ -191,6 +197,19 @@ class KeptOutIT {
 
     @Test
     @Order(7)
+    void norDoesOneThatWasOnlyLeftWhateverNameAndUuidTheCollectionHadThere() {
+        collection("crew").deleteOne(Filters.eq(1));
+        cli.json("forget", "shop.crew", "--id", "1", "--yes");
+
+        LocalStore left = sandbox.store();
+        shop.restore(beforeStaffBecameCrew, "--from", left.url(), "--endpoint", left.endpoint(), "--only", "shop.staff")
+                .succeeded();
+
+        assertThat(collection("staff").distinct("_id", Integer.class)).containsExactly(2);
+    }
+
+    @Test
+    @Order(8)
     void anOlderCopyDoesNotBringThemBackOnceTheStoreIsLost() {
         try (LocalStore other = new LocalStore(LAB.newFolder())) {
             other.start();

@@ -13,6 +13,8 @@ import cutline.bson.Fields;
 import cutline.compaction.ModelGroup;
 import cutline.control.ClusterErasures;
 import cutline.control.Control;
+import cutline.control.CopyReport;
+import cutline.control.EarlierStores;
 import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
 import cutline.control.Origin;
@@ -29,6 +31,7 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 class StoreRecordsTest {
+    private static final StoreAddress OTHER = new StoreAddress("backups", "old", "http://127.0.0.1:1");
     private static final KeepPolicy MONTHLY = new KeepPolicy(Duration.ZERO, Duration.ZERO, Duration.ofDays(400));
 
     private final ManualClock clock = new ManualClock();
@@ -134,10 +137,7 @@ class StoreRecordsTest {
     @Test
     void oneWhoseCollectionWasLoadedFromAnotherStoreStaysWhileThatMayHaveItsTimes() {
         UUID source = UUID.randomUUID();
-        new Origins(control)
-                .add(
-                        new StoreAddress("backups", "old", "http://127.0.0.1:1"),
-                        List.of(new Origin("shop.customers", UUID.randomUUID(), source, false)));
+        new Origins(control).add(OTHER, List.of(new Origin("shop.customers", UUID.randomUUID(), source, false)));
         Erasure loaded = erasure(20, source);
         store.erasures().addAll(List.of(loaded, erasure(20)));
         erasures.request(loaded);
@@ -153,6 +153,40 @@ class StoreRecordsTest {
 
         erasures.expireWith(store, _ -> new Archive(new MemoryStore()));
         assertThat(erasures.all()).isEmpty();
+    }
+
+    @Test
+    void everyOneStaysWhileAStoreThatTheClusterHasLeftMayHaveItsTimes() {
+        new EarlierStores(control).noteLeaving(OTHER);
+        keepOverdue(erasure(20));
+
+        erasures.expireWith(store);
+        erasures.expireWith(store, _ -> olderCopy);
+        assertThat(erasures.all()).containsExactly(erasure(20));
+
+        erasures.expireWith(store, _ -> new Archive(new MemoryStore()));
+        assertThat(erasures.all()).isEmpty();
+    }
+
+    @Test
+    void andUntilEachCopyHasHadARunSince() {
+        Erasure erasure = new Erasure(
+                List.of(), List.of(), List.of(), ClusterTime.MIN, ClusterTime.of(20, 0), Instant.ofEpochSecond(25));
+        control.copies().put(OTHER.describe(), new CopyReport(OTHER, ClusterTime.of(22, 0)));
+        keepOverdue(erasure);
+
+        erasures.expireWith(store, _ -> new Archive(new MemoryStore()));
+        assertThat(erasures.all()).containsExactly(erasure);
+
+        control.copies().put(OTHER.describe(), new CopyReport(OTHER, ClusterTime.of(26, 0)));
+        erasures.expireWith(store);
+        assertThat(erasures.all()).isEmpty();
+    }
+
+    private void keepOverdue(Erasure erasure) {
+        store.erasures().add(erasure);
+        erasures.adoptOnce(store);
+        store.ledger().update(ledger -> ledger.withFloor(ClusterTime.of(21, 0)));
     }
 
     private void reconcile(Archive archive) {

@@ -1,0 +1,53 @@
+package cutline.control;
+
+import cutline.archive.Group;
+import cutline.store.StoreAddress;
+import java.util.List;
+
+/** The other stores that hold the past of the cluster's documents, and that no later {@code forget} reaches. */
+public final class EarlierStores {
+    private final Control control;
+    private final Rows<Left> left;
+    private final Rows<Read> read;
+
+    public record Left(StoreAddress store) {}
+
+    /** @param cluster the id of the store's leading group, which each copy of the store has too */
+    public record Read(StoreAddress store, String cluster) {}
+
+    public EarlierStores(Control control) {
+        this.control = control;
+        this.left = new Rows<>(control.table(), "left-stores/", Left.class);
+        this.read = new Rows<>(control.table(), "read-stores/", Read.class);
+    }
+
+    /** Before the settings name the next one. */
+    public void noteLeaving(StoreAddress store) {
+        left.insert(store.describe(), new Left(store));
+    }
+
+    /** Before a restore loads anything from it. */
+    public void noteReading(StoreAddress store, Group leading) {
+        read.insert(leading.id() + "/" + store.describe(), new Read(store, leading.id()));
+    }
+
+    /** It may include the one that the cluster has gone back to. */
+    List<StoreAddress> left() {
+        return left.list().stream().map(row -> row.value().store()).toList();
+    }
+
+    /** The addresses at which restores have read a store of that cluster. */
+    public List<StoreAddress> readOf(Group leading) {
+        return read.list().stream()
+                .map(Row::value)
+                .filter(each -> each.cluster().equals(leading.id()))
+                .map(Read::store)
+                .toList();
+    }
+
+    /** Whether a store with this leading group is one of the cluster's own, or a copy of one. */
+    public boolean isOwn(Group leading) {
+        return control.leases().all().stream()
+                .anyMatch(lease -> lease.value().group().id().equals(leading.id()));
+    }
+}
