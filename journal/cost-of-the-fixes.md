@@ -15,5 +15,24 @@ scripts/bench --size 200MB --run cutline --steps backup,hourly,rewind,restore,fi
 | `restore` | 6.83, 6.43, 6.04 | 6.15, 6.76, 5.76 |
 | `files` | 7.27, 8.34, 7.65 | 8.17, 8.35, 7.81 |
 
-Every result was exact. The medians of `hourly`, `rewind` and `files` rose by 0.1 to 0.5 s, and the ranges overlap. Larger data, `undo`, `copy`, the second look of `prune`, and the
+Every result was exact. The medians of `hourly`, `rewind` and `files` rose by 0.1 to 0.5 s, and the ranges overlap. `undo`, `copy`, the second look of `prune`, and the
 comparison that follows a full copy were not timed.
+
+## At 2 GB
+
+By 6d4146e a member read its built files again before the swap, which grows with the data. The same way, on another such machine:
+
+```sh
+scripts/bench --size 2GB --seed 41 --writes 100000 --run cutline --steps backup,hourly,get,rewind,restore-time,files
+```
+
+| Seconds | 0.2.0 | 6d4146e |
+|---|---|---|
+| `backup` | 5.75, 6.17, 5.56 | 6.35, 6.36, 6.39 |
+| `hourly` | 1.13, 1.55, 1.37 | 1.29, 1.42, 1.30 |
+| `get` | 1.10, 1.58, 1.29 | 1.18, 1.35, 1.12 |
+| `rewind` | 7.37, 7.12, 6.24 | 7.19, 7.27, 7.70 |
+| `restore-time` | 26.15, 25.40, 20.90 | 23.56, 22.52, 23.01 |
+| `files` | 12.93, 14.21, 12.21 | 14.75, 12.65, 14.44 |
+
+Every result was exact. A full backup is slower in every run, by 0.6 s at the median, and an agent's peak memory in it rose from 562-589 MB to 610-626. The median of `files` rose by 1.5 s, and the ranges overlap.
