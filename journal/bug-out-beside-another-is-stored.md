@@ -10,5 +10,5 @@ Found by a model that wrote none of the code.
 - **Cost.** One `$currentOp` on each member for each look. With no primary, the log waits up to 30 s at such a collection.
 - **Wrong guesses.** "The server never shows both names at once": 7.0, 8.0 and 8.3 all do on a plain primary. `microsecs_running` stops after an operation's own insert, which made it seem to begin ever later.
   Asking only the members that the primary calls `SECONDARY` missed one just after the set had started.
-- **What is left.** Two that begin together on a secondary cannot be told apart while neither writes. Leaving both out would make the kept collection unrestorable, so they are stored.
-  `ServerDestinationsIT.andWhileTheyDoNot` is the expected failure.
+
+Those that still cannot be told apart have [their own entry](bug-out-in-doubt-is-stored.md).

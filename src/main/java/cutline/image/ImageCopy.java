@@ -17,6 +17,7 @@ import cutline.job.LogWait;
 import cutline.mongo.Member;
 import cutline.mongo.NoOp;
 import cutline.mongo.Release;
+import cutline.oplog.Destinations;
 import cutline.oplog.ExcludedCollections;
 import cutline.oplog.Unsupported;
 import cutline.owner.Lineage;
@@ -30,6 +31,8 @@ import cutline.run.Sorter;
 import cutline.run.Version;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -137,7 +140,7 @@ public final class ImageCopy {
 
     private Chunk uploadCatalog(Snapshots snapshots) {
         try (Sorter sorter = new Sorter(RUN_BYTES)) {
-            ExcludedCollections excluded = new ExcludedCollections(request.excluded(), context.destinations(heldLease));
+            ExcludedCollections excluded = new ExcludedCollections(request.excluded(), this::leavesOut);
             ClusterTime from = snapshots.listCatalog((entry, time) -> {
                 Unsupported.refuse(entry, request.excluded());
                 sorter.add(new Version(
@@ -151,6 +154,16 @@ public final class ImageCopy {
             });
             return new Chunk(upload(sorter.sorted()), from, List.of());
         }
+    }
+
+    /** The log must hear of it before the rename, in case that gives a name which is kept. A second answer shows that it has. */
+    private boolean leavesOut(Predicate<String> names, String working, UUID collection, ClusterTime time) {
+        Destinations destinations = context.destinations(heldLease);
+        if (!destinations.endsAmong(names, working, collection, time)) {
+            return false;
+        }
+        NoOp.writeLeftOut(context.place().primary(), collection);
+        return destinations.endsAmong(names, working, collection, time);
     }
 
     /** Returns the time of the last read. */

@@ -4,6 +4,7 @@ import cutline.archive.Exclusions;
 import cutline.base.ClusterTime;
 import cutline.control.ControlSnapshot;
 import cutline.fold.CatalogEdit;
+import cutline.fold.CatalogEntry;
 import cutline.oplog.Destinations;
 import cutline.oplog.ExcludedCollections;
 import cutline.oplog.ExcludedNames;
@@ -13,7 +14,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -49,8 +49,11 @@ final class ExclusionMarks {
     }
 
     /** Without a mark of its own, a collection that gets no more writes would go into every later base and kept backup. */
-    void findIdle(Function<ExcludedNames, List<UUID>> unmarked) {
-        idle = inUse.names().isEmpty() ? List.of() : unmarked.apply(inUse);
+    void findIdle(List<CatalogEntry> unmarked) {
+        idle = unmarked.stream()
+                .filter(entry -> inUse.contains(entry.namespace()))
+                .map(CatalogEntry::uuid)
+                .toList();
     }
 
     /** Their marks, once. {@code time} is that of the first entry after the stored log. */

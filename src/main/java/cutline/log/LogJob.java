@@ -14,11 +14,13 @@ import cutline.control.DirtySpans;
 import cutline.control.Lease;
 import cutline.control.TtlPauseCopies;
 import cutline.control.VersionDrops;
+import cutline.fold.CatalogEntry;
 import cutline.job.AgentContext;
 import cutline.job.HeldLease;
 import cutline.job.Job;
 import cutline.mongo.Coordinators;
 import cutline.mongo.NoOp;
+import cutline.oplog.ExcludedNames;
 import cutline.oplog.NotUnderstood;
 import cutline.owner.StoreRecords;
 import cutline.owner.UnprovenCopies;
@@ -147,9 +149,13 @@ public final class LogJob implements Job {
         copyTtlPauses();
         ExclusionMarks marks =
                 new ExclusionMarks(archive.exclusions(), context.controlSnapshot(), context.destinations(heldLease));
-        if (resumeAt != null) {
-            marks.findIdle(names -> heldLease.waiting(() -> UnmarkedCollections.in(archive, context.group(), names)));
-        }
+        ExcludedNames excluded = marks.collections().names();
+        // A copy that is still under way may have left out more than the store shows.
+        boolean mayBeCopying = context.controlSnapshot().get().operation() != null;
+        List<CatalogEntry> unmarked = resumeAt == null || excluded.names().isEmpty()
+                ? List.of()
+                : heldLease.waiting(() -> UnmarkedCollections.in(archive, context.group()));
+        marks.findIdle(unmarked);
         try (Tail tail = new Oplog(context, heldLease).tailFrom(readFrom);
                 Slicer slicer = new Slicer(
                         chain,
@@ -160,6 +166,10 @@ public final class LogJob implements Job {
                         shards,
                         new AmbiguousUpdates(tail::source, context.place()::primary),
                         marks,
+                        new KeptOutputs(
+                                excluded,
+                                mayBeCopying ? List.of() : unmarked,
+                                new WorkingHistory(tail::source, heldLease)),
                         new FillSources(archive, context.group(), context.controlSnapshot()));
                 Coordinators coordinators = new Coordinators(context.cluster(), context.clock())) {
             try {

@@ -59,14 +59,15 @@ final class Oplog {
      * Empty if the member has dropped some of those.
      */
     Optional<ClusterTime> reachBack(ClusterTime start, ClusterTime time) {
-        ClusterTime earlier = firstEntryFrom(time).map(start::min).orElse(start);
-        return firstEntryFrom(ClusterTime.MIN)
+        Server member = context.member().server();
+        ClusterTime earlier = firstEntryFrom(member, time).map(start::min).orElse(start);
+        return firstEntryFrom(member, ClusterTime.MIN)
                 .filter(oldest -> !oldest.isAfter(time))
                 .map(_ -> earlier);
     }
 
-    private Optional<ClusterTime> firstEntryFrom(ClusterTime time) {
-        return open(context.member().server(), time).map(cursor -> {
+    static Optional<ClusterTime> firstEntryFrom(Server member, ClusterTime time) {
+        return open(member, time).map(cursor -> {
             try (cursor) {
                 return timeOf(cursor.batch().getFirst());
             }

@@ -48,6 +48,7 @@ final class Slicer implements AutoCloseable {
     private final ClusterTime storedThrough;
     private final OplogDecoder decoder;
     private final ExclusionMarks marks;
+    private final KeptOutputs outputs;
     private final FillSources fills;
     private final LogNotes notes = new LogNotes(this::add);
     private final Sorter sorter = new Sorter(2 * SLICE_BYTES);
@@ -70,8 +71,10 @@ final class Slicer implements AutoCloseable {
             @Nullable ShardHistory shards,
             AmbiguousUpdates ambiguous,
             ExclusionMarks marks,
+            KeptOutputs outputs,
             FillSources fills) {
         this.marks = marks;
+        this.outputs = outputs;
         this.fills = fills;
         this.ambiguous = ambiguous;
         this.chain = chain;
@@ -96,7 +99,8 @@ final class Slicer implements AutoCloseable {
             }
             toMeet = null;
         }
-        decoder.accept(entry, this::add);
+        outputs.accept(entry);
+        decoder.accept(entry, this::addDecoded);
         if (time.isAfter(storedThrough)) {
             marks.takeIdle(time).forEach(this::add);
         }
@@ -115,7 +119,7 @@ final class Slicer implements AutoCloseable {
     /** Ends the prepared transactions that this group has not been told the end of, if their coordinators know it. */
     void learnFrom(Coordinators coordinators) {
         if (canCommit()) {
-            coordinators.poll(decoder.overdue()).forEach(decision -> decoder.decide(decision, this::add));
+            coordinators.poll(decoder.overdue()).forEach(decision -> decoder.decide(decision, this::addDecoded));
         }
     }
 
@@ -199,6 +203,16 @@ final class Slicer implements AutoCloseable {
         }
         chain.commit(state, runs, runs.stream().map(RunRef::object).toList());
         heldLease.progressed();
+    }
+
+    private void addDecoded(Version version) {
+        try {
+            outputs.accept(version, this::add);
+        } catch (RuntimeException e) {
+            // Part of an entry is held, so nothing more may be committed.
+            lastEntry = null;
+            throw e;
+        }
     }
 
     private void add(Version version) {

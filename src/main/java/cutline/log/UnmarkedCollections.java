@@ -6,21 +6,19 @@ import cutline.archive.GroupView;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.fold.CatalogEntry;
-import cutline.oplog.ExcludedNames;
 import cutline.past.GroupAt;
 import java.util.List;
-import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Finds the excluded collections whose documents a group's stored history still has, as nothing has been written to them since. */
+/** Finds the collections whose documents a group's stored history has. An excluded one is among them until it is marked. */
 final class UnmarkedCollections {
     private static final Logger LOG = LoggerFactory.getLogger(UnmarkedCollections.class);
 
     private UnmarkedCollections() {}
 
     /** It goes by the names at the end of the stored log, and not by the live ones, which a rename may have changed since. */
-    static List<UUID> in(Archive archive, Group group, ExcludedNames excluded) {
+    static List<CatalogEntry> in(Archive archive, Group group) {
         try {
             GroupView stored = archive.group(group, archive.contents());
             ClusterTime end = stored.log().settled();
@@ -28,8 +26,7 @@ final class UnmarkedCollections {
                     ? List.of()
                     : new GroupAt(archive.store(), stored.sourcesAt(end))
                             .catalog().stream()
-                                    .filter(entry -> !entry.isExcluded() && excluded.contains(entry.namespace()))
-                                    .map(CatalogEntry::uuid)
+                                    .filter(entry -> !entry.isExcluded())
                                     .toList();
         } catch (Failure unreadable) {
             // The log must go on, and the copy that mends the damage marks them.

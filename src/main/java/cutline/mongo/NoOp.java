@@ -2,15 +2,22 @@ package cutline.mongo;
 
 import com.mongodb.MongoCommandException;
 import cutline.base.ClusterTime;
+import cutline.bson.Field;
+import cutline.bson.RawDocument;
 import dev.failsafe.Failsafe;
 import dev.failsafe.RetryPolicy;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.UUID;
+import org.bson.BsonBinary;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonString;
+import org.bson.BsonType;
 
 /** Makes a group's oplog move. */
 public final class NoOp {
+    private static final String LEFT_OUT = "cutlineLeftOut";
     private static final Duration LIMIT = Duration.ofSeconds(3);
 
     /** The server gives this command a millisecond to get its lock, so a busy one often turns it away. */
@@ -28,7 +35,27 @@ public final class NoOp {
      * acknowledged, and after every cluster time that this process has seen.
      */
     public static ClusterTime write(Server primary) {
-        BsonDocument note = command().append("writeConcern", new BsonDocument("w", new BsonInt32(1)));
+        return write(primary, command());
+    }
+
+    /** Tells the group's log that a copy is leaving out a working collection. */
+    public static void writeLeftOut(Server primary, UUID collection) {
+        BsonDocument command = command();
+        command.getDocument("data").put(LEFT_OUT, new BsonBinary(collection));
+        write(primary, command);
+    }
+
+    /** The collection that {@link #writeLeftOut} named, if it wrote this oplog entry. */
+    public static Optional<UUID> leftOutBy(RawDocument entry) {
+        return entry.require("op").string().equals("n")
+                ? Optional.ofNullable(entry.require("o").document().find(LEFT_OUT))
+                        .filter(field -> field.type() == BsonType.BINARY)
+                        .map(Field::uuid)
+                : Optional.empty();
+    }
+
+    private static ClusterTime write(Server primary, BsonDocument command) {
+        BsonDocument note = command.append("writeConcern", new BsonDocument("w", new BsonInt32(1)));
         BsonDocument reply = Failsafe.with(WHILE_LOCKED).get(() -> primary.run(Server.ADMIN, note, LIMIT));
         return ClusterTime.of(reply.getTimestamp("operationTime"));
     }

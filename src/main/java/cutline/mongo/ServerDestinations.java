@@ -80,8 +80,12 @@ public record ServerDestinations(Supplier<Server> primary, Function<String, Serv
             }
             clock.sleep(POLL);
         } while (clock.since(start).compareTo(looks < LEAST_LOOKS ? LONGEST_WAIT : PATIENCE) < 0);
-        LOG.warn("cannot tell whether {} will take an excluded name, so its documents are stored", namespace);
-        return false;
+        if (Namespaces.isResharding(namespace)) {
+            LOG.warn("cannot tell whether {} will take an excluded name, so its documents are stored", namespace);
+            return false;
+        }
+        LOG.info("cannot tell whether {} will take an excluded name, so its documents wait for its rename", namespace);
+        return true;
     }
 
     private static Set<String> workingIn(Server server, String db) {

@@ -9,7 +9,8 @@ public interface Destinations {
     Destinations UNKNOWN = (_, _, _, _) -> false;
 
     /**
-     * Whether it ends under one of {@code names}, or is dropped as it is. False if that cannot be told.
+     * Whether it ends under one of {@code names}, or is dropped as it is. True too if that cannot be told of a {@code $out} or a
+     * rename, since the log goes back for what it has left out of one that is kept.
      *
      * @param time one at which it had this name
      */

@@ -28,6 +28,14 @@ public record ExcludedNames(long version, List<String> names) {
                 && !Namespaces.isStaging(collection);
     }
 
+    /** Whether it is a working collection that is left out unless it is known to be meant for a name that is kept. */
+    public boolean mayAwaitRename(String namespace) {
+        return hasAnyBeside(namespace)
+                && !contains(namespace)
+                && Namespaces.isWorking(namespace)
+                && !Namespaces.isResharding(namespace);
+    }
+
     /** Whether any collection of the same database is excluded. */
     boolean hasAnyBeside(String namespace) {
         int length = namespace.indexOf('.') + 1;

@@ -17,6 +17,7 @@ import cutline.control.MemoryTable;
 import cutline.control.Silence;
 import cutline.job.HeldLease;
 import cutline.oplog.Destinations;
+import cutline.oplog.ExcludedNames;
 import cutline.store.MemoryStore;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -92,6 +93,7 @@ class SlicerTest {
                 null,
                 new AmbiguousUpdates(() -> null, () -> null),
                 new ExclusionMarks(archive.exclusions(), () -> ControlSnapshot.EMPTY, Destinations.UNKNOWN),
+                new KeptOutputs(ExcludedNames.NONE, List.of(), (_, _, _) -> false),
                 new FillSources(archive, ModelGroup.PLAIN, () -> ControlSnapshot.EMPTY));
     }
 

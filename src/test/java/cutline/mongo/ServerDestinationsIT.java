@@ -10,7 +10,6 @@ import com.mongodb.client.MongoDatabase;
 import cutline.base.ClusterTime;
 import cutline.base.SystemClock;
 import cutline.control.ManualClock;
-import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.ClusterSpec;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bson.Document;
 import org.junit.jupiter.api.AfterEach;
@@ -89,8 +89,7 @@ class ServerDestinationsIT {
     }
 
     @Test
-    @ExpectedFailure("a $out to an excluded collection is stored if another began with it, and neither is seen writing")
-    void andWhileTheyDoNot() {
+    void andNeitherPassesForKeptWhileTheyDoNot() {
         set(secondary, BEFORE_RENAME, "alwaysOn");
         beginTogether();
         working()
@@ -101,7 +100,7 @@ class ServerDestinationsIT {
                 () -> CopyOperation.on(connector.direct(primary.address()), "shop")
                         .isEmpty());
 
-        assertThat(working()).anyMatch(name -> endsIn("cards", name, destinations()));
+        assertThat(working()).allMatch(name -> endsIn("cards", name, destinations()));
     }
 
     @Test
@@ -117,8 +116,8 @@ class ServerDestinationsIT {
             return connector.direct(primary.address());
         };
 
-        assertThat(endsIn("cards", working, new ServerDestinations(late, connector::direct, clock)))
-                .isTrue();
+        assertThat(endsIn("report", working, new ServerDestinations(late, connector::direct, clock)))
+                .isFalse();
     }
 
     /** The primary holds each creation until both aggregations have begun. */
@@ -161,8 +160,7 @@ class ServerDestinationsIT {
     private String targetOf(String working) {
         return Stream.of("cards", "report")
                 .filter(target -> endsIn(target, working, destinations()))
-                .findFirst()
-                .orElse("unknown");
+                .collect(Collectors.joining(" or "));
     }
 
     private static Destinations destinations() {

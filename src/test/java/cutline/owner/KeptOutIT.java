@@ -9,6 +9,7 @@ import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.model.Aggregates;
 import com.mongodb.client.model.Field;
 import com.mongodb.client.model.Filters;
+import com.mongodb.client.model.RenameCollectionOptions;
 import cutline.archive.Archive;
 import cutline.archive.Base;
 import cutline.archive.Erasures;
@@ -22,6 +23,7 @@ import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalStore;
 import cutline.lab.sandbox.Sandbox;
 import cutline.past.ClusterAt;
+import cutline.past.CollectionAt;
 import cutline.run.KeyRange;
 import cutline.run.RunReader;
 import cutline.run.RunRef;
@@ -29,10 +31,12 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.bson.BsonInt32;
 import org.bson.Document;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -110,6 +114,36 @@ class KeptOutIT {
         whileUnfinished(KeptOutIT::now, () -> writeOut("public", "report"), () -> writeOut("secret", "cards"));
 
         assertThat(loggedSince(before)).doesNotContain("secret").contains("public");
+    }
+
+    @Test
+    @Order(2)
+    void outputsThatCannotBeToldApartAreStoredOnlyOnceTheyTakeAKeptName() {
+        ClusterTime before = now();
+        MongoCollection<Document> secret = unexplainedOutput();
+        MongoCollection<Document> kept = unexplainedOutput();
+        secret.insertOne(new Document("note", "secret"));
+        kept.createIndex(new Document("note", 1));
+        kept.insertMany(List.of(new Document("_id", 1).append("note", "public"), new Document("_id", 2)));
+        assertThat(loggedSince(before)).doesNotContain("secret", "public");
+
+        kept.insertOne(new Document("_id", 3));
+        rename(secret, "cards");
+        rename(kept, "report");
+
+        assertThat(loggedSince(before)).doesNotContain("secret");
+        assertStored("report", 3, 2);
+    }
+
+    @Test
+    @Order(2)
+    void oneThatOnlyACopyHasLeftOutIsWholeThenToo() {
+        MongoCollection<Document> kept = unexplainedOutput();
+        shop.backUp("--full");
+
+        rename(kept, "report");
+
+        assertStored("report", 0, 1);
     }
 
     @Test
@@ -224,6 +258,27 @@ class KeptOutIT {
 
             assertThat(collection("customers").distinct("_id", Integer.class)).containsExactlyInAnyOrder(0, 3, 4);
         }
+    }
+
+    /** A working collection that no running operation accounts for. */
+    private static MongoCollection<Document> unexplainedOutput() {
+        String name = "tmp.agg_out." + UUID.randomUUID();
+        sandbox.cluster().client().getDatabase(Shop.DATABASE).createCollection(name);
+        return collection(name).withWriteConcern(WriteConcern.MAJORITY);
+    }
+
+    private static void rename(MongoCollection<Document> working, String name) {
+        working.renameCollection(
+                new MongoNamespace(Shop.DATABASE, name), new RenameCollectionOptions().dropTarget(true));
+    }
+
+    private static void assertStored(String name, int documents, int indexes) {
+        ClusterTime time = now();
+        ClusterAt stored = ClusterAt.of(shop.archive().view(), time);
+        CollectionAt found = stored.collection(Shop.DATABASE, name).orElseThrow();
+        assertThat(found.indexes()).hasSize(indexes);
+        assertThat(stored.find(found, List.of(new BsonInt32(1), new BsonInt32(2), new BsonInt32(3))))
+                .hasSize(documents);
     }
 
     private static void writeOut(String note, String target) {
