@@ -18,6 +18,7 @@ import cutline.inspect.LiveIds;
 import cutline.job.AgentContext;
 import cutline.log.Joining;
 import cutline.owner.StoreRecords;
+import cutline.owner.StoredRetention;
 import cutline.owner.UnprovenCopies;
 import cutline.restore.Restores;
 import cutline.store.StoreAddress;
@@ -90,6 +91,10 @@ final class PeriodicTasks implements AutoCloseable {
             every(SOMETIMES, "record which store is approved", () -> approval.beginWith(this::savedStore));
             every(SOMETIMES, "void old requests for the lock", context.control().operations()::voidOldRequests);
             every(SOMETIMES, "shorten the retention", this::shortenRetentionIfDue);
+            every(
+                    SOMETIMES.multipliedBy(4),
+                    "note the retention in the store",
+                    () -> asLogHolder(archive -> new StoredRetention(context.control(), archive).note()));
             ClusterErasures erasures = context.cluster().erasures();
             every(
                     OFTEN.multipliedBy(2),

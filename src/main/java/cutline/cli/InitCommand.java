@@ -358,10 +358,8 @@ final class InitCommand implements Runnable {
 
     private RetentionChange retentionChange(
             Settings settings, Optional<Settings> old, ArchiveView history, Instant now) {
-        Duration agreed = settings.shortening() == null
-                ? settings.retain()
-                : settings.shortening().retain();
-        return RetentionChange.of(history, old, settings.store(), Objects.requireNonNullElse(retain, agreed), now);
+        return RetentionChange.of(
+                history, old, settings.store(), Objects.requireNonNullElse(retain, settings.agreedRetention()), now);
     }
 
     private void confirm(RetentionChange retention, KeepChange keeping) {

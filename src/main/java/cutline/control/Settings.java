@@ -1,5 +1,6 @@
 package cutline.control;
 
+import com.google.common.collect.Comparators;
 import cutline.store.StoreAddress;
 import java.time.Duration;
 import java.time.Instant;
@@ -34,6 +35,17 @@ public record Settings(
 
     public Settings retaining(Duration span, @Nullable Shortening later) {
         return new Settings(store, schedule, span, keepLog, lastTick, later);
+    }
+
+    /** What holds once any shortening has begun. */
+    public Duration agreedRetention() {
+        return shortening == null ? retain : shortening.retain();
+    }
+
+    public Settings retainingAtLeast(Duration span) {
+        return shortening == null || span.compareTo(retain) >= 0
+                ? retaining(Comparators.max(retain, span), null)
+                : retaining(retain, new Shortening(Comparators.max(shortening.retain(), span), shortening.from()));
     }
 
     /** With the shortening in force, if its time has come. */

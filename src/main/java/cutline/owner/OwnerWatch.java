@@ -106,6 +106,7 @@ public final class OwnerWatch {
                 && (end == null || check.leading.advance().isAfter(end.time()))) {
             String stale = staleRestore(end == null ? evidence.logTail().state().settled() : end.time());
             if (check.hasProof(evidence)) {
+                new StoredRetention(control, check.archive).giveBack();
                 decide(
                         seen,
                         new Standing(check.address, null, false, appends, stale),

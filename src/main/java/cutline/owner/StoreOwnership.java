@@ -71,6 +71,7 @@ public record StoreOwnership(Cluster cluster, StoreAddress address, Archive arch
             List<String> members) {
         new DirtySpans(control)
                 .leaveStoredHistory(archive.ledger().read(), tail.state().settled());
+        new StoredRetention(control, archive).giveBack();
         // The agents record their deployment's name again, if they have one.
         if (!owner.change(archive, members, null)) {
             throw new Refused("another cluster has just claimed " + address);

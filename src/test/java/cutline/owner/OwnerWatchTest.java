@@ -13,6 +13,7 @@ import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
 import cutline.control.Operation;
 import cutline.control.Rows;
+import cutline.control.Settings;
 import cutline.control.Silence;
 import cutline.owner.OwnerCheck.Kind;
 import cutline.run.RunRef;
@@ -59,6 +60,25 @@ class OwnerWatchTest {
         TakeOvers.nameDeployment(archive, "production");
 
         assertThat(kindAfterWatching("production")).isEqualTo(Kind.OWN);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 1, 30", "false, 1, 30", "true, 90, 90"})
+    void oldDisksDoNotBringBackAShorterRetention(boolean unaided, int daysOnDisks, int daysAfter) {
+        Settings later = new Settings(ADDRESS, null, Duration.ofDays(30), true, null);
+        control.settings().put(Rows.ONLY, later);
+        new StoredRetention(control, archive).note();
+        Settings.Shortening due = new Settings.Shortening(Duration.ofDays(daysOnDisks), clock.now());
+        control.settings().put(Rows.ONLY, later.retaining(Duration.ofDays(daysOnDisks + 1L), due));
+
+        if (unaided) {
+            TakeOvers.nameDeployment(archive, "production");
+            kindAfterWatching("production");
+        } else {
+            takeOver();
+        }
+
+        assertThat(control.requireSettings().asOf(clock.now()).retain()).hasDays(daysAfter);
     }
 
     @Test
