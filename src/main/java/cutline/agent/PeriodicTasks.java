@@ -15,6 +15,7 @@ import cutline.control.Rows;
 import cutline.control.Settings;
 import cutline.control.StoreApproval;
 import cutline.inspect.LiveIds;
+import cutline.inspect.RenameRecorder;
 import cutline.job.AgentContext;
 import cutline.log.Joining;
 import cutline.owner.StoreRecords;
@@ -48,6 +49,7 @@ final class PeriodicTasks implements AutoCloseable {
     private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(
             THREADS, Thread.ofPlatform().daemon().name("task-", 0).factory());
     private @Nullable StoreAddress remembered;
+    private @Nullable Duration renamesRecordedAt;
 
     PeriodicTasks(AgentContext context, RecurringFailures failures, JobScheduler jobScheduler, StateFolder state) {
         this.context = context;
@@ -75,6 +77,8 @@ final class PeriodicTasks implements AutoCloseable {
                 "compare the store's full copies with the cluster's",
                 () -> asLogHolder(archive -> new UnprovenCopies(context.control(), archive)
                         .reconcile(context.group(), context.clock().now())));
+        RenameRecorder renames = new RenameRecorder(context.control(), context.group());
+        every(SOMETIMES, "record renames for the kept backups", () -> recordRenames(renames));
         if (!context.group().leads()) {
             every(
                     SOMETIMES.multipliedBy(3),
@@ -164,6 +168,23 @@ final class PeriodicTasks implements AutoCloseable {
                             context.member().host(),
                             "history is now kept for " + Units.span(due.retain()),
                             null);
+        }
+    }
+
+    /** Well before the log that shows them expires. */
+    private void recordRenames(RenameRecorder recorder) {
+        Row<Settings> settings = context.controlSnapshot().get().settings();
+        if (settings != null
+                && (renamesRecordedAt == null
+                        || context.clock()
+                                        .since(renamesRecordedAt)
+                                        .compareTo(Comparators.min(
+                                                settings.value().retain().dividedBy(4), RARELY))
+                                > 0)) {
+            asLogHolder(archive -> {
+                recorder.catchUp(archive);
+                renamesRecordedAt = context.clock().uptime();
+            });
         }
     }
 

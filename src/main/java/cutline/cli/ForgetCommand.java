@@ -21,7 +21,6 @@ import cutline.control.ClusterErasures;
 import cutline.control.Control;
 import cutline.control.LiveAgents;
 import cutline.control.Operation;
-import cutline.control.Origins;
 import cutline.control.Result;
 import cutline.control.Row;
 import cutline.control.Settings;
@@ -186,7 +185,7 @@ final class ForgetCommand implements Runnable {
             Cluster cluster, ArchiveView view, List<DocumentOption> documents, ClusterTime through) {
         MongoNamespace typed = documents.getFirst().name(() -> TypedName.namesAt(view, List.of()));
         Name name = new Name(typed.getDatabaseName(), typed.getCollectionName());
-        ErasureSubject subject = new ErasureSubject(view, name, new Origins(cluster.control()).all());
+        ErasureSubject subject = new ErasureSubject(view, name, cluster.control());
         ErasedDocuments restorable = subject.restorable(documents.stream()
                 .map(DocumentOption::id)
                 .flatMap(id -> Stream.concat(id.readings().stream(), id.nearMisses().stream()))

@@ -6,7 +6,9 @@ import cutline.base.ClusterTime;
 import cutline.base.Refused;
 import cutline.base.Units;
 import cutline.bson.Fields;
-import cutline.control.Origin;
+import cutline.control.Control;
+import cutline.control.Origins;
+import cutline.control.PastRenames;
 import cutline.fold.CatalogEntry;
 import cutline.oplog.Namespaces;
 import cutline.past.ClusterAt;
@@ -34,12 +36,13 @@ public final class ErasureSubject {
     private final List<UUID> collections;
 
     /** Reads the times that {@code view} offers. Refuses a name that no collection has had, and a time series. */
-    public ErasureSubject(ArchiveView view, Name name, List<Origin> origins) {
+    public ErasureSubject(ArchiveView view, Name name, Control control) {
         this.view = view;
         this.reader = new RunReader(view.store());
         this.name = name;
         NameHolders holders = NameHolders.in(view, reader);
-        origins.forEach(holders::add);
+        new Origins(control).all().forEach(holders::add);
+        new PastRenames(control).all().forEach(holders::add);
         List<CatalogEntry> entries =
                 holders.named(Set.of(name.toString(), name.db() + "." + Namespaces.BUCKETS_PREFIX + name.collection()));
         if (entries.isEmpty()) {

@@ -11,11 +11,13 @@ import cutline.archive.Span;
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
 import cutline.control.Origin;
+import cutline.control.PastRenames.Rename;
 import cutline.diff.ClusterLog;
 import cutline.diff.GroupLog;
 import cutline.fold.CatalogEntry;
 import cutline.oplog.Namespaces;
 import cutline.past.ClusterAt;
+import cutline.past.Name;
 import cutline.run.RunReader;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -27,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.bson.BsonDocument;
 
 /**
  * Which collections have had which names, as far as a store and the cluster's {@link Origin}s show, and which of them are one collection to their users.
@@ -113,6 +116,16 @@ final class NameHolders {
         }
     }
 
+    /** For a rename whose log may have expired. */
+    void add(Rename rename) {
+        add(rename.time().previous(), entryOf(rename.collection(), Name.parse(rename.from())));
+        add(rename.time(), entryOf(rename.collection(), Name.parse(rename.to())));
+    }
+
+    private static CatalogEntry entryOf(UUID collection, Name name) {
+        return new CatalogEntry(name.db(), name.collection(), collection, new BsonDocument(), List.of());
+    }
+
     List<CatalogEntry> named(Set<String> namespaces) {
         return namespaces.stream().flatMap(this::under).map(Sighting::entry).toList();
     }
@@ -194,12 +207,22 @@ final class NameHolders {
         }
         return Namespaces.sourceOf(first.entry().name())
                 .map(Stream::of)
-                .orElseGet(() -> under(first.entry().db() + "."
-                                + Namespaces.withoutConversion(first.entry().name()))
-                        .filter(other -> other.isOfUser() && other.time().isBefore(first.time()))
-                        .map(Sighting::collection)
-                        .distinct()
-                        .filter(earlier -> gaveWayTo(first, earlier)));
+                .orElseGet(() -> namesakesBefore(first).filter(earlier -> gaveWayTo(first, earlier)));
+    }
+
+    /** Where the log does not show its creation, only the name's last holder can have given way to it. */
+    private Stream<UUID> namesakesBefore(Sighting first) {
+        List<Sighting> earlier = under(first.entry().db() + "."
+                        + Namespaces.withoutConversion(first.entry().name()))
+                .filter(other -> other.isOfUser() && other.time().isBefore(first.time()))
+                .toList();
+        ClusterTime since = first.event() == Event.CREATED
+                ? ClusterTime.MIN
+                : earlier.stream().map(Sighting::time).reduce(ClusterTime.MIN, ClusterTime::max);
+        return earlier.stream()
+                .filter(other -> !other.time().isBefore(since))
+                .map(Sighting::collection)
+                .distinct();
     }
 
     /** A rename between databases drops its source at once, and does not name it. So it counts only if no other drop could be it. */

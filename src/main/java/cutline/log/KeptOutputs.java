@@ -89,7 +89,7 @@ final class KeptOutputs {
 
         Replay(Version rename, Consumer<Version> out) {
             this.rename = rename;
-            this.collection = new Key(rename.key().id()).collection();
+            this.collection = rename.key().catalogued();
             this.out = out;
             this.ordinal = rename.ordinal();
         }

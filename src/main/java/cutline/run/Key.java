@@ -69,6 +69,11 @@ public record Key(byte[] bytes) implements Comparable<Key> {
         return new UUID(buffer.getLong(), buffer.getLong());
     }
 
+    /** For a {@linkplain #ofCatalogEntry catalog entry}, the collection that it describes. */
+    public UUID catalogued() {
+        return new Key(id()).collection();
+    }
+
     /** The sort key of the {@code _id}. */
     public byte[] id() {
         return Arrays.copyOfRange(bytes, UUID_BYTES, bytes.length);

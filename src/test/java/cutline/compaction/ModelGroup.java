@@ -15,6 +15,7 @@ import cutline.archive.Outcome;
 import cutline.archive.Sources;
 import cutline.base.ClusterTime;
 import cutline.base.Records;
+import cutline.bson.Fields;
 import cutline.bson.RawDocument;
 import cutline.chain.Chain;
 import cutline.chain.ChainWriter;
@@ -141,6 +142,12 @@ public final class ModelGroup {
 
     public void markExcluded() {
         slice(1, List.of(CatalogEdit.exclusion(Runs.collection(live), now.next(), 0)));
+    }
+
+    public void rename(String from, String to) {
+        byte[] rename =
+                RawDocument.of(Fields.of("renameCollection", from, "to", to)).copy();
+        slice(1, List.of(new Version(entry(live, "c").key(), now.next(), 0, Kind.DDL, rename)));
     }
 
     public void dropStaging() {

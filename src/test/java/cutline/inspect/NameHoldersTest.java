@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.base.ClusterTime;
 import cutline.control.Origin;
+import cutline.control.PastRenames.Rename;
 import cutline.diff.GroupLog.CatalogChange;
 import cutline.fold.CatalogEntry;
 import cutline.past.Name;
@@ -121,6 +122,17 @@ class NameHoldersTest {
     }
 
     @Test
+    void aRecordedRenameLeadsToAKeptBackupButNotToTheNamesNextUser() {
+        CatalogEntry kept = entry(UUID.randomUUID(), "members");
+        holders.add(next(), kept);
+        UUID moved = renamedBeforeTheLog("members", "people");
+        UUID unrelated = renamedBeforeTheLog("members", "clubs");
+
+        assertThat(relatives("people")).containsExactlyInAnyOrder(kept.uuid(), moved);
+        assertThat(relatives("clubs")).containsExactly(unrelated);
+    }
+
+    @Test
     void loadsThatTheLogDoesNotShowAreFollowedThroughLaterRenamesAndReshards() {
         UUID source = UUID.randomUUID();
         UUID between = UUID.randomUUID();
@@ -149,6 +161,14 @@ class NameHoldersTest {
 
     private List<UUID> relatives(String name) {
         return holders.withRelatives("shop." + name, alive.keySet());
+    }
+
+    private UUID renamedBeforeTheLog(String from, String to) {
+        UUID collection = UUID.randomUUID();
+        time++;
+        holders.add(new Rename(collection, "shop." + from, "shop." + to, next()));
+        alive.put(collection, entry(collection, to));
+        return collection;
     }
 
     private UUID load(UUID source, String name) {

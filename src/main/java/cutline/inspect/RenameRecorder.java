@@ -1,0 +1,79 @@
+package cutline.inspect;
+
+import cutline.archive.Archive;
+import cutline.archive.Erasures;
+import cutline.archive.Group;
+import cutline.archive.GroupView;
+import cutline.archive.KeepPolicy;
+import cutline.archive.KeptList;
+import cutline.archive.LedgerState;
+import cutline.base.ClusterTime;
+import cutline.bson.Field;
+import cutline.bson.RawDocument;
+import cutline.control.Control;
+import cutline.control.PastRenames;
+import cutline.control.PastRenames.Rename;
+import cutline.oplog.Namespaces;
+import cutline.past.Name;
+import cutline.run.Cursor;
+import cutline.run.Key;
+import cutline.run.KeyRange;
+import cutline.run.RunReader;
+import cutline.run.Version;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Copies one group's {@link PastRenames} from its stored log, in a store that keeps backups beyond that log. */
+public final class RenameRecorder {
+    private final PastRenames renames;
+    private final Group group;
+    private ClusterTime recordedThrough = ClusterTime.MIN;
+
+    public RenameRecorder(Control control, Group group) {
+        this.renames = new PastRenames(control);
+        this.group = group;
+    }
+
+    public void catchUp(Archive archive) {
+        KeptList kept = archive.keptBackups().read();
+        if (kept.policy().equals(KeepPolicy.NONE) && kept.backups().isEmpty()) {
+            return;
+        }
+        LedgerState ledger = archive.contents();
+        GroupView stored = archive.group(group, ledger);
+        ClusterTime through = stored.log().settled();
+        KeyRange catalog = KeyRange.of(Key.CATALOG);
+        List<Rename> found = new ArrayList<>();
+        try (Cursor<Version> changes = new RunReader(archive.store())
+                .scan(
+                        stored.logRuns(recordedThrough.max(ledger.floor()), through)
+                                .in(catalog),
+                        catalog)) {
+            changes.forEachRemaining(change -> renameIn(change).ifPresent(found::add));
+        }
+        if (!found.isEmpty()) {
+            renames.add(group, found, Erasures.earliestTime(ledger.floor(), kept));
+        }
+        recordedThrough = through;
+    }
+
+    private static Optional<Rename> renameIn(Version change) {
+        if (change.kind() != Version.Kind.DDL) {
+            return Optional.empty();
+        }
+        RawDocument command = RawDocument.of(change.body());
+        Field first = command.first();
+        return first.name().equals("renameCollection") && isOfUser(Name.parse(first.string()))
+                ? Optional.of(new Rename(
+                        change.key().catalogued(),
+                        first.string(),
+                        command.require("to").string(),
+                        change.time()))
+                : Optional.empty();
+    }
+
+    private static boolean isOfUser(Name name) {
+        return Namespaces.isUserCollection(name.db(), name.collection());
+    }
+}
