@@ -209,8 +209,8 @@ final class InitCommand implements Runnable {
                                 ? oldKept.agreedPolicy().max(oldRules.keep())
                                 : oldKept.agreedPolicy());
                 ExcludedNames stored = archive.exclusions().read();
-                List<String> excluded =
-                        excluded(connected, isBehind || stored.version() == 0 ? oldRules.excluded() : stored.names());
+                boolean goesByCluster = (isBehind || stored.version() == 0) && !records.hasLaterExclusions();
+                List<String> excluded = excluded(connected, goesByCluster ? oldRules.excluded() : stored.names());
                 BackupRules rules = copies.applyTo(oldRules, now).storing(policy, excluded);
                 if (!rules.equals(oldRules) && !rules.equals(BackupRules.NONE)) {
                     LiveAgents.of(control).requireSupport(BackupRules.FEATURE);

@@ -107,6 +107,7 @@ public final class OwnerWatch {
             String stale = staleRestore(end == null ? evidence.logTail().state().settled() : end.time());
             if (check.hasProof(evidence)) {
                 new StoredRetention(control, check.archive).giveBack();
+                new StoreRecords(control, check.archive).adoptLaterExclusions();
                 decide(
                         seen,
                         new Standing(check.address, null, false, appends, stale),

@@ -11,6 +11,7 @@ import cutline.archive.Withdrawal;
 import cutline.base.Damaged;
 import cutline.base.Refused;
 import cutline.chain.StoredForm;
+import cutline.control.BackupRules;
 import cutline.control.Control;
 import cutline.control.Row;
 import cutline.control.Rows;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class StoreRecords {
     private static final List<String> FOLDERS = List.of(Archive.WITHDRAWALS, Archive.EXCLUSIONS, Archive.KEPT);
 
+    private final Control control;
     private final Rows<Seen> rows;
     private final Archive archive;
 
@@ -50,12 +52,54 @@ public final class StoreRecords {
 
     public StoreRecords(Control control, Archive archive) {
         this.rows = new Rows<>(control.table(), "store-records", Seen.class);
+        this.control = control;
         this.archive = archive;
     }
 
     /** Whether the store lacks something that the cluster has seen in it, or in the one before. */
     public boolean isStoreBehind() {
         return rows.value(Rows.ONLY).filter(seen -> !lost(seen).isEmpty()).isPresent();
+    }
+
+    /**
+     * Whether the exclusions have changed in a future that the cluster has lost with its disks. The version's number alone would
+     * not show that, as a store that was left has a count of its own.
+     */
+    public boolean hasLaterExclusions() {
+        String folder = Archive.EXCLUSIONS + "/";
+        Optional<Seen> seen = rows.value(Rows.ONLY);
+        List<Listed> newest = archive.store().list(folder, 1);
+        if (seen.isEmpty()
+                || newest.isEmpty()
+                || seen.get().versions().stream()
+                        .map(Version::key)
+                        // Later versions sort first.
+                        .anyMatch(key -> key.startsWith(folder)
+                                && key.compareTo(newest.getFirst().key()) <= 0)) {
+            return false;
+        }
+        long decided = control.ruleRows()
+                .get(Rows.ONLY)
+                .map(row -> row.writtenAt().getEpochSecond())
+                .orElse(0L);
+        return archive.ledger()
+                .read()
+                .leadingGroup()
+                .filter(group ->
+                        archive.log(group.id()).tail().state().settled().seconds() > decided)
+                .isPresent();
+    }
+
+    /** For old disks that go on with no {@code init}, whose rules would name what the agents no longer follow. */
+    void adoptLaterExclusions() {
+        if (hasLaterExclusions()) {
+            BackupRules rules = control.rules();
+            control.ruleRows()
+                    .put(
+                            Rows.ONLY,
+                            rules.storing(
+                                    rules.keep(), archive.exclusions().read().names()));
+        }
     }
 
     /** Gives the store what it has lost, and the cluster what is new. Anyone may call it at any time. */

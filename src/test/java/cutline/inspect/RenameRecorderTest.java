@@ -43,6 +43,7 @@ class RenameRecorderTest {
 
     private List<String> recordedBy(RenameRecorder holder) {
         holder.catchUp(archive);
-        return new PastRenames(control).all().stream().map(PastRenames.Rename::to).toList();
+        return new PastRenames(control)
+                .all().stream().map(PastRenames.Rename::to).toList();
     }
 }

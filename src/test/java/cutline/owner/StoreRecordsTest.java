@@ -11,6 +11,7 @@ import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.bson.Fields;
 import cutline.compaction.ModelGroup;
+import cutline.control.BackupRules;
 import cutline.control.ClusterErasures;
 import cutline.control.Control;
 import cutline.control.CopyReport;
@@ -19,6 +20,7 @@ import cutline.control.ManualClock;
 import cutline.control.MemoryTable;
 import cutline.control.Origin;
 import cutline.control.Origins;
+import cutline.control.Rows;
 import cutline.control.Silence;
 import cutline.store.MemoryStore;
 import cutline.store.StoreAddress;
@@ -88,6 +90,26 @@ class StoreRecordsTest {
 
         assertThat(olderCopy.withdrawals().read())
                 .containsExactly(withdrawal(30, null), withdrawal(40, null), withdrawal(10, null));
+    }
+
+    @Test
+    void oldDisksTakeTheExclusionsOfACopyThatHasGoneOnButNotOfAStoreThatWasLeft() {
+        store.exclusions().set(List.of("shop.cards"));
+        control.ruleRows().put(Rows.ONLY, BackupRules.NONE.storing(KeepPolicy.NONE, List.of("shop.cards")));
+        reconcile(store);
+        StoreRecords inCopy = new StoreRecords(control, olderCopy);
+        olderCopy.exclusions().set(List.of("shop.cards"));
+        assertThat(inCopy.hasLaterExclusions()).isFalse();
+
+        olderCopy.exclusions().set(List.of());
+        inCopy.adoptLaterExclusions();
+        assertThat(control.rules().excluded()).isEmpty();
+
+        clock.sleep(Duration.between(clock.now(), Instant.ofEpochSecond(ModelGroup.START + 60)));
+        control.ruleRows().put(Rows.ONLY, BackupRules.NONE.storing(KeepPolicy.NONE, List.of("scratch")));
+        assertThat(inCopy.hasLaterExclusions())
+                .as("its log ends before these rules")
+                .isFalse();
     }
 
     @Test
