@@ -47,6 +47,5 @@ MongoDB's time leaves out what a member used before its restart. Of the 52 s, 31
 
 ## Not done
 
-- A member that passed the [format check](sample-check.md) and then refuses the files offline fails the restore and names `--method load`. Others may have adopted by then, so falling back would mean staging anew.
 - The forecast's rate for files is six times the load's, and a restart counts 3 s. Both come from a prototype, and were not fitted to this code.
 - The leader notices a finished task within a twentieth of the time that it has waited, at most 0.5 s, and there are two such waits. Polling faster costs the config group for every shard.

@@ -50,7 +50,7 @@ difference, or a table setting that is not known, has the group's collections lo
 Staging already held a few *witnesses*: real documents that make the server set the multikey flags. Now the first small
 document with each type of value in each field of each index is a witness too. So this sample is drawn from all the data, not
 from its start. Before a member takes its files, its agent makes the witnesses' entries and compares them with the
-server's own. A difference fails the restore with nothing changed, and says to use `--method load`.
+server's own. On a difference it refuses the files, and if too few members are left the restore [loads instead](bug-refused-files-fail-restore.md).
 
 ## Planted faults
 
@@ -60,7 +60,7 @@ server's own. A difference fails the restore with nothing changed, and says to u
 |---|---|
 | Another seed for hashed keys | That index is built by the server. The others are written |
 | Every number's first byte off by one | The collection is loaded |
-| A long's type bits say double | The collection is loaded. Without the second check, the member refuses its files and the restore fails |
+| A long's type bits say double | The collection is loaded. Without the second check, the member refuses its files first |
 | Another format version for unique indexes | The collection is loaded |
 
 ## False alarms

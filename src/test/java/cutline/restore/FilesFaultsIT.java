@@ -174,7 +174,7 @@ class FilesFaultsIT {
     }
 
     @Test
-    void aTtlMonitorThatIsStoppedDuringTheRestartsFailsTheRestoreAndStaysStopped() {
+    void aTtlMonitorThatIsStoppedDuringTheRestartsLeadsToALoadAndStaysStopped() {
         drill.holdStarts();
         Cli.Running restore = drill.startRestore();
         drill.awaitStopped();
@@ -186,8 +186,7 @@ class FilesFaultsIT {
 
         assertThat(primary.admin(Document.parse("{setParameter: 1, ttlMonitorEnabled: true}")))
                 .containsEntry("was", false);
-        assertThat(result.json().getString("reason")).contains("TTL monitor", "No live data was changed");
-        drill.startRestore().await().succeeded();
+        result.succeeded();
         drill.assertRestored();
     }
 

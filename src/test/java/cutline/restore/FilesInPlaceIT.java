@@ -134,6 +134,29 @@ class FilesInPlaceIT {
         then.drop();
     }
 
+    /** The config shard's primary is the last of six to restart, so the other shard is armed by then. */
+    @Test
+    void aShardThatCannotTakeItsFilesHasEveryShardLoaded() {
+        collection("orders").deleteMany(Filters.gt("n", 4000));
+        List<Long> before = members.processIds(cluster.shard(0));
+        Node last = cluster.config().primary();
+        Cli.Running restore = files.start(good);
+        Await.until(
+                "a member to restart",
+                () -> !members.processIds(cluster.shard(0)).equals(before));
+        last.admin(Document.parse("{setParameter: 1, ttlMonitorEnabled: false}"));
+
+        Cli.Result result = restore.await();
+
+        assertThat(last.admin(Document.parse("{setParameter: 1, ttlMonitorEnabled: true}")))
+                .containsEntry("was", false);
+        result.succeeded();
+        assertLeftAsItWas(good);
+        // The log still says of the dropped copy where its files came from.
+        sandbox.cli().json("backup");
+        sandbox.cli().json("verify");
+    }
+
     @Test
     void aWriteToStagingDuringTheRestartsFailsTheRestore() {
         Snapshot before = files.judge().now();

@@ -6,7 +6,6 @@ import cutline.kit.ChangedSource;
 import cutline.kit.Lab;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Child;
-import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.LocalStore;
 import cutline.lab.sandbox.Node;
@@ -73,13 +72,12 @@ class WrongEncoderIT {
     @Test
     void aMemberThatWasNotCheckedInTimeStillRefusesSuchFiles() throws IOException {
         Snapshot good = backUpAndDamage(OTHER_TYPE_BITS, NO_FORMAT_CHECK);
-        Snapshot damaged = restoring.judge().now();
 
-        Cli.Result failed = restoring.attempt(good);
+        restoring.restore(good);
 
-        assertThat(failed.status()).isEqualTo(1);
-        assertThat(failed.json().getString("reason")).contains("where Cutline makes", "--method load");
-        assertRight(damaged);
+        assertRight(good);
+        assertThat(loggedInserts()).isEqualTo(COUNT);
+        assertThat(events().replaceAll("\\s+", " ")).contains("loading every collection", "where Cutline makes");
     }
 
     private void assertLoaded(ChangedSource fault, String reason) throws IOException {

@@ -19,10 +19,16 @@ public record FilesProgress(
         ADOPTING,
         /** The server builds the indexes that were not written. */
         ARMED,
-        FINISHED
+        FINISHED,
+        /** In place of either of the last two. Its members may differ in staging, which must be made anew. */
+        GIVEN_UP
     }
 
-    FilesProgress at(Step next, ClusterTime searched) {
+    boolean hasEnded() {
+        return step == Step.FINISHED || step == Step.GIVEN_UP;
+    }
+
+    FilesProgress at(Step next, @Nullable ClusterTime searched) {
         return new FilesProgress(group, next, searched);
     }
 

@@ -47,6 +47,8 @@ public final class FilesRoute extends StagingRoute {
     private static final String TAKE = "take files";
     private static final String TAKE_TOGETHER = "take files together";
     private static final String TAKE_LAST = "take files last";
+    static final String GIVE_UP = "give up the files";
+    private static final String LOAD_ANEW = "fill instead of the files";
 
     private final RestoreContext job;
     private final TaskArguments taskArguments;
@@ -85,7 +87,11 @@ public final class FilesRoute extends StagingRoute {
         // The builds may have taken hours, and a load can itself teach a server what a restart would make it forget.
         guard.keepUpDuring(dispatcher, loadedBy(LOAD, LOAD_LATE), () -> dispatcher.run(SPARE));
         loadUnwritten(dispatcher, SPARE, LOAD_LAST);
-        guard.keepUpDuring(dispatcher, loaded(), () -> take(dispatcher));
+        guard.keepUpDuring(dispatcher, loadedBy(LOAD, LOAD_LATE, LOAD_LAST), () -> take(dispatcher));
+        if (hasAnyGivenUp(dispatcher)) {
+            guard.keepUpDuring(dispatcher, loadedBy(LOAD, LOAD_LATE, LOAD_LAST), () -> loadAnew(dispatcher));
+            return;
+        }
         // Not sooner: until its shard has the files, a range can move without a document showing it.
         Parallel.forEach(
                 Hosts.SIDE_BY_SIDE, written(), new StagingLayout(job.hosts(), job.operation())::requireAsPlanned);
@@ -100,6 +106,8 @@ public final class FilesRoute extends StagingRoute {
             case BUILD -> taskRun.save(own.awaitBuilt(writtenAtFirst()));
             case SPARE -> taskRun.save(own.spareMembers(writtenByBuilds()));
             case LOAD, LOAD_LATE, LOAD_LAST -> staging(taskRun.task()).fill(taskRun);
+            case GIVE_UP -> {} // A holder that gets here no longer watches the staging copies that took files.
+            case LOAD_ANEW -> loadedAnew().fill(taskRun);
             case TAKE, TAKE_TOGETHER -> {
                 if (isConfigShard()) {
                     taskRun.forTask(TAKE).save(new FilesProgress(job.context().group(), Step.DEFERRED, null));
@@ -118,6 +126,15 @@ public final class FilesRoute extends StagingRoute {
 
     @Override
     protected List<Swap.Staged> staged(TaskDispatcher dispatcher, Map<Name, UUID> live) {
+        List<Swap.Staged> staged = new ArrayList<>();
+        if (!dispatcher.hasStarted(GIVE_UP)) {
+            staged.addAll(taken(dispatcher, live));
+        }
+        loaded(dispatcher).forEach(staging -> staged.addAll(staging.built(dispatcher, live)));
+        return staged;
+    }
+
+    private List<Swap.Staged> taken(TaskDispatcher dispatcher, Map<Name, UUID> live) {
         SetMultimap<UUID, String> filledOn = HashMultimap.create();
         swapPlans(dispatcher)
                 .forEach((group, plan) ->
@@ -132,25 +149,28 @@ public final class FilesRoute extends StagingRoute {
             }
             staged.add(copy);
         }
-        loaded().forEach(staging -> staged.addAll(staging.built(dispatcher, live)));
         return staged;
     }
 
     @Override
     public void requireStagingIntact(TaskDispatcher dispatcher) {
-        List<Planned> written = written();
-        Parallel.forEach(
-                Hosts.SIDE_BY_SIDE,
-                onTargets(dispatcher),
-                progress -> watches.computeIfAbsent(progress.group(), _ -> watch(progress, written))
-                        .search());
-        guard.requireShardKeys(written);
-        guard.requireIntact(dispatcher, loaded());
+        if (!dispatcher.hasStarted(GIVE_UP)) {
+            List<Planned> written = written();
+            Parallel.forEach(
+                    Hosts.SIDE_BY_SIDE,
+                    onTargets(dispatcher),
+                    progress -> watches.computeIfAbsent(progress.group(), _ -> watch(progress, written))
+                            .search());
+            guard.requireShardKeys(written);
+        }
+        guard.requireIntact(dispatcher, loaded(dispatcher));
     }
 
     @Override
     public void change(TaskDispatcher dispatcher, ClusterTime blockedAt) {
-        history(dispatcher).beforeSwitch(filledGroups(dispatcher), blockedAt);
+        if (!dispatcher.hasStarted(GIVE_UP)) {
+            history(dispatcher).beforeSwitch(filledGroups(dispatcher), blockedAt);
+        }
         super.change(dispatcher, blockedAt);
     }
 
@@ -158,11 +178,34 @@ public final class FilesRoute extends StagingRoute {
     private void take(TaskDispatcher dispatcher) {
         boolean together = dispatcher.hasStarted(TAKE_TOGETHER) || (!dispatcher.hasStarted(TAKE) && isUnused());
         dispatcher.start(together ? TAKE_TOGETHER : TAKE);
-        dispatcher.await(TAKE, FilesProgress.class, progress -> progress.step() == Step.FINISHED || !isShard(progress));
+        dispatcher.await(TAKE, FilesProgress.class, progress -> progress.hasEnded() || !isShard(progress));
+        if (hasAnyGivenUp(dispatcher)) {
+            return;
+        }
         if (isConfigShard()) {
             dispatcher.start(TAKE_LAST);
         }
-        dispatcher.await(TAKE, FilesProgress.class, progress -> progress.step() == Step.FINISHED);
+        dispatcher.await(TAKE, FilesProgress.class, FilesProgress::hasEnded);
+    }
+
+    private static boolean hasAnyGivenUp(TaskDispatcher dispatcher) {
+        return dispatcher.saved(TAKE, FilesProgress.class).stream()
+                .anyMatch(progress -> progress.step() == Step.GIVEN_UP);
+    }
+
+    /**
+     * Members may differ in the copies that were to take files, so those are dropped. That goes for every group's, as the
+     * slowest sets the time anyway. Without the tripwire no member stops again.
+     */
+    private void loadAnew(TaskDispatcher dispatcher) {
+        dispatcher.run(GIVE_UP);
+        job.target().dropTripwire(job.operation());
+        loadedAnew().discardEarlierCopies(dispatcher);
+        loadedAnew().build(dispatcher);
+    }
+
+    private Staging loadedAnew() {
+        return new Staging(job, LOAD_ANEW, written());
     }
 
     /** A cluster with no collection has no client that a pause could harm. */
@@ -194,8 +237,12 @@ public final class FilesRoute extends StagingRoute {
         fill(dispatcher, task);
     }
 
-    private List<Staging> loaded() {
-        return loadedBy(LOAD, LOAD_LATE, LOAD_LAST);
+    private List<Staging> loaded(TaskDispatcher dispatcher) {
+        List<Staging> loaded = new ArrayList<>(loadedBy(LOAD, LOAD_LATE, LOAD_LAST));
+        if (dispatcher.hasStarted(GIVE_UP)) {
+            loaded.add(loadedAnew());
+        }
+        return loaded;
     }
 
     private void fill(TaskDispatcher dispatcher, String task) {

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 /**
  * A holder's steps in getting its group's members to take the built files: wait for the first build, insert the tripwire,
  * let the members restart, wait until they are verified, and arm. It keeps nothing that a successor could not read back,
- * and every step is safe to repeat, also while a stale holder still runs it.
+ * and every step is safe to repeat, also while a stale holder still runs it. Each may throw {@link FilesNotTaken}.
  */
 public final class GroupFileSwap {
     private static final Duration POLL = Duration.ofMillis(25);
@@ -214,7 +214,7 @@ public final class GroupFileSwap {
         List<MemberState> members = progress.observe(membership.members(), rows.reports());
         for (MemberState member : members) {
             if (member.is(Stage.FAILED)) {
-                throw new Failure(member.describe());
+                throw new FilesNotTaken(member.describe());
             }
             if (member.is(Stage.REFUSED)) {
                 throw new Refused(member.describe());
@@ -242,7 +242,6 @@ public final class GroupFileSwap {
                                 .ifPresent(built -> heldLease.report(built, built)));
     }
 
-    /** Fails if too few members are left to make a majority. */
     private static void requireMajorityPossible(List<MemberState> members, Membership membership) {
         List<MemberState> voters =
                 members.stream().filter(member -> member.member().votes()).toList();
@@ -250,9 +249,9 @@ public final class GroupFileSwap {
                 .filter(member -> member.isUnable() || member.silence().compareTo(GIVE_UP_AFTER) > 0)
                 .toList();
         if (voters.size() - lost.size() < membership.majority()) {
-            throw new Failure("no majority of the members can take the files ("
+            throw new FilesNotTaken("no majority of the members can take the files ("
                     + lost.stream().map(MemberState::describe).collect(Collectors.joining("; "))
-                    + "); fix that, or use --method load");
+                    + ")");
         }
     }
 

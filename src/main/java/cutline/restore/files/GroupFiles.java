@@ -108,11 +108,16 @@ final class GroupFiles {
         }
         Map<String, Map<String, String>> distrusted = checkSamples(copies);
         GroupFileSwap fileSwap = fileSwap(new MongoStagedGroup(job, group, copies, null, _ -> {}));
-        Optional<String> otherFormat = fileSwap.awaitFormatChecks();
-        if (otherFormat.isPresent()) {
-            return loadAll(copies, "a member's files are not as Cutline writes them: " + otherFormat.get());
+        BuiltFiles built;
+        try {
+            Optional<String> otherFormat = fileSwap.awaitFormatChecks();
+            if (otherFormat.isPresent()) {
+                return loadAll(copies, "a member's files are not as Cutline writes them: " + otherFormat.get());
+            }
+            built = fileSwap.awaitBuilt();
+        } catch (FilesNotTaken e) {
+            return loadAll(copies, "the files could not be built: " + e.getMessage());
         }
-        BuiltFiles built = fileSwap.awaitBuilt();
         return new Unwritten(Parallel.map(
                         Hosts.SIDE_BY_SIDE,
                         copies,
@@ -155,12 +160,27 @@ final class GroupFiles {
                 Lists.transform(copies, copy -> copy.planned().source().uuid()));
     }
 
-    /** Has the members take their files, arms, and lets the server build the other indexes. */
+    /** Has the members take their files, arms, and lets the server build the other indexes. Or else it gives up. */
     void take(List<Planned> written, boolean together, TaskRun taskRun) {
         List<StagingCopy> copies = copies(written);
+        job.heldLease().renew(); // A stale holder may have listed the copies that are being loaded instead.
         FilesProgress progress = taskRun.saved(FilesProgress.class)
                 .filter(saved -> saved.step() != Step.DEFERRED)
                 .orElse(new FilesProgress(context.group(), Step.ADOPTING, null));
+        if (progress.step() == Step.GIVEN_UP) {
+            return;
+        }
+        try {
+            take(copies, together, progress, taskRun);
+        } catch (FilesNotTaken e) {
+            job.heldLease().post("loading every collection, as the files could not be taken: " + e.getMessage());
+            rows.permit(last -> new RestartPermit(List.of(), false, last.round()));
+            taskRun.checkpoint(progress.at(Step.GIVEN_UP, null));
+        }
+    }
+
+    private void take(List<StagingCopy> copies, boolean together, FilesProgress saved, TaskRun taskRun) {
+        FilesProgress progress = saved;
         if (progress.step() == Step.ADOPTING) {
             progress = progress.at(Step.ARMED, adopt(takingFiles(copies), together, progress, taskRun));
             taskRun.checkpoint(progress);
@@ -173,7 +193,7 @@ final class GroupFiles {
             taskRun.checkpoint(progress.at(Step.FINISHED, watch.searchedTo()));
         }
         // The leader takes over the watch only when the slowest group has finished, and an oplog can wrap by then.
-        while (context.group().role() == Group.Role.SHARD && !copies.isEmpty() && isStillPreparing()) {
+        while (context.group().role() == Group.Role.SHARD && !copies.isEmpty() && isStillToWatch()) {
             watch.search();
             taskRun.save(progress.at(Step.FINISHED, watch.searchedTo()));
         }
@@ -278,11 +298,12 @@ final class GroupFiles {
         }
     }
 
-    private boolean isStillPreparing() {
+    private boolean isStillToWatch() {
         job.heldLease().pause(SEARCH_EVERY);
         return State.rows(context.control())
                 .value(Rows.ONLY)
                 .filter(state -> state.operation().equals(job.operation()) && state.phase() == Phase.PREPARING)
+                .filter(state -> !state.tasks().contains(FilesRoute.GIVE_UP))
                 .isPresent();
     }
 

@@ -26,9 +26,9 @@ public record MemberReport(
         UNABLE,
         /** The same, because its server's files are not as we write them. If there is still time, all is loaded instead. */
         UNSUITED,
-        /** The restore must fail: the build has, or files that the member has taken are wrong. */
+        /** The group must be loaded: the build has failed, or files that the member has taken are wrong. */
         FAILED,
-        /** The same, but because the target cannot hold what the backup has. */
+        /** The restore must fail, because the target cannot hold what the backup has. */
         REFUSED
     }
 }

@@ -22,8 +22,7 @@ public final class WitnessEntries {
     /** @throws Refused if the files that we built cannot be trusted on this member */
     public static void requireSame(FolderState files, String namespace) {
         difference(files, namespace).ifPresent(difference -> {
-            throw new Refused(
-                    "its server does not index " + namespace + " as Cutline does, so use --method load: " + difference);
+            throw new Refused("its server does not index " + namespace + " as Cutline does: " + difference);
         });
     }
 

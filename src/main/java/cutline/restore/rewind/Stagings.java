@@ -3,7 +3,6 @@ package cutline.restore.rewind;
 import com.google.common.collect.Lists;
 import cutline.past.Name;
 import cutline.restore.plan.Planned;
-import cutline.restore.protocol.RestoreFinisher;
 import cutline.restore.protocol.TaskArguments;
 import cutline.restore.protocol.TaskDispatcher;
 import cutline.restore.route.RestoreContext;
@@ -14,7 +13,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Which collections each round of a rewind has given up on, and loads instead. */
@@ -42,11 +40,8 @@ record Stagings(RestoreContext job, TaskArguments taskArguments, HorizonCache ho
 
     /** Drops the copies that earlier rounds made of what {@code round} stages. */
     void discardEarlierCopies(int round, TaskDispatcher dispatcher) {
-        if (!dispatcher.hasStarted(Task.fill(round).name()) && haveBeenRedone(round)) {
-            Set<Name> copies = in(round).orElseThrow().collections().stream()
-                    .map(collection -> collection.staging(job.operation()).visible())
-                    .collect(Collectors.toSet());
-            RestoreFinisher.discardWhileLeading(job.target(), name -> copies.contains(name.visible()), dispatcher);
+        if (haveBeenRedone(round)) {
+            in(round).orElseThrow().discardEarlierCopies(dispatcher);
         }
     }
 

@@ -17,7 +17,9 @@ import cutline.restore.route.RestoreContext;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
 
@@ -43,6 +45,16 @@ public record Staging(RestoreContext job, String task, List<Planned> collections
         }
         dispatcher.start(task);
         stager.removeZones();
+    }
+
+    /** For the leader, before {@link #create}: drops the copies that earlier tasks made of these collections. */
+    public void discardEarlierCopies(TaskDispatcher dispatcher) {
+        if (!dispatcher.hasStarted(task)) {
+            Set<Name> copies = collections.stream()
+                    .map(collection -> collection.staging(job.operation()).visible())
+                    .collect(Collectors.toSet());
+            RestoreFinisher.discardWhileLeading(job.target(), name -> copies.contains(name.visible()), dispatcher);
+        }
     }
 
     /** For the leader, once the collections exist. */

@@ -154,7 +154,11 @@ final class MemberRestore implements AutoCloseable {
                 ? TripwireDocument.WITHOUT_BALLAST
                 : server.tripwire(operation);
         switch (tripwire) {
-            case ABSENT -> build.close(); // The restore is ending.
+            case ABSENT -> {
+                // The restore is ending, or loads instead and needs the room.
+                build.close();
+                disk.discardBuild(operation);
+            }
             case WITHOUT_BALLAST -> {
                 // One that was synced from a peer builds too, or a majority could rest on one member's flawed build.
                 kept = kept || disk.plan(operation).isPresent();
@@ -236,7 +240,7 @@ final class MemberRestore implements AutoCloseable {
             Optional<String> loss =
                     server.lossByRestart().filter(_ -> !MissedRestores.mayBeArmed(control, group, swapPlan));
             if (loss.isPresent()) {
-                reporter.end(Stage.FAILED, "a restart " + loss.get() + "; restore again, and its shard is loaded");
+                reporter.end(Stage.FAILED, "a restart " + loss.get());
                 return;
             }
             reporter.enter(Stage.RESTARTING, "");
