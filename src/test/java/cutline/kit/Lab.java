@@ -1,11 +1,13 @@
 package cutline.kit;
 
+import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Checkout;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
 import cutline.lab.sandbox.Folders;
 import cutline.lab.sandbox.LocalCluster;
 import cutline.lab.sandbox.LocalStore;
+import cutline.lab.sandbox.Node;
 import cutline.lab.sandbox.Sandbox;
 import java.nio.file.Path;
 import java.util.Deque;
@@ -76,25 +78,40 @@ public final class Lab implements BeforeAllCallback, BeforeEachCallback, AfterEa
     }
 
     @Override
-    public void afterEach(ExtensionContext context) throws Exception {
+    public void afterEach(ExtensionContext context) {
         closeDownTo(sharedCount, context);
     }
 
     @Override
-    public void afterAll(ExtensionContext context) throws Exception {
+    public void afterAll(ExtensionContext context) {
         closeDownTo(0, context);
         if (!failed) {
             Folders.delete(folder);
         }
     }
 
-    private void closeDownTo(int count, ExtensionContext context) throws Exception {
-        if (context.getExecutionException().isPresent()) {
+    private void closeDownTo(int count, ExtensionContext context) {
+        Teardown teardown = new Teardown(Await.PATIENCE);
+        context.getExecutionException().ifPresent(failure -> {
             failed = true;
             System.err.println(context.getDisplayName() + " failed. The servers' logs are in " + folder);
-        }
+            // JUnit tells of it only after the teardown, and not at all if the class runs out of time first.
+            failure.printStackTrace();
+            teardown.close(() -> open.forEach(Lab::thaw));
+        });
         while (open.size() > count) {
-            open.pop().close();
+            teardown.close(open.pop());
+        }
+        teardown.requireAllClosed();
+    }
+
+    /** A client that closes waits for its requests, and a server that the test left frozen would never answer. */
+    private static void thaw(AutoCloseable resource) {
+        if (resource instanceof Sandbox sandbox) {
+            thaw(sandbox.cluster());
+            sandbox.store().process().resume();
+        } else if (resource instanceof LocalCluster cluster) {
+            cluster.nodes().forEach(Node::resume);
         }
     }
 }
