@@ -46,6 +46,13 @@ final class ExactOrFailed {
             fromAnotherStore.add(restore);
         }
         if (verdicts.containsKey(restore) && state.verdict().cleanAt() != null) {
+            boolean accepted = verdicts.get(restore).cleanAt() == null
+                    && !repairs.containsKey(state.verdict().cleanAt());
+            Violation.unless(
+                    !accepted || !world.cluster.isSealedByAWorker(),
+                    this,
+                    "the mixture of %s was accepted while one of its workers could still write",
+                    restore);
             repairs.put(state.verdict().cleanAt(), restore);
         }
         if (state.verdict() != null && verdicts.putIfAbsent(restore, state.verdict()) == null) {
@@ -60,8 +67,14 @@ final class ExactOrFailed {
     void liveDataChanged(String restore, ClusterTime time) {
         liveChanges.put(time, restore);
         Violation.unless(
+                new DirtySpans(world.control).has(restore),
+                this,
+                "%s changed live data at %s, and a bucket that went back would forget it",
+                restore,
+                time);
+        Violation.unless(
                 // Such a restore must not need the cluster's own store, so the span may be only in the control tables.
-                (fromAnotherStore.contains(restore) && new DirtySpans(world.control).has(restore))
+                fromAnotherStore.contains(restore)
                         || world.archive.ledger().read().dirty().stream().anyMatch(span -> span.contains(time)),
                 this,
                 "%s changed live data at %s, outside any dirty span",

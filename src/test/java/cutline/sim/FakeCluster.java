@@ -158,6 +158,11 @@ final class FakeCluster {
         return rank.equals(fences.get(shard));
     }
 
+    /** A seal that only shuts workers out has no token. */
+    boolean isSealedByAWorker() {
+        return fences.values().stream().anyMatch(rank -> rank.token() != 0);
+    }
+
     int term() {
         return term;
     }

@@ -37,6 +37,8 @@ enum Mutant {
             "retention/ExpiryRule.java", "presentSecond(leader.get())", "leader.get().log().settled().seconds()"),
     NO_PROOF("restore/protocol/SwitchStep.java", "swaps.laterWrite(frozen).or(() -> rewritten)", "rewritten"),
     NO_DIRTY_SPAN("restore/protocol/TargetArchive.java", "own.ledger().beginDirty(operation, after)", "{}"),
+    NO_SPAN_IN_THE_CLUSTER("restore/protocol/TargetArchive.java", "spans.begin(operation, after);", ""),
+    NO_SEAL_ON_ACCEPTING("restore/protocol/Acceptance.java", "target.shutOutWorkers(now);", ""),
     NO_LAST_MOMENT_TO_CANCEL(
             "restore/protocol/Verdicts.java", "if (state.phase().changesLiveData()) {", "if (false) {"),
     NO_BLOCK_REPAIR("restore/protocol/WriteBlock.java", "if (wrong) {", "if (false) {"),
