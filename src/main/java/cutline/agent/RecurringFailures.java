@@ -2,6 +2,7 @@ package cutline.agent;
 
 import cutline.base.Clock;
 import cutline.base.NewerRelease;
+import cutline.base.Units;
 import cutline.job.Faults;
 import java.time.Duration;
 import java.util.List;
@@ -13,25 +14,36 @@ import org.slf4j.LoggerFactory;
 
 /** What the agent keeps trying and failing to do outside its jobs. Each is logged once, and reported while it lasts. */
 final class RecurringFailures {
-    private static final Logger LOG = LoggerFactory.getLogger(RecurringFailures.class);
     /** An election is over by then. */
     private static final Duration WORTH_REPORTING = Duration.ofSeconds(15);
+    /** A task also succeeds when it is not due, or while its agent lacks a lease. So one success proves little. */
+    private static final Duration WORTH_CALLING_OVER = Duration.ofMinutes(1);
 
     private record Lapse(Duration since, String cause) {}
 
     private final Clock clock;
+    private final Logger log;
     private final Map<String, Lapse> lapses = new ConcurrentHashMap<>();
+    private final Map<String, Duration> lastFailed = new ConcurrentHashMap<>();
 
     RecurringFailures(Clock clock) {
+        this(clock, LoggerFactory.getLogger(RecurringFailures.class));
+    }
+
+    RecurringFailures(Clock clock, Logger log) {
         this.clock = clock;
+        this.log = log;
     }
 
     /** False if {@code work} failed. {@code task} completes the words "cannot ...". */
     boolean attempt(String task, Runnable work) {
         try {
             work.run();
-            if (lapses.remove(task) != null) {
-                LOG.info("no longer fails to {}", task);
+            lapses.remove(task);
+            Duration failedAt = lastFailed.get(task);
+            if (failedAt != null && clock.since(failedAt).compareTo(WORTH_CALLING_OVER) >= 0) {
+                lastFailed.remove(task);
+                log.info("has not failed to {} for {}", task, Units.span(clock.since(failedAt)));
             }
             return true;
         } catch (CancellationException stopping) {
@@ -41,10 +53,11 @@ final class RecurringFailures {
             // What a newer release wrote does not pass by itself.
             Duration since = e instanceof NewerRelease ? clock.uptime().minus(WORTH_REPORTING) : clock.uptime();
             lapses.put(task, new Lapse(earlier == null ? since : earlier.since(), Faults.describe(e)));
-            if (earlier == null && Faults.isExpected(e)) {
-                LOG.warn("cannot {}: {}", task, Faults.describe(e));
-            } else if (earlier == null) {
-                LOG.error("cannot {}", task, e);
+            boolean logged = lastFailed.put(task, clock.uptime()) != null;
+            if (Faults.isExpected(e) && !logged) {
+                log.warn("cannot {}: {}", task, Faults.describe(e));
+            } else if (!Faults.isExpected(e) && earlier == null) {
+                log.error("cannot {}", task, e);
             }
         }
         return false;

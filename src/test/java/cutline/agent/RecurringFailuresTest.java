@@ -3,9 +3,16 @@ package cutline.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import cutline.base.Clock;
+import cutline.base.Failure;
 import cutline.control.ManualClock;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import org.junit.jupiter.api.Test;
+import org.slf4j.event.EventRecordingLogger;
+import org.slf4j.event.Level;
+import org.slf4j.event.SubstituteLoggingEvent;
+import org.slf4j.helpers.SubstituteLogger;
 
 class RecurringFailuresTest {
     @Test
@@ -20,5 +27,26 @@ class RecurringFailuresTest {
         assertThat(lapses.lasting()).containsExactly("cannot tick: the store is down");
         lapses.attempt("tick", () -> {});
         assertThat(lapses.lasting()).isEmpty();
+    }
+
+    @Test
+    void aTaskThatSkipsItsWorkBetweenFailuresIsLoggedOnce() {
+        Clock clock = new ManualClock();
+        Queue<SubstituteLoggingEvent> log = new ArrayDeque<>();
+        RecurringFailures lapses =
+                new RecurringFailures(clock, new EventRecordingLogger(new SubstituteLogger("", log, false), log));
+        for (int round = 0; round < 10; round++) {
+            lapses.attempt("tick", () -> {
+                throw new Failure("the store is down");
+            });
+            clock.sleep(Duration.ofSeconds(20));
+            lapses.attempt("tick", () -> {});
+        }
+        assertThat(log).extracting(SubstituteLoggingEvent::getLevel).containsExactly(Level.WARN);
+
+        clock.sleep(Duration.ofSeconds(40));
+        lapses.attempt("tick", () -> {});
+        lapses.attempt("tick", () -> {});
+        assertThat(log).extracting(SubstituteLoggingEvent::getLevel).containsExactly(Level.WARN, Level.INFO);
     }
 }
