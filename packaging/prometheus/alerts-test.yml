@@ -11,6 +11,7 @@ tests:
       - {series: 'cutline_last_check_failure_timestamp_seconds{instance="a",group="s0"}', values: 0x40}
       - {series: 'cutline_operation_token{instance="a",group="s0"}', values: 3x20 1x20}
       - {series: 'cutline_log_held{instance="a",group="s0"}', values: 1x20 0x1 1x20}
+      - {series: 'cutline_clock_ahead_seconds{instance="a",group="s0"}', values: 0x40}
       - {series: 'up{instance="a",job="cutline"}', values: 1x40}
       - {series: 'cutline_groups_without_log{instance="a",job="cutline",group="config"}', values: 0x33 1 0x6}
       # Its first image takes hours.
@@ -43,6 +44,8 @@ tests:
       - {series: 'cutline_groups_without_log{instance="f",job="cutline-2",group="config"}', values: 1x400}
       - {series: 'cutline_groups_without_log{instance="g",job="cutline-2",group="config"}', values: 1x400}
       - {series: 'cutline_stands_back{instance="f",job="cutline-2",group="config"}', values: 1x400}
+      - {series: 'cutline_clock_ahead_seconds{instance="a",group="s0"}', values: 150x400}
+      - {series: 'cutline_clock_ahead_seconds{instance="b",group="s0"}', values: 150x400}
       - {series: 'up{instance="d",job="cutline"}', values: 0x400}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -65,6 +68,7 @@ tests:
           - {labels: '{alertname="CutlineFrequentTakeovers"}', value: 1}
           - {labels: '{alertname="CutlineJobKeepsFailing"}', value: 1}
           - {labels: '{alertname="CutlineNoStore"}', value: 1}
+          - {labels: '{alertname="CutlineClocksDisagree"}', value: 1}
           - {labels: '{alertname="CutlineNoLog"}', value: 1}
           - {labels: '{alertname="CutlineAgentTaskFails"}', value: 1}
           - {labels: '{alertname="CutlineStoreUnreachable"}', value: 1}
