@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What only a sharded cluster's catalog can hold: shard keys' indexes, shards that disagree, and zones. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -63,8 +63,8 @@ class ShardedCatalogIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"load", "rewind", "files"})
-    void eachShardGetsBackTheIndexesThatItHad(String method) {
+    @CsvSource({"load, false", "rewind, false", "files, false", "auto, true"})
+    void eachShardGetsBackTheIndexesThatItHad(String method, boolean dropped) {
         String name = "uneven_" + method;
         Rewinding db = spread(name);
         db.insert("people", 2, i -> "{_id: %d, k: 70, mail: 'same'}".formatted(100 + i));
@@ -77,6 +77,9 @@ class ShardedCatalogIT {
         List<Set<BsonDocument>> then = indexesByShard(name);
         Snapshot good = db.remember();
         onShard(0, name, "{dropIndexes: 'people', index: 'mail'}");
+        if (dropped) {
+            db.run("{drop: 'people'}");
+        }
 
         Document result = sandbox.cli().json(Rewinding.restore(good, "--only", name, "--method", method, "--yes"));
 
