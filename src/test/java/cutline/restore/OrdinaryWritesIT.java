@@ -47,7 +47,7 @@ class OrdinaryWritesIT {
         shop.update("orders", "{_id: {$gte: 50}}", "[{$replaceWith: {notes: '$notes', total: '$sum'}}]");
         shop.update("orders", "{_id: {$lt: 9}}", "[{$replaceWith: {$mergeObjects: [{fee: 0}, '$$ROOT']}}]");
         shop.run("{update: 'orders', updates: [{q: {_id: 20}, u: {state: 'paid', _id: 20}}]}");
-        onShard(Fields.of(
+        shop.replay(Fields.of(
                 "op",
                 "u",
                 "ns",
@@ -68,7 +68,8 @@ class OrdinaryWritesIT {
         for (String name : List.of("plain", "capped")) {
             for (int id = 6; id > 0; id--) {
                 String document = id % 3 == 0 ? "{_id: %d, u: %<d}" : "{u: %d, _id: %<d, a: 1, a: 2}";
-                onShard(Fields.of("op", "i", "ns", "odd." + name, "o", RawBsonDocument.parse(document.formatted(id))));
+                odd.replay(
+                        Fields.of("op", "i", "ns", "odd." + name, "o", RawBsonDocument.parse(document.formatted(id))));
             }
         }
         Snapshot good = assertComesBack(odd, "plain", "{_id: {$lt: 3}}");
@@ -102,9 +103,9 @@ class OrdinaryWritesIT {
         twice.update("fields", "{_id: 4}", "[{$replaceWith: {$mergeObjects: ['$$ROOT', {z: 1}]}}]");
         twice.update("fields", "{_id: 5}", "{$set: {a: 5}}");
         twice.update("fields", "{_id: 6}", "{$set: {'L.0': 3}}");
-        replay("twice.fields", 7, "{sL: {a: true, u0: 3}}");
-        replay("twice.fields", 8, "{u: {a: 5}}");
-        replay("twice.fields", 9, "{d: {a: false}}");
+        replayUpdate(twice, 7, "{sL: {a: true, u0: 3}}");
+        replayUpdate(twice, 8, "{u: {a: 5}}");
+        replayUpdate(twice, 9, "{d: {a: false}}");
 
         assertComesBack(twice, "fields", "{}");
     }
@@ -169,9 +170,9 @@ class OrdinaryWritesIT {
         many.rewindTo(copied);
     }
 
-    private static void replay(String namespace, int id, String diff) {
+    private static void replayUpdate(Rewinding db, int id, String diff) {
         BsonDocument change = BsonDocument.parse("{$v: 2, diff: %s}".formatted(diff));
-        onShard(Fields.of("op", "u", "ns", namespace, "o2", Fields.of("_id", id), "o", change));
+        db.replay(Fields.of("op", "u", "ns", db.db() + ".fields", "o2", Fields.of("_id", id), "o", change));
     }
 
     private static Snapshot assertComesBack(Rewinding db, String collection, String damage) {
@@ -182,15 +183,5 @@ class OrdinaryWritesIT {
         db.restoring().restore(good);
         db.restoring().assertHolds(good);
         return db.remember();
-    }
-
-    /** As a tool that replays an oplog writes. */
-    private static void onShard(BsonDocument operation) {
-        sandbox.cluster()
-                .shard(0)
-                .primary()
-                .client()
-                .getDatabase("admin")
-                .runCommand(Fields.of("applyOps", List.of(operation)));
     }
 }

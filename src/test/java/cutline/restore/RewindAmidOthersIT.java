@@ -167,9 +167,7 @@ final class RewindAmidOthersIT {
     @Test
     void aChangeStreamSeesNoWriteWithoutItsShardKey() {
         shop.shardByK("orders");
-        // The shard refuses applyOps until it has learned the new ranges, and a routed read waits for that.
-        assertThat(shop.collection("orders").countDocuments()).isZero();
-        first.admin(Document.parse("{applyOps: [{op: 'i', ns: 'shop.orders', o: {k: 1, _id: 1}}]}"));
+        shop.replay(BsonDocument.parse("{op: 'i', ns: 'shop.orders', o: {k: 1, _id: 1}}"));
         Snapshot good = shop.remember();
         shop.delete("orders", "{k: 1}");
 

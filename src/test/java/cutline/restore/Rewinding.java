@@ -8,6 +8,7 @@ import cutline.base.ClusterTime;
 import cutline.lab.judge.Snapshot;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.Sandbox;
+import java.util.List;
 import java.util.UUID;
 import java.util.function.IntFunction;
 import org.bson.BsonDocument;
@@ -67,6 +68,14 @@ record Rewinding(Sandbox sandbox, String db) {
 
     void delete(String name, String filter) {
         collection(name).deleteMany(BsonDocument.parse(filter));
+    }
+
+    /** Applies an oplog entry on the first shard, as a tool that replays an oplog does. */
+    void replay(BsonDocument entry) {
+        // After DDL a shard refuses applyOps until it has learned the collection's ranges. A routed read waits for
+        // that.
+        collection(entry.getString("ns").getValue().substring(db.length() + 1)).countDocuments();
+        sandbox.cluster().shard(0).primary().admin(new Document("applyOps", List.of(entry)));
     }
 
     /** By the field {@code k}. */
