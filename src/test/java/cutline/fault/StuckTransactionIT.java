@@ -47,22 +47,26 @@ class StuckTransactionIT {
         drill.cli().json("backup");
         drill.cluster.shards().forEach(shard -> holdCommits(shard.primary(), "alwaysOn"));
         ClientSession session = LAB.closing(drill.client().startSession());
-        CompletableFuture<Void> transaction = CompletableFuture.runAsync(() -> changeInEveryWay(drill, session));
         BsonValue sessionId = session.getServerSession().getIdentifier().get("id");
+        // The driver reuses sessions, so an earlier transfer's decision may still be there under this id.
+        Bson decided = Filters.and(
+                Filters.eq("_id.lsid.id", sessionId),
+                Filters.gt("_id.txnNumber", session.getServerSession().getTransactionNumber()),
+                Filters.eq("decision.decision", "commit"));
+        CompletableFuture<Void> transaction = CompletableFuture.runAsync(() -> changeInEveryWay(drill, session));
         ReplicaSet coordinator = Await.value(
                 "the decision",
                 () -> drill.cluster.shards().stream()
-                        .filter(shard -> count(
-                                        shard.primary(),
-                                        "transaction_coordinators",
-                                        Filters.and(Filters.eq("_id.lsid.id", sessionId), Filters.exists("decision")))
-                                > 0)
+                        .filter(shard -> count(shard.primary(), "transaction_coordinators", decided) > 0)
                         .findAny());
         ReplicaSet participant = drill.cluster.shard(coordinator.equals(drill.cluster.shard(0)) ? 1 : 0);
         Node frozen = participant.primary();
+        // A commit that had not been sent yet could need a new connection. That times out, and the successor is told.
+        holdArrivingCommits(frozen, "alwaysOn");
         holdCommits(frozen, "off");
-        frozen.pause();
         holdCommits(coordinator.primary(), "off");
+        Await.until("the commit to arrive", () -> isHoldingCommit(frozen, sessionId));
+        frozen.pause();
         Node successor = participant.secondaries().getFirst();
         participant.stepUp(successor);
         Bson prepared = Filters.and(Filters.eq("_id.id", sessionId), Filters.eq("state", "prepared"));
@@ -78,6 +82,9 @@ class StuckTransactionIT {
                 .isOne();
 
         frozen.resume();
+        Await.until(
+                "the former primary to answer",
+                () -> holdArrivingCommits(frozen, "off").containsKey("ok"));
         transaction.join();
         Await.until("the commit", () -> count(successor, "transactions", prepared) == 0);
         Snapshot afterTheCommit = drill.judge.now();
@@ -126,6 +133,17 @@ class StuckTransactionIT {
 
     private static long count(Node member, String table, Bson filter) {
         return member.client().getDatabase("config").getCollection(table).countDocuments(filter);
+    }
+
+    private static boolean isHoldingCommit(Node primary, BsonValue sessionId) {
+        Document query = new Document("currentOp", 1)
+                .append("command.commitTransaction", 1)
+                .append("command.lsid.id", sessionId);
+        return !primary.admin(query).getList("inprog", Document.class).isEmpty();
+    }
+
+    private static Document holdArrivingCommits(Node primary, String mode) {
+        return primary.admin(new Document("configureFailPoint", "hangBeforeCommitingTxn").append("mode", mode));
     }
 
     private static void holdCommits(Node primary, String mode) {
