@@ -8,9 +8,9 @@ A model that wrote none of the code found this.
 
 **Fix.** Of the advice only. The result asks the router whether the name is still that collection. If not, it gives the `restore --as` that shows the documents as they were.
 
-**Still open.** Such an undo can be neither finished nor reversed. Keys, receipts and the marks of earlier undos all hold the UUID, and the copy would have to be told from a `$out` or a load. That was not tried.
+An undo now [follows such a copy](bug-undo-lost-its-collection-to-a-new-uuid.md), so the advice is for a drop, a rename, `$out` and a load, and the log decides it.
 
-**Test.** `UndoIT.anUndoThatMovePrimaryOvertakesAdvisesWhatStillWorks`. `anUndoIsReversedAfterMovePrimary` is an expected failure.
+**Test.** `UndoIT.anUndoThatAnotherCollectionOvertakesWritesNothingThere`.
 
 Two other leads were no bugs. An interrupted commit is settled by the next holder's seal, whether or not it took effect (`anInterruptedCommitCountsOnce`).
 And a change stream shows a moved document's insert before its delete for a client's transaction too, though it did not for a lone update.

@@ -7,13 +7,11 @@ import cutline.control.Control;
 import cutline.inspect.TypedId;
 import cutline.mongo.Cluster;
 import cutline.past.ErasedDocuments;
-import cutline.restore.fence.Hosts;
 import cutline.undo.SplitTransaction;
 import cutline.undo.UndoCounts;
 import cutline.undo.UndoList;
 import cutline.undo.UndoState;
 import cutline.undo.UndoState.Summary;
-import cutline.undo.Undos;
 import cutline.undo.write.Conflict;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,8 +50,7 @@ record UndoReport(BsonDocument json, String text) {
         if (counts.conflicts() + summary.splits() > 0) {
             lines.add("List them all with: cutline conflicts " + state.id());
         }
-        if (counts.undone() + counts.conflicts() > 0
-                && !Undos.isOvertaken(new Hosts(cluster, state.request().routers(), () -> {}), state)) {
+        if (counts.undone() + counts.conflicts() > 0 && !state.isOvertaken()) {
             lines.add("Take it back with: cutline undo " + state.request().namespace() + " --reverse " + state.id());
         }
         return new UndoReport(counts(counts, summary.splits(), summary.splitsKnown()), "\n" + String.join("\n", lines));

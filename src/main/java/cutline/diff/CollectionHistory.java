@@ -35,6 +35,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
@@ -146,11 +147,55 @@ public final class CollectionHistory {
 
     /** The writes after the generation's start. Empty if the name stood for nothing then. */
     public Optional<DocumentWrites> writes(Generation generation) {
-        if (generation.uuid() == null) {
-            return Optional.empty();
+        return generation.uuid() == null
+                ? Optional.empty()
+                : Optional.of(new DocumentWrites(List.of(stretch(generation, _ -> log))));
+    }
+
+    /** The writes to what the name first stood for, for as long as it did so. A reshard or a {@code movePrimary} does not end that. */
+    public Optional<DocumentWrites> writesOfFirst() {
+        List<Generation> same = firstAndItsCopies();
+        // Over the whole span, a copy's log would hold every document.
+        return same.size() == 1
+                ? writes(same.getFirst())
+                : Optional.of(new DocumentWrites(
+                        same.stream().map(each -> stretch(each, log::limitedTo)).toList()));
+    }
+
+    /** Whether {@link #writesOfFirst} covers the span. */
+    public boolean isOfOneCollection() {
+        return generations.getFirst().uuid() != null && firstAndItsCopies().size() == generations.size();
+    }
+
+    private List<Generation> firstAndItsCopies() {
+        int count = 1;
+        while (count < generations.size() && isMovedCopy(generations.get(count), generations.get(count - 1))) {
+            count++;
         }
+        return generations.subList(0, count);
+    }
+
+    /** A reshard's copy still has its working name when it begins to count, and a {@code movePrimary} holds its database's lock. */
+    private boolean isMovedCopy(Generation copy, Generation original) {
+        UUID uuid = copy.uuid();
+        if (uuid == null || original.uuid() == null) {
+            return false;
+        }
+        ClusterAt after = log.at(copy.span().from());
+        String shard =
+                after.collection(db, name).orElseThrow().parts().getFirst().shard();
+        boolean resharded = after.group(shard)
+                .collection(uuid)
+                .filter(entry -> Namespaces.isResharding(entry.namespace()))
+                .flatMap(entry -> Namespaces.sourceOf(entry.name()))
+                .equals(Optional.of(original.uuid()));
+        return resharded || log.at(original.span().to()).ddlInFlight(db, name).equals(Optional.of("movePrimary"));
+    }
+
+    private Stretch stretch(Generation generation, Function<Span, ClusterLog> logOver) {
         Span span = new Span(firstReadable(generation), generation.span().to());
-        ClusterAt start = log.at(span.from());
+        ClusterLog own = logOver.apply(span);
+        ClusterAt start = own.at(span.from());
         CollectionAt collection = start.collection(db, name).orElseThrow();
         SortedMap<ClusterTime, CollectionAt> layouts = new TreeMap<>(Map.of(start.time(), collection));
         generation.layoutChanges().stream()
@@ -158,7 +203,7 @@ public final class CollectionHistory {
                 .forEach(time ->
                         layouts.put(time, log.at(time).collection(db, name).orElseThrow()));
         Owners owners = new Owners(layouts, generation.span().to(), log.groups().getFirst());
-        return Optional.of(new DocumentWrites(log, span, start, collection, owners));
+        return new Stretch(own, span, start, collection, owners);
     }
 
     /**
@@ -180,7 +225,7 @@ public final class CollectionHistory {
                 .anyMatch(logged -> logged.fill().collection().equals(collection.uuid()));
     }
 
-    /** Refuses unless the name stood for the same collection throughout. */
+    /** Refuses unless the name {@linkplain #isOfOneCollection stood for one collection} throughout. */
     public DocumentWrites requireOneCollection() {
         Generation first = generations.getFirst();
         if (first.uuid() == null) {
@@ -194,22 +239,23 @@ public final class CollectionHistory {
                                     : "; it appeared at "
                                             + first.span().to().next().describe()));
         }
-        if (generations.size() > 1) {
+        int same = firstAndItsCopies().size();
+        if (same < generations.size()) {
+            ClusterTime last = generations.get(same - 1).span().to();
             throw new Refused(("%s.%s was %s at %s; 'cutline restore --only %s.%s --time %s' brings back what it held"
                             + " just before")
                     .formatted(
                             db,
                             name,
-                            generations.get(1).uuid() == null
+                            generations.get(same).uuid() == null
                                     ? "dropped or renamed"
-                                    : "replaced by a collection with another UUID, as by a reshard, a restore or $out,",
-                            first.span().to().next().describe(),
+                                    : "replaced by another collection, as by a restore or $out,",
+                            last.next().describe(),
                             db,
                             name,
-                            log.lastRestorable(db + "." + name, first.span().to())
-                                    .orElse(first.span().to())));
+                            log.lastRestorable(db + "." + name, last).orElse(last)));
         }
-        return writes(first).orElseThrow();
+        return writesOfFirst().orElseThrow();
     }
 
     private void findGenerations() {

@@ -10,15 +10,17 @@ import cutline.base.Budget;
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
 import cutline.bson.RawDocument;
-import cutline.diff.GroupLog.CatalogChange;
+import cutline.diff.Stretch.Holder;
 import cutline.fold.Fold;
 import cutline.fold.Folded;
+import cutline.oplog.LoggedTransaction;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.run.Cursor;
 import cutline.run.Key;
 import cutline.run.KeyRange;
 import cutline.run.LargeDocuments;
+import cutline.run.RunReader;
 import cutline.run.RunRef;
 import cutline.run.Sorter;
 import cutline.run.Version;
@@ -26,12 +28,16 @@ import cutline.run.Version.Kind;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * The writes to one collection over a span, by {@code _id} across its shards. Only what the owning shard held counts, never
  * how a change was logged. So a migration is no write, and a document that changes shards with its shard key has one.
+ * Nor is it a write when a reshard or {@code movePrimary} copies the collection to a new UUID: keys keep one UUID throughout.
  *
  * <p>Writes come by key, then oldest first. A key's first {@code before} is the document at the span's start, and its last
  * {@code after} the document at the end. Threads may share this, and each cursor keeps to a small share of the memory.
@@ -56,34 +62,49 @@ public final class DocumentWrites {
 
     private static final ClusterTime NOT_CHOSEN = CHOSEN.next();
 
-    private final ClusterLog log;
+    private final List<Stretch> stretches;
+    private final List<Holder> holders;
+    private final UUID keyedAs;
     private final Span span;
-    private final ClusterAt start;
-    private final CollectionAt collection;
-    private final Owners owners;
-    private final List<String> shards;
+    private final RunReader reader;
 
-    /** For each of {@link #shards}, when it dropped its part. No delete is logged for the documents. */
-    private final List<List<ClusterTime>> drops;
+    /** Each of {@code stretches} is a copy of the one before. Keys have the first one's UUID. */
+    DocumentWrites(List<Stretch> stretches) {
+        this(
+                stretches,
+                stretches.stream()
+                        .flatMap(stretch -> stretch.holders().stream())
+                        .toList(),
+                stretches.getFirst().uuid());
+    }
 
-    DocumentWrites(ClusterLog log, Span span, ClusterAt start, CollectionAt collection, Owners owners) {
-        this.log = log;
-        this.span = span;
-        this.start = start;
-        this.collection = collection;
-        this.owners = owners;
-        this.shards = List.copyOf(owners.shards());
-        this.drops = shards.stream().map(this::dropsOn).toList();
+    private DocumentWrites(List<Stretch> stretches, List<Holder> holders, UUID keyedAs) {
+        this.stretches = stretches;
+        this.holders = holders;
+        this.keyedAs = keyedAs;
+        this.span = new Span(
+                stretches.getFirst().span().from(), stretches.getLast().span().to());
+        this.reader = stretches.getFirst().log().reader();
+    }
+
+    /** The same, but every key that it takes or gives has {@code uuid}. */
+    public DocumentWrites keyedAs(UUID uuid) {
+        return new DocumentWrites(stretches, holders, uuid);
     }
 
     /** As it was at the span's start. */
     public CollectionAt collection() {
-        return collection;
+        return stretches.getFirst().collection();
+    }
+
+    /** Those that it had in the span, oldest first. */
+    public List<UUID> uuids() {
+        return stretches.stream().map(Stretch::uuid).toList();
     }
 
     /** The cluster at the span's start. */
     public ClusterAt start() {
-        return start;
+        return stretches.getFirst().start();
     }
 
     /** Its start is excluded. */
@@ -93,34 +114,64 @@ public final class DocumentWrites {
 
     /** Those that owned any of it at any time in the span. */
     public List<String> shards() {
-        return shards;
+        return holders.stream().map(Holder::shard).distinct().toList();
     }
 
     public KeyRange range() {
-        return KeyRange.of(collection.uuid());
+        return KeyRange.of(keyedAs);
+    }
+
+    /** {@code logged}, with its keys of this collection as they are in the writes. */
+    public LoggedTransaction withOwnKeys(LoggedTransaction logged) {
+        Predicate<Key> isOwn = key -> stretches.stream()
+                .anyMatch(stretch -> stretch.uuid().equals(key.collection()) && stretch.covers(logged.time()));
+        return new LoggedTransaction(
+                logged.time(),
+                logged.id(),
+                logged.operation(),
+                logged.keys().stream()
+                        .map(key -> isOwn.test(key) ? key.in(keyedAs) : key)
+                        .toList());
     }
 
     /** Cuts {@code range} into pieces of a few MB of log, in order. A later view of the store may cut elsewhere. */
     public List<KeyRange> pieces(KeyRange range) {
-        List<RunRef> runs = runs(range);
-        long bytes = Math.clamp(RunRef.overlap(runs) * PIECE_BYTES_A_RUN, LEAST_PIECE_BYTES, MOST_PIECE_BYTES);
-        return range.cutAt(log.reader().splitPoints(runs, range, bytes));
+        long bytes = Math.clamp(RunRef.overlap(runs(range)) * PIECE_BYTES_A_RUN, LEAST_PIECE_BYTES, MOST_PIECE_BYTES);
+        return pieces(range, bytes);
     }
 
     /** The same, in pieces of about {@code loggedBytes}. */
     public List<KeyRange> pieces(KeyRange range, long loggedBytes) {
-        return range.cutAt(log.reader().splitPoints(runs(range), range, loggedBytes));
+        return range.cutAt(stretches.stream()
+                .flatMap(stretch ->
+                        reader.splitPoints(runs(stretch, range), range.in(stretch.uuid()), loggedBytes).stream())
+                .map(point -> point.in(keyedAs))
+                .distinct()
+                .sorted()
+                .toList());
     }
 
     /** About how much of {@code range} is in the runs that hold a shard's log of the span. */
     public long loggedBytes(String shard, KeyRange range) {
-        return log.reader().estimateBytes(log.group(shard).runs(range), range);
+        return holders.stream()
+                .filter(holder -> holder.shard().equals(shard))
+                .mapToLong(holder -> reader.estimateBytes(runs(holder, range), range.in(holder.uuid())))
+                .sum();
     }
 
     /** Whether reading {@code range} may meet {@link LargeDocuments}. */
     public boolean hasLargeDocuments(KeyRange range) {
         return LargeDocuments.areIn(runs(range))
-                || shards.stream().anyMatch(shard -> start.group(shard).hasLargeDocuments(range));
+                || holders.stream().anyMatch(holder -> holder.start().hasLargeDocuments(range.in(holder.uuid())));
+    }
+
+    /** Visits what the shards logged, be it a write or not, in no order and from several threads. */
+    public void visitLogged(Consumer<Version> visitor) {
+        Parallel.forEach(SHARDS_AT_ONCE, holders, holder -> {
+            try (Cursor<Version> versions = versions(holder, range())) {
+                versions.forEachRemaining(visitor);
+            }
+        });
     }
 
     /** Every write to the documents in {@code range}. */
@@ -133,7 +184,7 @@ public final class DocumentWrites {
         return Cursor.concat(
                 pieces(range),
                 piece -> read(
-                        group -> group.versions(piece),
+                        holder -> versions(holder, piece),
                         version -> !version.time().isAfter(loggedBy)));
     }
 
@@ -143,61 +194,66 @@ public final class DocumentWrites {
      */
     public Cursor<Write> readTouching(KeyRange range, Set<String> fields) {
         return Cursor.concat(
-                pieces(range), piece -> read(group -> group.versions(piece), version -> mayWrite(version, fields)));
+                pieces(range), piece -> read(holder -> versions(holder, piece), version -> mayWrite(version, fields)));
     }
 
     /** Every write to these documents. */
     public Cursor<Write> read(List<Key> sortedKeys) {
-        return read(group -> group.versions(sortedKeys), _ -> true);
+        return read(holder -> own(holder, holder.log().versions(keysOf(holder, sortedKeys))), _ -> true);
     }
 
     /**
      * Sorts every shard's logged versions together with the copies that they start from. Reading 48 shards as one stream
      * would instead hold 96 sets of buffers.
      */
-    private Cursor<Write> read(Function<GroupLog, Cursor<Version>> logged, Predicate<Version> choosesDocument) {
+    private Cursor<Write> read(Function<Holder, Cursor<Version>> logged, Predicate<Version> choosesDocument) {
         try (Sorter versions = new Sorter(SORT_BYTES);
-                Sorter holders = new Sorter(SORT_BYTES / 2)) {
-            Parallel.forEach(SHARDS_AT_ONCE, shards, shard -> {
-                try (Cursor<Version> own = logged.apply(log.group(shard))) {
-                    collect(
-                            shard,
-                            Iterators.peekingIterator(own.filter(this::isInSpan)),
-                            choosesDocument,
-                            versions,
-                            holders);
-                }
-            });
-            try (Cursor<Version> sorted = holders.sorted()) {
+                Sorter marks = new Sorter(SORT_BYTES / 2)) {
+            Parallel.forEach(
+                    SHARDS_AT_ONCE, IntStream.range(0, holders.size()).boxed().toList(), number -> {
+                        try (Cursor<Version> own = logged.apply(holders.get(number))) {
+                            collect(number, Iterators.peekingIterator(own), choosesDocument, versions, marks);
+                        }
+                    });
+            try (Cursor<Version> sorted = marks.sorted()) {
                 addCopies(Iterators.peekingIterator(sorted), versions);
             }
-            Fold fold = new Fold(span.from(), span.to(), _ -> collection.namespace());
-            return new OwnerReplay(versions.sorted(), shards, drops, owners, fold);
+            Fold fold = new Fold(span.from(), span.to(), _ -> collection().namespace());
+            boolean hasMoves =
+                    stretches.size() > 1 || stretches.getFirst().owners().hasMoves();
+            return new OwnerReplay(versions.sorted(), holders, hasMoves, fold);
         }
     }
 
-    /** {@code holders} gets a mark for each document, with the shard's number as its ordinal. */
+    /** {@code marks} gets one for each document, with the holder's number as its ordinal. */
     private void collect(
-            String shard,
+            int number,
             PeekingIterator<Version> own,
             Predicate<Version> choosesDocument,
             Sorter versions,
-            Sorter holders) {
-        int number = shards.indexOf(shard);
+            Sorter marks) {
         while (own.hasNext()) {
             Key key = own.peek().key();
             boolean chosen = false;
             while (own.hasNext() && own.peek().key().equals(key)) {
                 Version version = own.next();
                 chosen = chosen || choosesDocument.test(version);
-                add(versions, OwnerReplay.onShard(version, number));
+                add(versions, OwnerReplay.heldBy(version, number));
             }
-            add(holders, new Version(key, chosen ? CHOSEN : NOT_CHOSEN, number, Kind.DELETE, NO_BODY));
+            add(marks, new Version(key, chosen ? CHOSEN : NOT_CHOSEN, number, Kind.DELETE, NO_BODY));
         }
     }
 
-    private boolean isInSpan(Version version) {
-        return version.time().isAfter(span.from()) && !version.time().isAfter(span.to());
+    private Cursor<Version> versions(Holder holder, KeyRange range) {
+        return own(holder, holder.log().versions(range.in(holder.uuid())));
+    }
+
+    private Cursor<Version> own(Holder holder, Cursor<Version> logged) {
+        return logged.filter(version -> holder.stretch().covers(version.time())).map(version -> version.in(keyedAs));
+    }
+
+    private static List<Key> keysOf(Holder holder, List<Key> keys) {
+        return keys.stream().map(key -> key.in(holder.uuid())).toList();
     }
 
     private static boolean mayWrite(Version version, Set<String> fields) {
@@ -213,31 +269,45 @@ public final class DocumentWrites {
 
     /** A range can take a document through several shards whose logs of the span do not name it, so those are asked too. */
     private void addCopies(PeekingIterator<Version> marks, Sorter versions) {
+        List<List<Integer>> connected = holders.stream().map(this::connectedTo).toList();
         while (marks.hasNext()) {
-            ListMultimap<String, Key> wanted = ArrayListMultimap.create();
+            ListMultimap<Integer, Key> wanted = ArrayListMultimap.create();
             for (long bytes = 0; marks.hasNext() && bytes < LOOKUP_BYTES; ) {
                 Version first = marks.peek();
-                Set<String> holders = new HashSet<>();
+                Set<Integer> asked = new HashSet<>();
                 while (marks.hasNext() && marks.peek().key().equals(first.key())) {
-                    String shard = shards.get((int) marks.next().ordinal());
-                    holders.addAll(owners.connectedTo(shard));
+                    asked.addAll(connected.get((int) marks.next().ordinal()));
                 }
                 if (first.time().equals(CHOSEN)) {
                     add(versions, OwnerReplay.opening(first.key()));
-                    holders.forEach(shard -> wanted.put(shard, first.key()));
+                    asked.forEach(number -> wanted.put(number, first.key()));
                     bytes += first.key().bytes().length + KEY_OVERHEAD_BYTES;
                 }
             }
-            Parallel.forEach(SHARDS_AT_ONCE, wanted.keySet(), shard -> addCopies(shard, wanted.get(shard), versions));
+            Parallel.forEach(
+                    SHARDS_AT_ONCE, wanted.keySet(), number -> addCopies(number, wanted.get(number), versions));
         }
     }
 
-    private void addCopies(String shard, List<Key> sortedKeys, Sorter versions) {
-        int number = shards.indexOf(shard);
-        try (Cursor<Folded> copies = start.group(shard).lookup(sortedKeys)) {
+    /** By number. A new UUID can take a document anywhere. */
+    private List<Integer> connectedTo(Holder holder) {
+        Set<String> shards = holder.stretch().owners().connectedTo(holder.shard());
+        return IntStream.range(0, holders.size())
+                .filter(number -> stretches.size() > 1
+                        || shards.contains(holders.get(number).shard()))
+                .boxed()
+                .toList();
+    }
+
+    /** The copy under a new UUID is there just before it counts, as that of a range is. So if it differs, no write is blamed. */
+    private void addCopies(int number, List<Key> sortedKeys, Sorter versions) {
+        Holder holder = holders.get(number);
+        ClusterTime time = span.from().max(holder.stretch().span().from().previous());
+        try (Cursor<Folded> copies = holder.start().lookup(keysOf(holder, sortedKeys))) {
             copies.forEachRemaining(copy -> add(
                     versions,
-                    OwnerReplay.onShard(new Version(copy.key(), span.from(), 0, Kind.IMAGE, copy.bytes()), number)));
+                    OwnerReplay.heldBy(
+                            new Version(copy.key().in(keyedAs), time, 0, Kind.IMAGE, copy.bytes()), number)));
         }
     }
 
@@ -248,20 +318,21 @@ public final class DocumentWrites {
     }
 
     private List<RunRef> runs(KeyRange range) {
-        return Parallel.map(
-                        ClusterLog.GROUPS_AT_ONCE,
-                        shards,
-                        shard -> log.group(shard).runs(range))
-                .stream()
+        return stretches.stream()
+                .flatMap(stretch -> runs(stretch, range).stream())
+                .toList();
+    }
+
+    private List<RunRef> runs(Stretch stretch, KeyRange range) {
+        List<Holder> own = holders.stream()
+                .filter(holder -> holder.uuid().equals(stretch.uuid()))
+                .toList();
+        return Parallel.map(ClusterLog.GROUPS_AT_ONCE, own, holder -> runs(holder, range)).stream()
                 .flatMap(List::stream)
                 .toList();
     }
 
-    private List<ClusterTime> dropsOn(String shard) {
-        return log.group(shard).catalogChanges().stream()
-                .filter(change -> change.after() == null
-                        && change.sides().anyMatch(entry -> entry.uuid().equals(collection.uuid())))
-                .map(CatalogChange::time)
-                .toList();
+    private static List<RunRef> runs(Holder holder, KeyRange range) {
+        return holder.log().runs(range.in(holder.uuid()));
     }
 }

@@ -5,6 +5,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
 import cutline.base.ClusterTime;
+import cutline.diff.Stretch.Holder;
 import cutline.fold.Fold;
 import cutline.fold.PostImage;
 import cutline.run.Cursor;
@@ -22,35 +23,33 @@ import org.jspecify.annotations.Nullable;
 
 /** Replays every shard's copy of a document side by side, and gives a {@link Write} whenever what its owner held changed. */
 final class OwnerReplay extends AbstractIterator<Write> implements Cursor<Write> {
-    private static final int SHARD_BITS = 16;
+    private static final int HOLDER_BITS = 16;
     private static final byte[] NO_BODY = {};
 
     private final Cursor<Version> source;
     private final PeekingIterator<Version> versions;
-    private final List<String> shards;
-    private final List<List<ClusterTime>> drops;
-    private final Owners owners;
+    private final List<Holder> holders;
+    private final boolean hasMoves;
     private final Fold fold;
     private final Queue<Write> ready = new ArrayDeque<>();
     private final List<Copy> copies = new ArrayList<>();
     private List<Copy> owned = List.of();
     private @Nullable Key key;
 
-    /** What one shard has held since {@code time}. */
+    /** What one holder has held since {@code time}. */
     @SuppressWarnings("ArrayRecordComponent")
-    private record Copy(int shard, ClusterTime time, byte[] bytes, boolean inDoubt) {}
+    private record Copy(int holder, ClusterTime time, byte[] bytes, boolean inDoubt) {}
 
     /**
      * @param sorted for each document its {@link #opening}, its images at the fold's start and its later versions, all
-     *     {@link #onShard}; a document with no opening is passed over
-     * @param drops for each of {@code shards}, when it dropped the collection
+     *     {@link #heldBy}; a document with no opening is passed over
+     * @param hasMoves whether a document can pass from one of {@code holders} to another without a write
      */
-    OwnerReplay(Cursor<Version> sorted, List<String> shards, List<List<ClusterTime>> drops, Owners owners, Fold fold) {
+    OwnerReplay(Cursor<Version> sorted, List<Holder> holders, boolean hasMoves, Fold fold) {
         this.source = sorted;
         this.versions = Iterators.peekingIterator(sorted);
-        this.shards = shards;
-        this.drops = drops;
-        this.owners = owners;
+        this.holders = holders;
+        this.hasMoves = hasMoves;
         this.fold = fold;
     }
 
@@ -58,10 +57,14 @@ final class OwnerReplay extends AbstractIterator<Write> implements Cursor<Write>
         return new Version(key, ClusterTime.MIN, 0, Kind.DELETE, NO_BODY);
     }
 
-    /** Each shard's versions keep their order. */
-    static Version onShard(Version version, int shard) {
+    /** Each holder's versions keep their order. */
+    static Version heldBy(Version version, int holder) {
         return new Version(
-                version.key(), version.time(), version.ordinal() << SHARD_BITS | shard, version.kind(), version.body());
+                version.key(),
+                version.time(),
+                version.ordinal() << HOLDER_BITS | holder,
+                version.kind(),
+                version.body());
     }
 
     @Override
@@ -102,24 +105,24 @@ final class OwnerReplay extends AbstractIterator<Write> implements Cursor<Write>
                 && versions.peek().time().equals(time)
                 && versions.peek().key().equals(document)) {
             Version version = versions.next();
-            int shard = (int) (version.ordinal() & ((1 << SHARD_BITS) - 1));
+            int holder = (int) (version.ordinal() & ((1 << HOLDER_BITS) - 1));
             apply(
-                    take(shard),
-                    shard,
-                    new Version(document, time, version.ordinal() >>> SHARD_BITS, version.kind(), version.body()));
+                    take(holder),
+                    holder,
+                    new Version(document, time, version.ordinal() >>> HOLDER_BITS, version.kind(), version.body()));
         }
     }
 
-    private @Nullable Copy take(int shard) {
+    private @Nullable Copy take(int holder) {
         for (int i = 0; i < copies.size(); i++) {
-            if (copies.get(i).shard() == shard) {
+            if (copies.get(i).holder() == holder) {
                 return copies.remove(i);
             }
         }
         return null;
     }
 
-    private void apply(@Nullable Copy before, int shard, Version version) {
+    private void apply(@Nullable Copy before, int holder, Version version) {
         boolean isDiff = version.kind() == Kind.DIFF;
         if (before == null && isDiff) {
             throw fold.unfounded(version.key(), version.time());
@@ -129,7 +132,7 @@ final class OwnerReplay extends AbstractIterator<Write> implements Cursor<Write>
             byte[] after = image.copy();
             if (after != null) {
                 boolean inDoubt = image.isAmbiguous() || (before != null && isDiff && before.inDoubt());
-                copies.add(new Copy(shard, version.time(), after, inDoubt));
+                copies.add(new Copy(holder, version.time(), after, inDoubt));
             }
         } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
             throw fold.notUnderstood(version.key(), version.time(), e);
@@ -138,23 +141,23 @@ final class OwnerReplay extends AbstractIterator<Write> implements Cursor<Write>
 
     private void forgetDropped(ClusterTime now) {
         copies.removeIf(copy -> Iterables.any(
-                drops.get(copy.shard()), dropped -> dropped.isAfter(copy.time()) && !dropped.isAfter(now)));
+                holders.get(copy.holder()).drops(), dropped -> dropped.isAfter(copy.time()) && !dropped.isAfter(now)));
     }
 
     private List<Copy> ownedAt(ClusterTime time) {
         forgetDropped(time);
         List<Copy> found = new ArrayList<>(1);
         for (Copy copy : copies) {
-            if (owners.shardOf(copy.bytes(), time).equals(shards.get(copy.shard()))) {
+            if (holders.get(copy.holder()).owns(copy.bytes(), time)) {
                 found.add(copy);
             }
         }
-        found.sort(Comparator.comparingInt(Copy::shard));
+        found.sort(Comparator.comparingInt(Copy::holder));
         return found;
     }
 
     private void compareAfterMoves(Key document, ClusterTime time) {
-        if (owners.hasMoves()) {
+        if (hasMoves) {
             compareAt(document, time, true);
         }
     }
@@ -167,14 +170,15 @@ final class OwnerReplay extends AbstractIterator<Write> implements Cursor<Write>
         List<Copy> left = without(owned, now);
         List<Copy> came = without(now, owned);
         boolean twin = owned.size() > 1 || now.size() > 1;
-        for (Succession<Copy> each : Succession.of(left, came, Copy::shard)) {
+        for (Succession<Copy> each : Succession.of(left, came, Copy::holder)) {
             Copy before = each.before();
             Copy after = each.after();
             ready.add(new Write(
                     document,
                     time,
-                    shards.get(Objects.requireNonNull(after != null ? after : before)
-                            .shard()),
+                    holders.get(Objects.requireNonNull(after != null ? after : before)
+                                    .holder())
+                            .shard(),
                     before == null ? null : before.bytes(),
                     after == null ? null : after.bytes(),
                     twin,

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param shard the owner of {@code after}, or if there is none, of {@code before}
  * @param twin whether two shards each owned a document with this id just before or just after; which of them became which
  *     is then a guess, and one write's {@code after} need not be the next one's {@code before}
- * @param byMove whether no write made it: a range passed to a shard that held something else under this id
+ * @param byMove whether no write made it: a range, or the whole collection, passed to a copy that held something else under this id
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Write(

@@ -32,6 +32,11 @@ public record Key(byte[] bytes) implements Comparable<Key> {
         return of(collection, new byte[0]);
     }
 
+    /** The same id in another collection. */
+    public Key in(UUID other) {
+        return other.equals(collection()) ? this : of(other, id());
+    }
+
     /** The smallest key after this one. */
     public Key next() {
         return new Key(Arrays.copyOf(bytes, bytes.length + 1));

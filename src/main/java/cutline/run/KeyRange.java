@@ -28,6 +28,13 @@ public record KeyRange(Key from, @Nullable Key to) {
                 of(Collections.max(collections, order)).to());
     }
 
+    /** The same ids in another collection. This range must lie in one. */
+    public KeyRange in(UUID other) {
+        return new KeyRange(
+                from.in(other),
+                to != null && to.sameCollection(from) ? to.in(other) : of(other).to());
+    }
+
     public boolean contains(Key key) {
         return overlaps(key, key);
     }

@@ -1,6 +1,7 @@
 package cutline.run;
 
 import cutline.base.ClusterTime;
+import java.util.UUID;
 
 /**
  * One fact about one document. Versions sort by key, effective time, images last, then ordinal.
@@ -34,6 +35,11 @@ public record Version(Key key, ClusterTime time, long ordinal, Kind kind, byte[]
     /** It sorts as this does. */
     Version withoutBody() {
         return new Version(key, time, ordinal, kind, new byte[0]);
+    }
+
+    /** The same version of the same id in another collection. */
+    public Version in(UUID other) {
+        return other.equals(key.collection()) ? this : new Version(key.in(other), time, ordinal, kind, body);
     }
 
     @Override

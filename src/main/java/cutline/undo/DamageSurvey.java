@@ -39,6 +39,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a request's damaged documents in the store, each with what happened to it up to a horizon. The plan and the
@@ -64,15 +65,22 @@ public final class DamageSurvey {
     /** @param changedAFieldTwice see {@link DamageTracker#changedAFieldTwice} */
     record Found(DamagedDocument document, boolean changedAFieldTwice) {}
 
-    /** {@code cluster} gives the earlier undos, and judges the filters that only a server can. */
+    /** For an undo that has no scope yet. {@code cluster} gives the earlier undos, and judges the filters that only a server can. */
     DamageSurvey(UndoRequest request, ArchiveView view, ClusterTime horizon, Cluster cluster) {
+        this(request, view, horizon, cluster, null);
+    }
+
+    /** @param keyedAs the UUID of its keys. Null for the {@linkplain #latestUuid latest} */
+    DamageSurvey(UndoRequest request, ArchiveView view, ClusterTime horizon, Cluster cluster, @Nullable UUID keyedAs) {
         this.request = request;
         this.view = view.about(List.of(request.namespace()));
         this.reader = new RunReader(view.store());
         List<UndoState> undos = otherUndos(cluster.control());
-        this.writes = widened(writesAfter(request.since(), horizon), undos);
+        DocumentWrites read = widened(writesAfter(request.since(), horizon), undos);
+        this.writes =
+                read.keyedAs(Objects.requireNonNullElse(keyedAs, read.uuids().getLast()));
         requireUndoable(writes.collection());
-        EarlierUndos earlier = new EarlierUndos(undos, collection().uuid(), writes.span());
+        EarlierUndos earlier = among(undos, writes);
         ErasedDocuments erased = ErasedDocuments.of(view.store(), writes.collection(), request.since(), horizon);
         this.rules = new DamageRules(
                 request,
@@ -105,7 +113,7 @@ public final class DamageSurvey {
 
     /** Which write an earlier {@code --bad} chose shows only from that undo's start. A counter needs to know. */
     private DocumentWrites widened(DocumentWrites needed, List<UndoState> undos) {
-        ClusterTime start = new EarlierUndos(undos, needed.collection().uuid(), needed.span())
+        ClusterTime start = among(undos, needed)
                 .filteringWithin(request)
                 .map(undo -> undo.request().since())
                 .reduce(request.since(), ClusterTime::min);
@@ -118,6 +126,15 @@ public final class DamageSurvey {
             // The counters that are in doubt are then listed.
             return needed;
         }
+    }
+
+    private static EarlierUndos among(List<UndoState> undos, DocumentWrites writes) {
+        return new EarlierUndos(undos.stream().filter(undo -> undo.isOf(writes)).toList(), writes.span());
+    }
+
+    /** The one that the collection has at the horizon. */
+    UUID latestUuid() {
+        return writes.uuids().getLast();
     }
 
     /** As it was at the start of what is read. */
@@ -223,8 +240,11 @@ public final class DamageSurvey {
         Map<UUID, String> names = Stream.concat(
                         writes.start().collections().stream(), writes.start().excluded().stream())
                 .collect(Collectors.toMap(CollectionAt::uuid, CollectionAt::namespace, (one, _) -> one));
+        UUID own = writes.range().from().collection();
         return new SplitFinder(
-                transactions(span()), collection().uuid(), uuid -> names.getOrDefault(uuid, "a newer collection"));
+                transactions(span()),
+                own,
+                uuid -> uuid.equals(own) ? request.namespace() : names.getOrDefault(uuid, "a newer collection"));
     }
 
     /** False if an older release logged some of the span, which kept no record of transactions. */
@@ -237,7 +257,7 @@ public final class DamageSurvey {
     }
 
     private Cursor<LoggedTransaction> transactions(Span span) {
-        return logged(span).read();
+        return logged(span).read().map(writes::withOwnKeys);
     }
 
     private boolean isRecorded(Span span) {

@@ -13,7 +13,6 @@ import cutline.run.Version.Kind;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -26,25 +25,22 @@ final class EarlierUndos {
     private static final byte[] NO_BODY = {};
 
     private final Map<String, UndoState> byId;
-    private final UUID collection;
     private final Span history;
     private final List<Run> runs;
 
     /** When one undo wrote. */
     record Run(UndoState undo, Span span) {}
 
-    /** {@code history} excludes its start. */
-    EarlierUndos(List<UndoState> all, UUID collection, Span history) {
+    /** {@code all} are {@linkplain UndoState#isOf of} the collection. {@code history} excludes its start. */
+    EarlierUndos(List<UndoState> all, Span history) {
         this.byId = Maps.uniqueIndex(all, UndoState::id);
-        this.collection = collection;
         this.history = history;
-        this.runs =
-                all.stream().flatMap(undo -> runOf(undo, collection, history)).toList();
+        this.runs = all.stream().flatMap(undo -> runOf(undo, history)).toList();
     }
 
-    private static Stream<Run> runOf(UndoState undo, UUID collection, Span history) {
+    private static Stream<Run> runOf(UndoState undo, Span history) {
         UndoState.Scope scope = undo.scope();
-        if (scope == null || !scope.collection().equals(collection)) {
+        if (scope == null) {
             return Stream.empty();
         }
         ClusterTime from = scope.horizon().max(history.from());
@@ -66,7 +62,7 @@ final class EarlierUndos {
     boolean wroteWithin(UndoRequest request) {
         Span span = new Span(request.since(), request.until());
         return byId.values().stream()
-                .flatMap(undo -> runOf(undo, collection, span))
+                .flatMap(undo -> runOf(undo, span))
                 .findAny()
                 .isPresent();
     }

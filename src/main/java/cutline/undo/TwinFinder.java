@@ -5,11 +5,9 @@ import com.google.common.collect.PeekingIterator;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.TreeMultimap;
 import cutline.archive.ArchiveView;
-import cutline.archive.GroupView;
 import cutline.archive.Span;
 import cutline.base.Budget;
 import cutline.base.ClusterTime;
-import cutline.base.Parallel;
 import cutline.bson.Ids;
 import cutline.bson.RawDocument;
 import cutline.diff.ClusterLog;
@@ -20,7 +18,6 @@ import cutline.diff.Write;
 import cutline.past.Name;
 import cutline.run.Cursor;
 import cutline.run.Key;
-import cutline.run.KeyRange;
 import cutline.run.RunReader;
 import cutline.run.Sorter;
 import cutline.run.Version;
@@ -39,13 +36,10 @@ import org.bson.BsonDocument;
  */
 final class TwinFinder {
     private static final long SORT_BYTES = Budget.shareOfProcess(32);
-    private static final int GROUPS_AT_ONCE = 4;
     private static final int KEYS_AT_ONCE = 10_000;
     private static final byte[] NO_BODY = {};
 
     private final UndoState undo;
-    private final RunReader reader;
-    private final List<GroupView> groups;
     private final ClusterLog log;
     private final DocumentWrites writes;
     private final SortedMap<Key, Conflict> found = new TreeMap<>();
@@ -56,11 +50,10 @@ final class TwinFinder {
     private TwinFinder(UndoState undo, ArchiveView view, Span span) {
         Name name = undo.request().name();
         this.undo = undo;
-        this.reader = new RunReader(view.store());
-        this.log = ClusterLog.of(view, reader, span);
-        this.groups = view.asLogged().groupsAt(span.from());
-        CollectionHistory history = new CollectionHistory(log, name.db(), name.collection());
-        this.writes = history.writes(history.generations().getFirst()).orElseThrow();
+        this.log = ClusterLog.of(view, new RunReader(view.store()), span);
+        this.writes = new CollectionHistory(log, name.db(), name.collection())
+                .writesOfFirst()
+                .orElseThrow();
     }
 
     /** {@code view} must reach {@code endedAt}, which is after the undo's last write. */
@@ -73,34 +66,25 @@ final class TwinFinder {
         if (writes.shards().size() < 2) {
             return found;
         }
-        EarlierUndos itself =
-                new EarlierUndos(List.of(undo), writes.collection().uuid(), log.span());
+        EarlierUndos itself = new EarlierUndos(List.of(undo), log.span());
         try (Cursor<Version> logged = loggedTimes();
-                Cursor<Version> own = itself.writes(writes.range(), _ -> new LoggedTransactions(log).read())) {
+                Cursor<Version> own = itself.writes(
+                        writes.range(), _ -> new LoggedTransactions(log).read().map(writes::withOwnKeys))) {
             join(Iterators.peekingIterator(logged), Iterators.peekingIterator(own));
         }
         checkSuspects();
         return found;
     }
 
-    /** Every group's versions, by key and time, without their bodies. */
+    /** Every shard's versions, by key and time, without their bodies. */
     private Cursor<Version> loggedTimes() {
         try (Sorter sorter = new Sorter(SORT_BYTES)) {
-            Parallel.forEach(GROUPS_AT_ONCE, groups, group -> addTimes(group, sorter));
-            return sorter.sorted();
-        }
-    }
-
-    private void addTimes(GroupView group, Sorter sorter) {
-        Span span = log.span();
-        KeyRange range = writes.range();
-        try (Cursor<Version> versions =
-                reader.scan(group.logRuns(span.from(), span.to()).in(range), range)) {
-            versions.filter(version -> version.time().isAfter(span.from())).forEachRemaining(version -> {
+            writes.visitLogged(version -> {
                 synchronized (sorter) {
                     sorter.add(new Version(version.key(), version.time(), version.ordinal(), version.kind(), NO_BODY));
                 }
             });
+            return sorter.sorted();
         }
     }
 

@@ -82,19 +82,25 @@ record UndoContext(AgentContext agent, Operation operation, UndoRequest request,
     }
 
     /** Seal first. Each holder takes a horizon of its own, so that it has little of the oplog to read. */
-    LiveHistory liveHistory(KeyRange range) {
-        LiveHistory recent = new LiveHistory(hosts, range, new MongoTarget(hosts)::now, clock());
-        awaitLogged(recent.horizon());
-        return recent;
+    LiveHistory.Start takeHorizon() {
+        LiveHistory.Start start = LiveHistory.Start.of(hosts, new MongoTarget(hosts)::now);
+        awaitLogged(start.horizon());
+        return start;
     }
 
-    DamageSurvey survey(ClusterTime horizon) {
+    DamageSurvey survey(Scope scope, ClusterTime horizon) {
         // The times were checked at the start. Refusing them now would leave the work half done.
-        return until(() -> new DamageSurvey(request, archive().view().ignoringWithdrawals(), horizon, agent.cluster()));
+        return until(() -> new DamageSurvey(
+                request, archive().view().ignoringWithdrawals(), horizon, agent.cluster(), scope.collection()));
     }
 
-    LiveCollection collection(Scope scope) {
-        return new LiveCollection(hosts, request.name(), scope.collection());
+    /** {@code survey} has the horizon of {@code start}. */
+    LiveHistory liveHistory(LiveHistory.Start start, DamageSurvey survey, KeyRange range) {
+        return new LiveHistory(hosts, start, survey.latestUuid(), range, clock());
+    }
+
+    LiveCollection collection(Scope scope, DamageSurvey survey) {
+        return new LiveCollection(hosts, request.name(), survey.latestUuid(), scope.collection());
     }
 
     /** Shuts out the earlier holders of {@code worker}, everywhere. */

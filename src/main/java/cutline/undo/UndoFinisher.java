@@ -3,19 +3,27 @@ package cutline.undo;
 import com.google.common.util.concurrent.AtomicLongMap;
 import com.mongodb.MongoException;
 import cutline.archive.ArchiveView;
+import cutline.archive.Span;
 import cutline.base.ClusterTime;
 import cutline.base.Failure;
+import cutline.diff.ClusterLog;
+import cutline.diff.CollectionHistory;
 import cutline.mongo.Endpoint;
+import cutline.past.Name;
 import cutline.restore.route.MongoTarget;
 import cutline.run.Key;
+import cutline.run.RunReader;
 import cutline.store.StoreUnavailable;
 import cutline.undo.UndoState.Scope;
 import cutline.undo.UndoState.Summary;
 import cutline.undo.write.Conflict;
 import cutline.undo.write.DocumentResult;
 import cutline.undo.write.Fate;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Ends an undo that has stopped writing: closes the fence, adds up the receipts, and frees the lock. It can be repeated. */
 record UndoFinisher(UndoContext context) {
@@ -44,8 +52,8 @@ record UndoFinisher(UndoContext context) {
         context.inEveryGroup(state, group -> state.fence().close(group, scope.writers()));
         ClusterTime endedAt = new MongoTarget(context.hosts()).now();
         Summary summary = readLog
-                ? fromLog(state, context.survey(scope.horizon()), endedAt)
-                : new Summary(listConflicts(state, Map.of(), _ -> {}), 0, false, endedAt);
+                ? fromLog(state, context.survey(scope, scope.horizon()), endedAt)
+                : new Summary(listConflicts(state, Map.of(), _ -> {}), 0, false, endedAt, isOvertaken(scope));
         context.advance(unsummarized -> unsummarized.with(summary));
     }
 
@@ -56,7 +64,29 @@ record UndoFinisher(UndoContext context) {
             UndoCounts counts = listConflicts(state, twins, finder::add);
             long splits = context.until(
                     () -> UndoList.splits(context.control(), state.id()).write(finder::visit));
-            return new Summary(counts, splits, survey.knowsTransactions(), endedAt);
+            return new Summary(
+                    counts,
+                    splits,
+                    survey.knowsTransactions(),
+                    endedAt,
+                    isOvertaken(Objects.requireNonNull(state.scope())));
+        }
+    }
+
+    /** As far as the store shows it. Null if it cannot tell: only advice depends on this, and must not keep the result back. */
+    private @Nullable Boolean isOvertaken(Scope scope) {
+        Name name = context.request().name();
+        try {
+            return context.until(() -> {
+                ArchiveView view = context.archive().view().about(List.of(name.toString()));
+                ClusterLog log = ClusterLog.of(
+                        view,
+                        new RunReader(view.store()),
+                        new Span(scope.horizon(), Undos.newest(view).max(scope.horizon())));
+                return !new CollectionHistory(log, name.db(), name.collection()).isOfOneCollection();
+            });
+        } catch (Failure | StoreUnavailable unknown) {
+            return null;
         }
     }
 
@@ -97,11 +127,11 @@ record UndoFinisher(UndoContext context) {
 
     private String advice(UndoState state) {
         UndoRequest request = state.request();
-        if (!Undos.isOvertaken(context.hosts(), state)) {
+        if (!state.isOvertaken()) {
             return ". What it has undone stays so; run it again for the rest, with " + request.spanOptions();
         }
         return (". What it has undone stays so. No undo can finish it or take it back, as %1$s has since been dropped, renamed"
-                        + " or given a new UUID, as by movePrimary or a reshard. To mend the rest by hand, 'cutline restore"
+                        + " or replaced. To mend the rest by hand, 'cutline restore"
                         + " --only %1$s --time %2$s --as %1$s_before' gives the documents as they were")
                 .formatted(request.namespace(), request.since());
     }

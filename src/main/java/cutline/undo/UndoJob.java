@@ -7,17 +7,23 @@ import cutline.job.AgentContext;
 import cutline.job.HeldLease;
 import cutline.job.Job;
 import cutline.job.PollBackoff;
+import cutline.mongo.ErrorCodes;
+import cutline.mongo.Rejected;
+import cutline.undo.write.LiveCollection;
 
 /** One group's part of an undo. The leading group's holder leads it. {@link UndoState} lists the steps. */
 public record UndoJob(AgentContext agent, Operation operation) implements Job {
     @Override
     public void run(HeldLease lease) {
         UndoContext context = context(lease);
-        if (agent.group().leads()) {
-            new UndoLeader(context).run();
-            return;
+        Runnable part = agent.group().leads() ? new UndoLeader(context)::run : () -> work(context);
+        if (!Rejected.unless(part, ErrorCodes.UUID_MISMATCH, ErrorCodes.NAMESPACE_NOT_FOUND)) {
+            throw LiveCollection.replaced(context.request().name());
         }
-        PollBackoff backoff = new PollBackoff(lease, agent.clock());
+    }
+
+    private void work(UndoContext context) {
+        PollBackoff backoff = new PollBackoff(context.lease(), agent.clock());
         UndoState state = context.state();
         while (state.scope() == null && state.isWriting()) {
             backoff.pause("");

@@ -86,7 +86,7 @@ final class UndoLeader {
                     new DamageSurvey(request, view, horizon, context.agent().cluster());
             List<Part> parts =
                     survey.parts(context.shards(), context.agent().group().shard());
-            return new Scope(survey.collection().uuid(), horizon, context.shards(), parts);
+            return new Scope(survey.latestUuid(), horizon, context.shards(), parts);
         });
     }
 
@@ -157,10 +157,12 @@ final class UndoLeader {
         if (keys.isEmpty()) {
             return;
         }
-        LiveCollection collection = context.collection(scope);
+        LiveHistory.Start start = context.takeHorizon();
+        DamageSurvey survey = context.survey(scope, start.horizon());
+        LiveCollection collection = context.collection(scope, survey);
         try (LiveHistory recent = context.liveHistory(
-                        new KeyRange(keys.first(), keys.last().next()));
-                Cursor<Found> found = context.survey(recent.horizon()).read(List.copyOf(keys), context)) {
+                        start, survey, new KeyRange(keys.first(), keys.last().next()));
+                Cursor<Found> found = survey.read(List.copyOf(keys), context)) {
             lease.note("writing postponed documents");
             BatchWriter writer = context.writer(state, collection, recent, scope.leader());
             ObstacleWait obstacles = new ObstacleWait(context);

@@ -4,6 +4,7 @@ import cutline.base.ClusterTime;
 import cutline.base.Refused;
 import cutline.control.Control;
 import cutline.control.Rows;
+import cutline.diff.DocumentWrites;
 import cutline.run.KeyRange;
 import cutline.undo.write.UndoFence;
 import java.util.List;
@@ -34,6 +35,7 @@ public record UndoState(
     /**
      * What every holder must agree on.
      *
+     * @param collection its UUID at the horizon. The undo's keys keep that, also once the collection has another
      * @param horizon before the undo's first write
      * @param shards all that the cluster had, as any may hold receipts
      * @param parts a worker's number is its place here, and the leader's comes after them
@@ -58,8 +60,14 @@ public record UndoState(
      *
      * @param splitsKnown false if some transactions of the span could not be looked at
      * @param endedAt after every write of this undo
+     * @param overtaken whether the name had by then passed to another collection, or to none. No undo reads across that
      */
-    public record Summary(UndoCounts counts, long splits, boolean splitsKnown, ClusterTime endedAt) {}
+    public record Summary(
+            UndoCounts counts,
+            long splits,
+            boolean splitsKnown,
+            ClusterTime endedAt,
+            @Nullable Boolean overtaken) {}
 
     /** Named by id. */
     public static Rows<UndoState> rows(Control control) {
@@ -72,6 +80,18 @@ public record UndoState(
 
     UndoFence fence() {
         return new UndoFence(id, request.pace());
+    }
+
+    /** Whether no undo can finish this one or take it back. */
+    public boolean isOvertaken() {
+        return summary != null && Boolean.TRUE.equals(summary.overtaken());
+    }
+
+    /** Whether it may have written to that collection. By name too, as it may have begun under a UUID from before the span. */
+    boolean isOf(DocumentWrites writes) {
+        return scope != null
+                && (writes.uuids().contains(scope.collection())
+                        || request.namespace().equals(writes.collection().namespace()));
     }
 
     boolean isWriting() {

@@ -87,25 +87,23 @@ final class UndoWorker {
                 .map(saved -> new KeyRange(saved.next(), whole.to()))
                 .orElse(whole);
         Set<Key> done = context.doneBy(state, number, left.from());
-        try (LiveHistory recent = context.liveHistory(left)) {
-            lease.note("undoing");
-            DamageSurvey survey = context.survey(recent.horizon());
+        LiveHistory.Start start = context.takeHorizon();
+        lease.note("undoing");
+        DamageSurvey survey = context.survey(scope, start.horizon());
+        try (LiveHistory recent = context.liveHistory(start, survey, left)) {
             bytesTotal = survey.bytes(whole);
             bytesDone = bytesTotal - survey.bytes(left);
             report(0);
             boolean large = survey.hasLargeDocuments();
             int lanes = large ? 1 : state.request().pace().lanes();
-            LargeDocuments.runInTurnIf(
-                    large,
-                    lease::progressed,
-                    () -> write(survey.read(left, this::report, context), done, recent, lanes));
+            LargeDocuments.runInTurnIf(large, lease::progressed, () -> write(survey, left, done, recent, lanes));
         }
     }
 
-    private void write(Cursor<Found> found, Set<Key> done, LiveHistory recent, int lanes) {
-        try (found;
+    private void write(DamageSurvey survey, KeyRange range, Set<Key> done, LiveHistory recent, int lanes) {
+        try (Cursor<Found> found = survey.read(range, this::report, context);
                 InFlight<Key> inFlight = new InFlight<>(lanes, next -> reached(next, recent))) {
-            BatchWriter writer = context.writer(state, context.collection(scope), recent, number);
+            BatchWriter writer = context.writer(state, context.collection(scope, survey), recent, number);
             Key next = Key.first(scope.collection());
             while (!stopped && found.hasNext()) {
                 DamagedDocument document = found.next().document();

@@ -1,6 +1,5 @@
 package cutline.undo;
 
-import com.mongodb.MongoException;
 import cutline.archive.Archive;
 import cutline.archive.ArchiveView;
 import cutline.base.Clock;
@@ -19,8 +18,6 @@ import cutline.mongo.Cluster;
 import cutline.mongo.Endpoint;
 import cutline.owner.StoreOwnership;
 import cutline.past.CollectionAt;
-import cutline.restore.fence.Hosts;
-import cutline.restore.schema.LiveCatalog;
 import cutline.restore.ttl.DueDocuments;
 import java.time.Duration;
 import java.time.Instant;
@@ -135,7 +132,7 @@ public final class Undos {
         });
     }
 
-    private static ClusterTime newest(ArchiveView view) {
+    static ClusterTime newest(ArchiveView view) {
         return view.ignoringWithdrawals().window().spans().getLast().to();
     }
 
@@ -147,18 +144,6 @@ public final class Undos {
                         .map(Row::value))
                 .or(() -> rows.update(undo.id(), step))
                 .orElseThrow();
-    }
-
-    /** Whether the name has passed to another collection, or to none. No undo reads across that. */
-    public static boolean isOvertaken(Hosts hosts, UndoState state) {
-        UndoState.Scope scope = state.scope();
-        try {
-            return scope != null
-                    && !LiveCatalog.holds(hosts.router(), state.request().name(), scope.collection());
-        } catch (MongoException | Failure unknown) {
-            // Only advice depends on it, and that must not keep the result back.
-            return false;
-        }
     }
 
     /**

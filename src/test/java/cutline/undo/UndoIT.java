@@ -15,7 +15,6 @@ import com.mongodb.client.model.WriteModel;
 import com.mongodb.client.model.changestream.ChangeStreamDocument;
 import cutline.archive.Archive;
 import cutline.base.ClusterTime;
-import cutline.kit.ExpectedFailure;
 import cutline.kit.Lab;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Cli;
@@ -102,6 +101,52 @@ final class UndoIT {
         List<String> undone = orders.contents();
         assertThat(orders.undo(since, until, options).getInteger("undone")).isZero();
         assertThat(orders.contents()).isEqualTo(undone);
+    }
+
+    /** Each reshard takes every document to the other shard. The reversal must know the undo's writes under another UUID. */
+    @Test
+    void randomHistoriesAreFollowedThroughReshards() {
+        Undoing orders = new Undoing(sandbox, "resharded").sharded();
+        List<RandomHistory> histories =
+                IntStream.range(0, HISTORIES / 4).mapToObj(RandomHistory::draw).toList();
+        play(orders, histories, 0);
+        ClusterTime since = orders.now();
+        play(orders, histories, 1);
+        reshard(orders, "{k: 1, _id: 1}", "{k: 1, _id: {$minKey: 1}}", 1);
+        play(orders, histories, 2);
+        play(orders, histories, 3);
+        ClusterTime until = orders.now();
+        IntStream.rangeClosed(4, 6).forEach(step -> play(orders, histories, step));
+        List<String> found = orders.contents();
+
+        Document whole = orders.undo(since, until);
+        assertAsModel(orders, histories, new UndoModel(false, List.of(), false), whole);
+
+        reshard(orders, "{k: 1}", "{k: 1}", 0);
+        sandbox.awaitRestorable(orders.now());
+        assertThat(orders.undo(since, until).getInteger("undone")).isZero();
+        orders.reverse(whole);
+        assertThat(orders.contents()).isEqualTo(found);
+    }
+
+    /** The keys below {@code middle} go to {@code lowShard}, and the others to the other shard. */
+    private static void reshard(Undoing orders, String key, String middle, int lowShard) {
+        sandbox.cluster()
+                .config()
+                .members()
+                .getFirst()
+                .admin(Document.parse("{setParameter: 1, reshardingMinimumOperationDurationMillis: 0}"));
+        sandbox.cluster().admin(Document.parse("""
+                {reshardCollection: '%s', key: %s, _presetReshardedChunks: [
+                  {recipientShardId: '%s', min: %s, max: %s}, {recipientShardId: '%s', min: %5$s, max: %s}]}
+                """.formatted(
+                        orders.namespace(),
+                        key,
+                        sandbox.cluster().shard(lowShard).name(),
+                        key.replace("1", "{$minKey: 1}"),
+                        middle,
+                        sandbox.cluster().shard(1 - lowShard).name(),
+                        key.replace("1", "{$maxKey: 1}"))));
     }
 
     @Test
@@ -531,18 +576,9 @@ final class UndoIT {
         ClusterTime until = orders.now();
         Node config = sandbox.cluster().config().members().getFirst();
         String pause = "{configureFailPoint: 'reshardingPauseCoordinatorBeforeBlockingWrites', mode: '%s'}";
-        config.admin(Document.parse("{setParameter: 1, reshardingMinimumOperationDurationMillis: 0}"));
         config.admin(Document.parse(pause.formatted("alwaysOn")));
-        Document reshard = Document.parse("""
-                {reshardCollection: '%s', key: {price: 1}, _presetReshardedChunks: [
-                  {recipientShardId: '%s', min: {price: {$minKey: 1}}, max: {price: 5}},
-                  {recipientShardId: '%s', min: {price: 5}, max: {price: {$maxKey: 1}}}]}
-                """.formatted(
-                        orders.namespace(),
-                        sandbox.cluster().shard(0).name(),
-                        sandbox.cluster().shard(1).name()));
-        CompletableFuture<Void> resharding =
-                CompletableFuture.runAsync(() -> sandbox.cluster().admin(reshard), Thread::startVirtualThread);
+        CompletableFuture<Void> resharding = CompletableFuture.runAsync(
+                () -> reshard(orders, "{price: 1}", "{price: 5}", 0), Thread::startVirtualThread);
         Document result;
         try {
             Await.until(
@@ -562,32 +598,69 @@ final class UndoIT {
         orders.assertHolds("{_id: 1, k: 0, price: 10}", "{_id: 2, k: 1, price: 3}");
     }
 
+    /** The first document is undone before the move. A client then changes the third, and changes that back. */
     @Test
-    void anUndoThatMovePrimaryOvertakesAdvisesWhatStillWorks() {
+    void anUndoThatMovePrimaryOvertakesGoesOnAndIsReversed() {
         Undoing orders = inDatabaseOfItsOwn("overtaken");
+        orders.insert(3, "{_id: %d, n: 5, price: 10}"::formatted);
+        ClusterTime since = orders.now();
+        orders.update("{_id: 0}", "{$inc: {n: 50}}");
+        orders.undo(since, orders.now());
+        orders.update("{_id: {$gt: 0}}", "{$inc: {n: 50}, $set: {price: 0}}");
+        ClusterTime until = orders.now();
+        orders.update("{}", "{$inc: {n: 1}}");
+
+        Cli.Result ended = overtaken(orders, orders.command(since, until, "--counter", "n", "--yes", "--json"), () -> {
+            movePrimary(orders);
+            orders.update("{_id: 2}", "{$set: {price: 7}}");
+            orders.update("{_id: 2}", "{$set: {price: 0}}");
+        });
+
+        Document result = ended.succeeded().json();
+        assertThat(result).containsEntry("undone", 1).containsEntry("conflicts", 1);
+        String[] undone = {"{_id: 0, n: 6, price: 10}", "{_id: 1, n: 6, price: 10}", "{_id: 2, n: 6, price: 0}"};
+        orders.assertHolds(undone);
+        assertThat(orders.undo(since, until, "--counter", "n")).containsEntry("undone", 0);
+        orders.assertHolds(undone);
+        orders.reverse(result);
+        orders.assertHolds("{_id: 0, n: 6, price: 10}", "{_id: 1, n: 56, price: 0}", "{_id: 2, n: 56, price: 0}");
+    }
+
+    @Test
+    void anUndoThatAnotherCollectionOvertakesWritesNothingThere() {
+        Undoing orders = inDatabaseOfItsOwn("replaced");
         orders.insert("{_id: 1, price: 10}");
         ClusterTime since = orders.now();
         orders.update("{}", "{$set: {price: 0}}");
-        ClusterTime until = orders.now();
-        failOnFirstShard("'alwaysOn'", "failCommands: ['find'], errorCode: 112, namespace: 'overtaken.orders'");
-        Cli.Running undo = sandbox.cli().start(orders.command(since, until, "--yes"));
-        try {
-            awaitWaiting();
-            movePrimary(orders);
-        } finally {
-            failOnFirstShard("'off'", "");
-        }
 
-        Cli.Result failed = undo.await();
-        String advice = "restore --only overtaken.orders --time " + since + " --as overtaken.orders_before";
+        Cli.Result failed = overtaken(
+                orders,
+                orders.command(since, orders.now(), "--yes"),
+                () -> orders.run("{aggregate: '%s', pipeline: [{$out: '%s'}], cursor: {}}"));
+
+        String advice = "restore --only replaced.orders --time " + since + " --as replaced.orders_before";
         assertThat(failed.status()).isOne();
         assertThat(failed.out() + failed.err()).contains(advice).doesNotContain("run it again", "--reverse");
+        orders.assertHolds("{_id: 1, price: 0}");
         sandbox.cli().json((advice + " --yes").split(" "));
         new Undoing(sandbox, orders.db(), "orders_before").assertHolds("{_id: 1, price: 10}");
     }
 
+    /** Runs {@code meanwhile} while the undo waits for the collection on the first shard. */
+    private static Cli.Result overtaken(Undoing orders, String[] command, Runnable meanwhile) {
+        failOnFirstShard(
+                "'alwaysOn'", "failCommands: ['find'], errorCode: 112, namespace: '%s'".formatted(orders.namespace()));
+        Cli.Running undo = sandbox.cli().start(command);
+        try {
+            awaitWaiting();
+            meanwhile.run();
+        } finally {
+            failOnFirstShard("'off'", "");
+        }
+        return undo.await();
+    }
+
     @Test
-    @ExpectedFailure("An undo cannot follow its collection through movePrimary or a reshard")
     void anUndoIsReversedAfterMovePrimary() {
         Undoing orders = inDatabaseOfItsOwn("rehomed");
         orders.insert("{_id: 1, price: 10}");

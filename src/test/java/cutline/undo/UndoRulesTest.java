@@ -311,7 +311,7 @@ final class UndoRulesTest {
     @Test
     void aChangeThatOnlyAMoveMadeIsListedAndNotWritten() {
         UndoRequest request = request(UndoModel.KINDS.getFirst(), 1);
-        EarlierUndos none = new EarlierUndos(List.of(), COLLECTION, new Span(request.since(), ClusterTime.MAX));
+        EarlierUndos none = new EarlierUndos(List.of(), new Span(request.since(), ClusterTime.MAX));
         DamageTracker tracker = new DamageTracker(request, request.selection(), none);
         byte[] stray = bytes(counter(1));
         Write move = new Write(Key.first(COLLECTION), new ClusterTime(1), "s", null, stray, false, true);
@@ -451,7 +451,7 @@ final class UndoRulesTest {
         }
 
         DamageTracker track(UndoRequest request) {
-            EarlierUndos earlier = new EarlierUndos(undos, COLLECTION, new Span(request.since(), ClusterTime.MAX));
+            EarlierUndos earlier = new EarlierUndos(undos, new Span(request.since(), ClusterTime.MAX));
             DamageTracker tracker = new DamageTracker(request, request.selection(), earlier);
             for (int time = (int) request.since().value() + 1; time < states.size(); time++) {
                 byte[] before = states.get(time - 1);

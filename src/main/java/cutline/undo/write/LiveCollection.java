@@ -1,7 +1,6 @@
 package cutline.undo.write;
 
 import com.mongodb.MongoException;
-import cutline.base.Failure;
 import cutline.bson.Fields;
 import cutline.bson.Ids;
 import cutline.bson.RawDocument;
@@ -27,16 +26,19 @@ public final class LiveCollection {
     private final Hosts hosts;
     private final Name name;
     private final UUID uuid;
+    private final UUID keyedAs;
     private final BsonDocument options;
     private final List<BsonDocument> indexes;
     private final boolean hasTtl;
     private volatile Routes routes;
 
-    public LiveCollection(Hosts hosts, Name name, UUID uuid) {
+    /** @param keyedAs the UUID in the undo's keys, which the collection may have had before {@code uuid} */
+    public LiveCollection(Hosts hosts, Name name, UUID uuid, UUID keyedAs) {
         this.hosts = hosts;
         this.name = name;
         this.uuid = uuid;
-        this.options = LiveCatalog.options(hosts.router(), name, uuid).orElseThrow(this::replaced);
+        this.keyedAs = keyedAs;
+        this.options = LiveCatalog.options(hosts.router(), name, uuid).orElseThrow(() -> replaced(name));
         this.indexes = new Indexes(hosts.router(), name, uuid).list();
         this.hasTtl = dueNow().canBeAny();
         this.routes = readRoutes(null);
@@ -91,7 +93,7 @@ public final class LiveCollection {
     }
 
     Key keyOf(byte[] document) {
-        return Key.of(uuid, SortKey.ofId(document));
+        return Key.of(keyedAs, SortKey.ofId(document));
     }
 
     /** Those of {@code ids} that any shard holds now. */
@@ -120,11 +122,11 @@ public final class LiveCollection {
         }
         Optional<BsonDocument> tracked = config("collections", name.toString());
         if (tracked.isEmpty()) {
-            return new Routes.OnPrimaryShard(config("databases", name.db()).orElseThrow(this::replaced));
+            return new Routes.OnPrimaryShard(config("databases", name.db()).orElseThrow(() -> replaced(name)));
         }
         BsonDocument collection = tracked.get();
         if (!collection.getBinary("uuid").asUuid().equals(uuid)) {
-            throw replaced();
+            throw replaced(name);
         }
         Routes.Chunked start = known instanceof Routes.Chunked chunked
                         && chunked.collection().getTimestamp("timestamp").equals(collection.getTimestamp("timestamp"))
@@ -145,7 +147,8 @@ public final class LiveCollection {
         return Fields.of("find", table, "filter", filter, "readConcern", Fields.of("level", "majority"));
     }
 
-    private Failure replaced() {
-        return new Failure(name + " has been dropped, renamed or resharded meanwhile");
+    /** The next holder sees in the log whether it has only moved, and then goes on with the copy. */
+    public static MongoException replaced(Name name) {
+        return new LiveHistory.Lost(name + " has got a new UUID meanwhile, or is gone");
     }
 }

@@ -1,5 +1,6 @@
 package cutline.undo.write;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.mongodb.MongoException;
@@ -14,6 +15,7 @@ import cutline.run.KeyRange;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +31,6 @@ public final class LiveHistory implements AutoCloseable {
     private static final Duration FRESH_FOR = Duration.ofMillis(250);
 
     private final Clock clock;
-    private final ClusterTime horizon;
     private final WriteBacklog backlog;
     private final Map<String, ShardOplog> oplogs;
     private final Map<String, Duration> lastRead = new ConcurrentHashMap<>();
@@ -44,27 +45,33 @@ public final class LiveHistory implements AutoCloseable {
         }
     }
 
-    /** @param now gives a time after every write so far, in every group */
-    public LiveHistory(Hosts hosts, KeyRange range, Supplier<ClusterTime> now, Clock clock) {
-        List<String> shards = hosts.isSharded() ? Lists.transform(hosts.shards(), Shard::name) : List.of("");
-        List<ClusterTime> starts =
-                Parallel.map(Hosts.SIDE_BY_SIDE, shards, shard -> ShardOplog.start(hosts.shard(shard)));
-        this.clock = clock;
-        this.horizon = now.get();
-        this.backlog = new WriteBacklog(range, BACKLOG_BYTES);
-        this.oplogs = Maps.toMap(
-                shards,
-                shard -> new ShardOplog(
-                        hosts.shard(shard),
-                        range.from().collection(),
-                        starts.get(shards.indexOf(shard)),
-                        horizon,
-                        version -> backlog.add(shard, version)));
+    /**
+     * Where to read each shard's oplog from.
+     *
+     * @param horizon the documents that the history is given must come from the store as of this time
+     */
+    public record Start(Map<String, ClusterTime> oplogs, ClusterTime horizon) {
+        /** @param now gives a time after every write so far, in every group */
+        public static Start of(Hosts hosts, Supplier<ClusterTime> now) {
+            List<String> shards = hosts.isSharded() ? Lists.transform(hosts.shards(), Shard::name) : List.of("");
+            List<ClusterTime> starts =
+                    Parallel.map(Hosts.SIDE_BY_SIDE, shards, shard -> ShardOplog.start(hosts.shard(shard)));
+            return new Start(Maps.toMap(shards, shard -> starts.get(shards.indexOf(shard))), now.get());
+        }
     }
 
-    /** The documents that it is given must come from the store as of this time. */
-    public ClusterTime horizon() {
-        return horizon;
+    /** @param collection its UUID at the horizon. Keys have that of {@code range} */
+    public LiveHistory(Hosts hosts, Start start, UUID collection, KeyRange range, Clock clock) {
+        this.clock = clock;
+        this.backlog = new WriteBacklog(range, BACKLOG_BYTES);
+        this.oplogs = ImmutableMap.copyOf(Maps.transformEntries(
+                start.oplogs(),
+                (shard, from) -> new ShardOplog(
+                        hosts.shard(shard),
+                        collection,
+                        from,
+                        start.horizon(),
+                        version -> backlog.add(shard, version.in(range.from().collection())))));
     }
 
     /** Call it for each document that will be asked about, in key order. */

@@ -50,7 +50,7 @@ final class ShardOplog implements AutoCloseable {
         this.position = start;
         this.decoder = OplogDecoder.ofClientWrites(horizon);
         this.out = version -> {
-            if (version.time().isAfter(horizon)) {
+            if (version.time().isAfter(horizon) && version.key().collection().equals(collection)) {
                 out.accept(version);
             }
         };
