@@ -5,6 +5,7 @@ import cutline.base.SystemClock;
 import cutline.cli.output.Json;
 import cutline.cli.output.Output;
 import cutline.mongo.Cluster;
+import cutline.mongo.Failovers;
 import cutline.restore.Restores;
 import cutline.restore.protocol.SentSwaps;
 import java.util.List;

@@ -7,6 +7,7 @@ import cutline.cli.output.Output;
 import cutline.control.Control;
 import cutline.control.Operation;
 import cutline.mongo.Cluster;
+import cutline.mongo.Failovers;
 import cutline.store.StoreAddress;
 import java.time.Instant;
 import java.util.concurrent.Callable;

@@ -14,6 +14,7 @@ import cutline.control.Control;
 import cutline.control.Operation;
 import cutline.control.Result;
 import cutline.mongo.Cluster;
+import cutline.mongo.Failovers;
 import cutline.monitor.Topology;
 import cutline.owner.Standing;
 import cutline.owner.StoreOwnership;

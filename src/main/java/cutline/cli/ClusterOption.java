@@ -4,6 +4,8 @@ import com.mongodb.ConnectionString;
 import cutline.cli.input.MongoUris;
 import cutline.cli.input.WrongUsage;
 import cutline.mongo.Cluster;
+import cutline.mongo.Failovers;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -34,6 +36,13 @@ public final class ClusterOption {
 
     public Cluster connect() {
         return Cluster.connect(uri());
+    }
+
+    /** Connects for {@code reading} alone, which is repeated during an election. */
+    <T> T read(Function<Cluster, T> reading) {
+        try (Cluster connected = connect()) {
+            return Failovers.read(() -> reading.apply(connected));
+        }
     }
 
     private String text() {

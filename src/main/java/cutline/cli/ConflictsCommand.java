@@ -6,6 +6,7 @@ import cutline.cli.output.Json;
 import cutline.cli.output.Output;
 import cutline.control.Control;
 import cutline.mongo.Cluster;
+import cutline.mongo.Failovers;
 import cutline.undo.SplitTransaction;
 import cutline.undo.UndoList;
 import cutline.undo.UndoState;

@@ -14,6 +14,7 @@ import cutline.control.CopyReport;
 import cutline.control.Rows;
 import cutline.copy.StoreCopy;
 import cutline.mongo.Cluster;
+import cutline.mongo.Failovers;
 import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
 import cutline.store.Stores;

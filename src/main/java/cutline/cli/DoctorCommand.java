@@ -3,7 +3,6 @@ package cutline.cli;
 import cutline.base.SystemClock;
 import cutline.cli.output.Json;
 import cutline.cli.output.Output;
-import cutline.mongo.Cluster;
 import cutline.monitor.Doctor;
 import cutline.monitor.Finding;
 import java.util.List;
@@ -27,9 +26,9 @@ final class DoctorCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        try (Cluster connected = cluster.connect();
-                OpenStores stores = new OpenStores()) {
-            List<Finding> findings = new Doctor(connected, stores, new SystemClock()).examine();
+        try (OpenStores stores = new OpenStores()) {
+            List<Finding> findings =
+                    cluster.read(connected -> new Doctor(connected, stores, new SystemClock()).examine());
             output.result(
                     Json.object(
                             "findings",

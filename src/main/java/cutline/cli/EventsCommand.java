@@ -5,7 +5,6 @@ import cutline.cli.output.Columns;
 import cutline.cli.output.Json;
 import cutline.cli.output.Output;
 import cutline.control.Event;
-import cutline.mongo.Cluster;
 import java.util.List;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
@@ -43,13 +42,10 @@ final class EventsCommand implements Runnable {
         if (last != null && last < 1) {
             throw new WrongUsage("--last must be at least 1");
         }
-        try (Cluster connected = cluster.connect()) {
-            List<Event> events = chosen(connected.control().cappedTables().events());
-            output.result(
-                    Json.object(
-                            "events", events.stream().map(EventsCommand::json).toList()),
-                    text(events));
-        }
+        List<Event> events = chosen(
+                cluster.read(connected -> connected.control().cappedTables().events()));
+        output.result(
+                Json.object("events", events.stream().map(EventsCommand::json).toList()), text(events));
     }
 
     private List<Event> chosen(List<Event> all) {

@@ -23,6 +23,7 @@ import cutline.control.Schedule;
 import cutline.control.Settings;
 import cutline.mongo.Access;
 import cutline.mongo.Cluster;
+import cutline.mongo.Failovers;
 import cutline.mongo.Release;
 import cutline.monitor.Topology;
 import cutline.oplog.ExcludedNames;

@@ -14,7 +14,6 @@ import cutline.cli.input.Times;
 import cutline.cli.output.Columns;
 import cutline.cli.output.Json;
 import cutline.cli.output.Output;
-import cutline.mongo.Cluster;
 import cutline.monitor.TooNew;
 import cutline.store.ObjectStore;
 import java.time.Instant;
@@ -61,9 +60,7 @@ final class ListCommand implements Runnable {
         if (store.from().isPresent()) {
             return List.of();
         }
-        try (Cluster connected = store.cluster().connect()) {
-            return TooNew.spans(connected, view);
-        }
+        return store.cluster().read(connected -> TooNew.spans(connected, view));
     }
 
     static List<BsonDocument> json(List<Withdrawal> withdrawn) {

@@ -3,6 +3,7 @@ package cutline.cli;
 import cutline.base.Refused;
 import cutline.control.Control;
 import cutline.control.Operation;
+import cutline.mongo.Failovers;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** How a command hands a backup, restore or undo to the agents. */

@@ -13,6 +13,7 @@ import cutline.control.Operation;
 import cutline.control.Result;
 import cutline.mongo.AnnouncedResult;
 import cutline.mongo.Cluster;
+import cutline.mongo.Failovers;
 import cutline.store.StoreAddress;
 import cutline.store.Stores;
 import java.util.Objects;

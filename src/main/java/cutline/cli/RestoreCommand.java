@@ -9,6 +9,7 @@ import cutline.cli.input.WrongUsage;
 import cutline.cli.output.Output;
 import cutline.control.Operation;
 import cutline.mongo.Cluster;
+import cutline.mongo.Failovers;
 import cutline.past.ClusterAt;
 import cutline.restore.RestoreMethod;
 import cutline.restore.Restores;

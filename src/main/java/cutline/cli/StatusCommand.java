@@ -2,7 +2,6 @@ package cutline.cli;
 
 import cutline.base.SystemClock;
 import cutline.cli.output.Output;
-import cutline.mongo.Cluster;
 import cutline.monitor.Status;
 import cutline.monitor.StatusReader;
 import picocli.CommandLine.Command;
@@ -25,9 +24,8 @@ final class StatusCommand implements Runnable {
 
     @Override
     public void run() {
-        try (Cluster connected = cluster.connect();
-                OpenStores stores = new OpenStores()) {
-            Status status = new StatusReader(connected, stores, new SystemClock()).read();
+        try (OpenStores stores = new OpenStores()) {
+            Status status = cluster.read(connected -> new StatusReader(connected, stores, new SystemClock()).read());
             if (output.json() && status.stored().error() != null) {
                 output.note("cutline: what is restorable is unknown: "
                         + status.stored().error());

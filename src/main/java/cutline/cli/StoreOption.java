@@ -125,9 +125,8 @@ public final class StoreOption {
             if (!cluster.isGiven()) {
                 throw new WrongUsage("which store? Give --from s3://BUCKET/PREFIX, or --cluster mongodb://MONGOS:PORT");
             }
-            try (Cluster connected = cluster.connect()) {
-                return connected.control().requireSettings().store();
-            }
+            return cluster.read(
+                    connected -> connected.control().requireSettings().store());
         });
     }
 
@@ -136,8 +135,11 @@ public final class StoreOption {
         StoreAddress address = address();
         ObjectStore store = Stores.open(address);
         if (from().isEmpty()) {
-            try (Cluster connected = cluster.connect()) {
-                new StoreOwnership(connected, address, new Archive(store)).require();
+            try {
+                return cluster.read(connected -> {
+                    new StoreOwnership(connected, address, new Archive(store)).require();
+                    return store;
+                });
             } catch (RuntimeException e) {
                 store.close();
                 throw e;

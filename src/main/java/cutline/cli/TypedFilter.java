@@ -2,6 +2,7 @@ package cutline.cli;
 
 import cutline.cli.input.Filters;
 import cutline.mongo.Connector;
+import cutline.mongo.Failovers;
 import cutline.mongo.FilterJudge;
 import cutline.mongo.Server;
 import cutline.search.Where;
@@ -25,8 +26,14 @@ final class TypedFilter implements AutoCloseable {
         Server server = connector == null ? null : connector.asGiven();
         // With --from, the cluster in the environment may well be the one that is down.
         where = store.from().isPresent()
-                ? new Where(filter, options -> FilterJudge.unchecked(filter, options, server))
-                : new Where(filter, options -> FilterJudge.of(filter, options, server));
+                ? new Where(
+                        filter,
+                        options ->
+                                FilterJudge.unchecked(filter, options, server).outlastingElections())
+                : new Where(
+                        filter,
+                        options -> Failovers.read(() -> FilterJudge.of(filter, options, server))
+                                .outlastingElections());
     }
 
     Where where() {

@@ -11,6 +11,7 @@ import cutline.cli.output.ProgressLine;
 import cutline.control.Operation;
 import cutline.filter.FieldPath;
 import cutline.mongo.Cluster;
+import cutline.mongo.Failovers;
 import cutline.restore.Restores;
 import cutline.store.FreshView;
 import cutline.undo.SecondRun;

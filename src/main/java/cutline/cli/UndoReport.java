@@ -6,6 +6,7 @@ import cutline.cli.output.Json;
 import cutline.control.Control;
 import cutline.inspect.TypedId;
 import cutline.mongo.Cluster;
+import cutline.mongo.Failovers;
 import cutline.past.ErasedDocuments;
 import cutline.undo.SplitTransaction;
 import cutline.undo.UndoCounts;

@@ -1,6 +1,7 @@
 package cutline.cli;
 
 import cutline.mongo.Cluster;
+import cutline.mongo.Failovers;
 import cutline.mongo.Login;
 import java.net.InetAddress;
 import java.net.UnknownHostException;

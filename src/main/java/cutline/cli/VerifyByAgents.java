@@ -12,6 +12,7 @@ import cutline.cli.output.ProgressLine;
 import cutline.control.Control;
 import cutline.control.Lease;
 import cutline.control.Row;
+import cutline.mongo.Failovers;
 import cutline.selfcheck.CheckProgress;
 import cutline.selfcheck.PassRequest;
 import cutline.store.StoreAddress;
@@ -34,7 +35,10 @@ record VerifyByAgents(Control control, StoreAddress address, Archive archive, Cl
         ArchiveView view = archive.view().ignoringWithdrawals();
         PassRequest request = new PassRequest(Past.newest(view));
         List<Group> groups = view.window().groupsAt(request.time());
-        request.post(control);
+        Failovers.outlast(() -> {
+            request.post(control);
+            return request;
+        });
         Map<String, CheckProgress.Place> places = Map.of();
         Duration movedAt = clock.uptime();
         Map<String, CheckProgress.Place> unfinished = unfinished(groups, request);
@@ -60,7 +64,7 @@ record VerifyByAgents(Control control, StoreAddress address, Archive archive, Cl
     /** Where each group that has not finished has got to, by its name. */
     private Map<String, CheckProgress.Place> unfinished(List<Group> groups, PassRequest request) {
         Map<Group, CheckProgress> saved = new HashMap<>();
-        for (Row<Lease> row : control.leases().of(Lease.COMPACTION)) {
+        for (Row<Lease> row : Failovers.read(() -> control.leases().of(Lease.COMPACTION))) {
             CheckProgress.in(row.value(), address)
                     .ifPresent(found -> saved.put(row.value().group(), found));
         }

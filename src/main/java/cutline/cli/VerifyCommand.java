@@ -20,7 +20,9 @@ import cutline.inspect.ObjectCheck;
 import cutline.inspect.ObjectCheck.Damage;
 import cutline.inspect.RecordCheck;
 import cutline.inspect.TrialFold;
+import cutline.mongo.Access;
 import cutline.mongo.Cluster;
+import cutline.mongo.Failovers;
 import cutline.mongo.Server;
 import cutline.past.ClusterAt;
 import cutline.selfcheck.DamageSearch;
@@ -81,6 +83,9 @@ final class VerifyCommand implements Callable<Integer> {
                 ProgressLine progress = output.progress()) {
             Archive archive = new Archive(opened);
             boolean live = !storeOnly && !byAgents && store.from().isEmpty();
+            if (live) {
+                requireLoginToCompare();
+            }
             sound = byAgents ? askAgents(archive, progress) : checkObjects(archive, progress);
             sound &= checkRecords(archive);
             if (sound && !byAgents && (id != null || !live)) {
@@ -94,9 +99,18 @@ final class VerifyCommand implements Callable<Integer> {
         return sound ? ExitStatus.DONE : ExitStatus.FAILED;
     }
 
+    /** First, as reading the store can take hours. */
+    private void requireLoginToCompare() {
+        if (!store.cluster().read(cluster -> Access.BACKUP.isHeldOn(cluster.config()))) {
+            throw new Refused("comparing with the cluster takes a MongoDB user with the role " + Access.BACKUP.role()
+                    + ", such as the agents'; with this one, give --store-only or --agents");
+        }
+    }
+
     private boolean askAgents(Archive archive, ProgressLine progress) {
         try (Cluster cluster = store.cluster().connect()) {
-            StoreAddress address = cluster.control().requireSettings().store();
+            StoreAddress address =
+                    Failovers.read(cluster.control()::requireSettings).store();
             VerifyByAgents.Checked checked =
                     new VerifyByAgents(cluster.control(), address, archive, new SystemClock()).run(progress);
             List<String> reasons =
@@ -240,7 +254,8 @@ final class VerifyCommand implements Callable<Integer> {
 
     private boolean compare(Archive archive, ProgressLine progress) {
         try (Cluster cluster = store.cluster().connect()) {
-            Server router = cluster.router(cluster.connector().hosts());
+            Server router =
+                    Failovers.read(() -> cluster.router(cluster.connector().hosts()));
             LiveComparison comparison =
                     new LiveComparison(archive, router, new SystemClock(), LiveComparison.PIECE_BYTES);
             LiveComparison.Result result = comparison.run(name -> progress.update("comparing " + name, 0, 0));

@@ -7,7 +7,6 @@ import com.google.common.collect.Ordering;
 import com.google.common.collect.Table;
 import com.mongodb.MongoCommandException;
 import com.mongodb.MongoException;
-import com.mongodb.MongoExecutionTimeoutException;
 import com.mongodb.MongoNamespace;
 import com.mongodb.MongoSocketReadTimeoutException;
 import com.mongodb.client.model.Filters;
@@ -24,6 +23,7 @@ import cutline.bson.Fields;
 import cutline.bson.Fingerprint;
 import cutline.fold.Folded;
 import cutline.mongo.ErrorCodes;
+import cutline.mongo.Failovers;
 import cutline.mongo.RawCursor;
 import cutline.mongo.Release;
 import cutline.mongo.Server;
@@ -96,7 +96,7 @@ public final class LiveComparison {
         this.router = router;
         this.clock = clock;
         this.pieceBytes = pieceBytes;
-        this.readsCapped = Release.of(router).readsCappedAtSnapshot();
+        this.readsCapped = Failovers.read(() -> Release.of(router)).readsCappedAtSnapshot();
         this.recent = newest();
         this.takenAt = clock.uptime();
     }
@@ -104,7 +104,7 @@ public final class LiveComparison {
     public Result run(Consumer<String> onCollection) {
         compareCatalogs();
         try (InFlight<Boolean> comparisons = new InFlight<>(RANGES_AT_ONCE, _ -> {})) {
-            for (String namespace : namespaces()) {
+            for (String namespace : Failovers.read(this::namespaces)) {
                 onCollection.accept(namespace);
                 MongoNamespace name = new MongoNamespace(namespace);
                 ClusterAt cluster = recent();
@@ -148,7 +148,7 @@ public final class LiveComparison {
             }
             try {
                 ClusterAt cluster = recent();
-                Table<Group, UUID, String> found = catalogDifferences(cluster);
+                Table<Group, UUID, String> found = Failovers.read(() -> catalogDifferences(cluster));
                 if (earlier != null || found.isEmpty()) {
                     for (Table.Cell<Group, UUID, String> each : found.cellSet()) {
                         if (earlier != null && earlier.contains(each.getRowKey(), each.getColumnKey())) {
@@ -159,10 +159,7 @@ public final class LiveComparison {
                     return;
                 }
                 earlier = found;
-            } catch (MongoCommandException
-                    | MongoExecutionTimeoutException
-                    | MongoSocketReadTimeoutException
-                    | MissingObject e) {
+            } catch (MongoException | MissingObject e) {
                 obstacle = e instanceof MongoCommandException refusal
                         ? obstacleOf(refusal)
                         : new Obstacle(String.valueOf(e.getMessage()), false);
@@ -275,7 +272,7 @@ public final class LiveComparison {
     }
 
     private Optional<String> compareUntimed(MongoNamespace name) {
-        UntimedComparison.Result result = new UntimedComparison(router, name, this::reaching).run();
+        UntimedComparison.Result result = Failovers.read(new UntimedComparison(router, name, this::reaching)::run);
         documents.add(result.equal());
         return result.differing() == 0
                 ? Optional.empty()
@@ -307,13 +304,13 @@ public final class LiveComparison {
         if (command.isPresent()) {
             return command.map(operation -> "it was in the middle of " + operation);
         }
-        return cluster.isSharded() && Incarnation.hasChangedSince(cluster.time(), router, name)
+        return cluster.isSharded() && Failovers.read(() -> Incarnation.hasChangedSince(cluster.time(), router, name))
                 ? Optional.of("it has been dropped, renamed, sharded or moved since the newest restorable time")
                 : Optional.empty();
     }
 
     private Optional<String> compare(ClusterAt cluster, MongoNamespace name, IdRange range) {
-        Fingerprint live = read(name, range, cluster.time());
+        Fingerprint live = Failovers.read(() -> read(name, range, cluster.time()));
         Fingerprint folded = find(cluster, name)
                 .map(collection -> fold(cluster, collection, range))
                 .orElse(Fingerprint.NOTHING);
@@ -359,7 +356,7 @@ public final class LiveComparison {
     private void awaitTransactions(MongoNamespace name, IdRange range, ClusterTime time) {
         BsonDocument find = Fields.of("find", name.getCollectionName(), "readConcern", Server.snapshotAt(time));
         range.limit(find).putIfAbsent("filter", Fields.of("no such field", UUID.randomUUID()));
-        router.open(name.getDatabaseName(), find).close();
+        Failovers.read(() -> router.open(name.getDatabaseName(), find)).close();
     }
 
     private static Optional<CollectionAt> find(ClusterAt cluster, MongoNamespace name) {

@@ -4,6 +4,7 @@ import com.google.common.collect.Streams;
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoException;
 import com.mongodb.client.model.Filters;
+import com.mongodb.connection.ServerDescription;
 import cutline.archive.Group;
 import cutline.base.Refused;
 import cutline.control.ClusterErasures;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
@@ -48,7 +50,7 @@ public final class Cluster implements AutoCloseable {
     public static Cluster connect(ConnectionString uri) {
         Connector connector = new Connector(uri);
         try {
-            BsonDocument hello = connector.asGiven().run(Server.ADMIN, Server.command("hello"));
+            BsonDocument hello = greet(connector.asGiven());
             if (!hello.containsKey("setName")) {
                 if (!isRouter(hello)) {
                     throw new Refused("this server is a standalone mongod, which keeps no oplog; give the address of"
@@ -63,6 +65,21 @@ public final class Cluster implements AutoCloseable {
         } catch (RuntimeException e) {
             connector.close();
             throw e;
+        }
+    }
+
+    /** A replica set that has no primary is waited for. A wrong address is not. */
+    private static BsonDocument greet(Server given) {
+        Supplier<BsonDocument> hello = () -> given.run(Server.ADMIN, Server.command("hello"));
+        try {
+            return hello.get();
+        } catch (MongoException e) {
+            if (!ServerErrors.isOutage(e)
+                    || given.client().getClusterDescription().getServerDescriptions().stream()
+                            .noneMatch(ServerDescription::isSecondary)) {
+                throw e;
+            }
+            return Failovers.outlast(hello);
         }
     }
 

@@ -37,8 +37,11 @@ public final class FilterJudge {
     private final BsonDocument collation;
     private final @Nullable Server server;
     private final @Nullable Filter own;
+    private final boolean outlastsElections;
 
-    private FilterJudge(BsonDocument filter, BsonDocument collation, @Nullable Server server) {
+    private FilterJudge(
+            BsonDocument filter, BsonDocument collation, @Nullable Server server, boolean outlastsElections) {
+        this.outlastsElections = outlastsElections;
         this.filter = filter;
         this.collation = collation;
         this.server = server;
@@ -60,7 +63,12 @@ public final class FilterJudge {
 
     /** It asks the server nothing that it can judge itself, so it works while that server is down. */
     public static FilterJudge unchecked(BsonDocument filter, BsonDocument collectionOptions, @Nullable Server server) {
-        return new FilterJudge(filter, Definitions.collation(collectionOptions), server);
+        return new FilterJudge(filter, Definitions.collation(collectionOptions), server, false);
+    }
+
+    /** For a command, which has no successor to take over when it fails. */
+    public FilterJudge outlastingElections() {
+        return new FilterJudge(filter, collation, server, true);
     }
 
     /** Of the documents that a partial index holds, under the index's own collation. Empty for any other index. */
@@ -127,7 +135,8 @@ public final class FilterJudge {
             } while (to < documents.size() && bytes + documents.get(to).length < REQUEST_BYTES);
             // Versions of one document share an _id, so the answers are told apart by their bytes. They come in order.
             int next = from;
-            for (byte[] match : ask(judge, documents.subList(from, to))) {
+            List<byte[]> asked = documents.subList(from, to);
+            for (byte[] match : outlastsElections ? Failovers.read(() -> ask(judge, asked)) : ask(judge, asked)) {
                 while (next < to && !Arrays.equals(documents.get(next), match)) {
                     next++;
                 }

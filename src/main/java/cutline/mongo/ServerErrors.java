@@ -3,6 +3,7 @@ package cutline.mongo;
 import com.mongodb.MongoCommandException;
 import com.mongodb.MongoException;
 import com.mongodb.MongoSecurityException;
+import com.mongodb.MongoServerException;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.bson.BsonArray;
@@ -36,6 +37,13 @@ public final class ServerErrors {
         return thrown instanceof MongoException mongo
                 && !(mongo instanceof MongoSecurityException)
                 && !isUnauthorized(mongo);
+    }
+
+    /** Whether a server was out of reach, or a group had no primary. */
+    static boolean isOutage(Throwable thrown) {
+        return thrown instanceof MongoServerException answered
+                ? UNREACHABLE.contains(answered.getCode()) || CHANGING_PRIMARY.contains(answered.getCode())
+                : passes(thrown);
     }
 
     /** Whether a shard has turned down the {@link ShardVersion} that it was sent. */

@@ -6,6 +6,7 @@ import cutline.bson.RawDocument;
 import cutline.control.Control;
 import cutline.control.Row;
 import cutline.control.Rows;
+import cutline.mongo.Failovers;
 import cutline.past.ErasedDocuments;
 import cutline.undo.write.Conflict;
 import java.util.ArrayList;
@@ -77,7 +78,7 @@ public final class UndoList<T extends Record> {
 
     private Stream<Page> readPages() {
         return Stream.iterate(0, number -> number + 1)
-                .map(number -> pages.value(number.toString()))
+                .map(number -> Failovers.read(() -> pages.value(number.toString())))
                 .takeWhile(Optional::isPresent)
                 .map(Optional::orElseThrow);
     }

@@ -85,6 +85,20 @@ class SafeDefaultsIT {
     }
 
     @Test
+    void anOperatorsVerifyWaitsForAPrimaryAndIsToldAtOnceWhatItMayDo() {
+        Sandbox sandbox = backedUp();
+        Cli operator = sandbox.cli().with("CUTLINE_CLUSTER", sandbox.cluster().uri(Access.OPERATOR));
+        // For longer than the driver looks for a primary.
+        sandbox.cluster().admin(Document.parse("{replSetStepDown: 10, force: true, secondaryCatchUpPeriodSecs: 0}"));
+
+        Cli.Result refused = operator.run("verify");
+
+        assertThat(refused.status()).isEqualTo(ExitStatus.REFUSED);
+        assertThat(refused.err()).contains("cutlineBackup", "--store-only");
+        operator.json("verify", "--store-only");
+    }
+
+    @Test
     void anOperatorCannotSendTheBackupsElsewhere() {
         Sandbox sandbox = backedUp();
         String elsewhere = sandbox.store().url() + "-elsewhere";

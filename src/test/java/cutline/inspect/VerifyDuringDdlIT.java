@@ -22,13 +22,18 @@ import cutline.run.RunReader;
 import cutline.store.ObjectStore;
 import cutline.store.StoreAddress;
 import cutline.store.Stores;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.bson.Document;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A DDL command makes a router's snapshot differ from the store. However long it lasts, that is no fault of the store. */
@@ -153,6 +158,36 @@ class VerifyDuringDdlIT {
             assertThat(ClusterAt.of(view, new ClusterTime(time.value() - 1), reader)
                             .collection(db, "orders"))
                     .isPresent();
+        }
+    }
+
+    /** Four failures outlast the driver's own retry, and the comparison's tries at newer times. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            find            | admin.cutline.state | export --only lasting --out OUT
+            find            | admin.cutline.state | status
+            find            |                     | events
+            find            | lasting.orders      | verify
+            listCollections |                     | verify
+            aggregate       |                     | find lasting.orders --where {$expr:true}
+            """)
+    void aCommandThatReadsSitsOutAnElection(
+            String failing, @Nullable String namespace, String command, @TempDir Path out) {
+        awaitLog();
+        Document data = new Document("failCommands", List.of(failing))
+                .append("appName", "cutline")
+                .append("errorCode", 189);
+        if (namespace != null) {
+            data.append("namespace", namespace);
+        }
+        Node router = sandbox.cluster().routers().getFirst();
+        router.admin(new Document("configureFailPoint", "failCommand")
+                .append("mode", new Document("times", 4))
+                .append("data", data));
+        try {
+            sandbox.cli().run(command.replace("OUT", out.toString()).split(" ")).succeeded();
+        } finally {
+            router.admin(Document.parse("{configureFailPoint: 'failCommand', mode: 'off'}"));
         }
     }
 
