@@ -44,6 +44,13 @@ public record Window(List<Coverage> groups, ClusterTime floor, List<DirtySpan> d
         return counted;
     }
 
+    /** The shards that count at any time of a restorable {@code span}. One that was removed and added again is there twice. */
+    public List<Membership> shardsIn(Span span) {
+        return leader().orElseThrow().epochAt(span.from()).orElseThrow().shards().stream()
+                .filter(member -> !member.since().isAfter(span.to()) && member.until().isAfter(span.from()))
+                .toList();
+    }
+
     /** The restorable time closest to {@code time}. */
     public Optional<ClusterTime> nearest(ClusterTime time) {
         return spans().stream()

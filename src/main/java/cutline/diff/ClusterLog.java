@@ -16,6 +16,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.ArrayList;
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
+import cutline.archive.Membership;
+import cutline.archive.GroupView;
 
 /** Every group's log from just after a span's start through its end, with no gap. Threads may share it. */
 public final class ClusterLog {
@@ -31,7 +37,7 @@ public final class ClusterLog {
     private final Cache<ClusterTime, ClusterAt> recent =
             CacheBuilder.newBuilder().maximumSize(4).concurrencyLevel(1).build();
 
-    private final Map<String, GroupLog> groups = new LinkedHashMap<>();
+    private final List<GroupLog> groups;
 
     private ClusterLog(ArchiveView offered, ArchiveView view, RunReader reader, Span span) {
         this.offered = offered;
@@ -39,15 +45,18 @@ public final class ClusterLog {
         this.reader = reader;
         this.span = span;
         this.start = ClusterAt.of(view, span.from(), reader);
-        Parallel.map(
-                        GROUPS_AT_ONCE,
-                        view.groupsAt(span.from()),
-                        group -> new GroupLog(
-                                reader,
-                                group,
-                                span,
-                                () -> start.group(group.group().shard())))
-                .forEach(log -> groups.put(log.group().shard(), log));
+        List<GroupView> atStart = view.groupsAt(span.from());
+        List<Supplier<GroupLog>> logs = new ArrayList<>(List.of(() -> logOf(atStart.getFirst(), span)));
+        for (Membership member : view.window().shardsIn(span)) {
+            Span own = new Span(span.from().max(member.since()), span.to().min(member.until().previous()));
+            List<GroupView> then = own.from().equals(span.from()) ? atStart : view.groupsAt(own.from());
+            logs.add(() -> logOf(Iterables.find(then, group -> group.group().shard().equals(member.shard())), own));
+        }
+        this.groups = Parallel.map(GROUPS_AT_ONCE, logs, Supplier::get);
+    }
+
+    private GroupLog logOf(GroupView group, Span own) {
+        return new GroupLog(reader, group, own, Suppliers.memoize(() -> at(own.from()).group(group.group().shard())));
     }
 
     /** Refuses if any of the log is missing. Times that an operator or a restore took out of the window still have theirs. */
@@ -85,14 +94,14 @@ public final class ClusterLog {
                 : recent.asMap().computeIfAbsent(time, _ -> ClusterAt.of(view, time, reader));
     }
 
-    /** The leading one first. */
+    /** The leading one first. A shard that joined or left in the span has the log of its own share. */
     public List<GroupLog> groups() {
-        return List.copyOf(groups.values());
+        return groups;
     }
 
     /** The time in the span after which every group's log has its {@link cutline.oplog.LogNotes}. */
     ClusterTime notedAfter() {
-        return groups.values().stream().map(GroupLog::notedAfter).reduce(span.from(), ClusterTime::max);
+        return groups.stream().flatMap(group -> group.notedAfter().stream()).reduce(span.from(), ClusterTime::max);
     }
 
     /** The last time up to {@code time} to which {@code namespace} can be restored. The log also has times that cannot. */
@@ -109,10 +118,6 @@ public final class ClusterLog {
                 .filter(restore -> restore.contains(time))
                 .map(DirtySpan::until)
                 .reduce(ClusterTime::max);
-    }
-
-    GroupLog group(String shard) {
-        return requireNonNull(groups.get(shard));
     }
 
     RunReader reader() {

@@ -302,7 +302,7 @@ public final class DocumentWrites {
     /** The copy under a new UUID is there just before it counts, as that of a range is. So if it differs, no write is blamed. */
     private void addCopies(int number, List<Key> sortedKeys, Sorter versions) {
         Holder holder = holders.get(number);
-        ClusterTime time = span.from().max(holder.stretch().span().from().previous());
+        ClusterTime time = span.from().max(holder.from().previous());
         try (Cursor<Folded> copies = holder.start().lookup(keysOf(holder, sortedKeys))) {
             copies.forEachRemaining(copy -> add(
                     versions,

@@ -77,15 +77,20 @@ public final class GroupLog {
         return span;
     }
 
-    /** The time in the span after which the log has its {@link cutline.oplog.LogNotes}. */
-    ClusterTime notedAfter() {
-        return requireNonNullElse(view.log().notedAfter(), ClusterTime.MAX)
-                .max(span.from())
-                .min(span.to());
+    /** What it held when its span began. */
+    GroupAt start() {
+        return start.get();
     }
 
-    RunSet runsAfter(ClusterTime time) {
-        return view.logRuns(time, span.to());
+    /** The time in the span after which the log has its {@link cutline.oplog.LogNotes}, unless it has them throughout. */
+    Optional<ClusterTime> notedAfter() {
+        return Optional.of(requireNonNullElse(view.log().notedAfter(), ClusterTime.MAX).min(span.to()))
+                .filter(span.from()::isBefore);
+    }
+
+    /** Those with the summaries of the times after {@code time}. A summary has the time of its second's first write. */
+    RunSet runsSummarising(ClusterTime time) {
+        return view.logRuns(ClusterTime.of(time.max(span.from()).seconds(), 0).previous(), span.to());
     }
 
     /** Whether the log names any document of the collection. A migration counts. */

@@ -92,8 +92,8 @@ public final class SchemaChanges {
                         .sorted(Comparator.comparing(CatalogChange::time))
                         .toList();
         if (!changes.isEmpty()) {
-            ClusterAt start = log.at(log.span().from()).withCatalogsRead();
-            start.groups().forEach(group -> start.group(group.shard()).catalog().forEach(this::learn));
+            log.at(log.span().from()).withCatalogsRead();
+            log.groups().forEach(group -> group.start().catalog().forEach(this::learn));
         }
         changes.forEach(this::note);
         Parallel.map(NAMES_AT_ONCE, vacated, this::losses).forEach(found::addAll);

@@ -8,6 +8,7 @@ import cutline.past.CollectionAt;
 import cutline.past.GroupAt;
 import java.util.List;
 import java.util.UUID;
+import java.util.Comparator;
 
 /**
  * One collection over a span in which it had one UUID.
@@ -20,13 +21,18 @@ record Stretch(ClusterLog log, Span span, ClusterAt start, CollectionAt collecti
      *
      * @param drops when the shard dropped its part. No delete is logged for the documents
      */
-    record Holder(Stretch stretch, String shard, List<ClusterTime> drops) {
-        GroupLog log() {
-            return stretch.log().group(shard);
+    record Holder(Stretch stretch, GroupLog log, List<ClusterTime> drops) {
+        String shard() {
+            return log.group().shard();
+        }
+
+        /** The stretch's start, or when the shard joined. */
+        ClusterTime from() {
+            return stretch.span().from().max(log.span().from());
         }
 
         GroupAt start() {
-            return stretch.start().group(shard);
+            return from().equals(stretch.span().from()) ? stretch.start().group(shard()) : log.start();
         }
 
         UUID uuid() {
@@ -35,7 +41,8 @@ record Stretch(ClusterLog log, Span span, ClusterAt start, CollectionAt collecti
 
         boolean owns(byte[] document, ClusterTime time) {
             return stretch.span().contains(time)
-                    && stretch.owners().shardOf(document, time).equals(shard);
+                    && log.span().contains(time)
+                    && stretch.owners().shardOf(document, time).equals(shard());
         }
     }
 
@@ -49,13 +56,16 @@ record Stretch(ClusterLog log, Span span, ClusterAt start, CollectionAt collecti
     }
 
     List<Holder> holders() {
-        return owners.shards().stream()
-                .map(shard -> new Holder(this, shard, dropsOn(shard)))
+        return log.groups().stream()
+                .filter(group -> owners.shards().contains(group.group().shard()))
+                .filter(group -> !group.span().from().isAfter(span.to()) && !group.span().to().isBefore(span.from()))
+                .sorted(Comparator.comparing(group -> group.group().shard()))
+                .map(group -> new Holder(this, group, dropsIn(group)))
                 .toList();
     }
 
-    private List<ClusterTime> dropsOn(String shard) {
-        return log.group(shard).catalogChanges().stream()
+    private List<ClusterTime> dropsIn(GroupLog group) {
+        return group.catalogChanges().stream()
                 .filter(change -> change.after() == null
                         && change.sides().anyMatch(entry -> entry.uuid().equals(uuid())))
                 .map(CatalogChange::time)

@@ -51,8 +51,7 @@ public final class Summaries {
     }
 
     private Cursor<Named> read(GroupLog group, Predicate<String> wanted) {
-        // A summary has the time of its first write, which may be before the span.
-        RunSet runs = group.runsAfter(ClusterTime.of(span.from().seconds(), 0).previous());
+        RunSet runs = group.runsSummarising(span.from());
         KeyRange range =
                 WriteSummary.range(span.from().next().seconds(), span.to().seconds());
         Cursor<Version> all = log.reader().scan(runs.in(range), range);
@@ -65,7 +64,7 @@ public final class Summaries {
     private List<Named> byName(GroupLog group, Version totals, RunSet runs, Predicate<String> wanted) {
         WriteSummary summary = WriteSummary.of(totals);
         Span whole = new Span(summary.total().first(), summary.total().last());
-        Span asked = new Span(whole.from().max(span.from().next()), whole.to().min(span.to()));
+        Span asked = new Span(whole.from().max(span.from().max(group.span().from()).next()), whole.to().min(group.span().to()));
         if (asked.from().isAfter(asked.to())) {
             return List.of();
         }

@@ -43,6 +43,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import cutline.lab.sandbox.AgentSpec;
 
 /** The undo command on two shards, with the server as the judge. {@code -Dundo.mongodb} names another version. */
 final class UndoIT {
@@ -713,6 +714,28 @@ final class UndoIT {
 
     private static void awaitWaiting() {
         Await.until("the undo to wait", () -> sandbox.cli().run("status").out().contains("locked or moving"));
+    }
+
+    /** The second run must find the first one's writes in the new shard's log, or it would subtract again. */
+    @Test
+    void theLogOfAShardThatJoinedInTheSpanIsRead() {
+        Sandbox growing = Undoing.backedUp(LAB.sandbox(ClusterSpec.sharded(1).members(1).withoutLogins()));
+        Undoing orders = new Undoing(growing, "orders");
+        growing.cluster().admin(Document.parse("{shardCollection: 'shop.orders', key: {k: 1}}"));
+        orders.insert("{_id: 1, k: 1, n: 5}");
+        ClusterTime since = orders.now();
+        orders.update("{}", "{$inc: {n: 50}}");
+        ClusterTime until = orders.now();
+        growing.cluster().addShard().members().forEach(member -> growing.startAgent(member, AgentSpec.beside(member)));
+        orders.move(1, 1);
+        orders.update("{}", "{$inc: {n: 1}}");
+        growing.awaitRestorable(orders.now());
+
+        assertThat(growing.cli().json("changes", "--since", since.toString())).containsEntry("updates", 2);
+        assertThat(growing.cli().run("history", "shop.orders", "--id", "1").succeeded().out()).contains("55 -> 56");
+        assertThat(orders.undo(since, until, "--counter", "n")).containsEntry("undone", 1);
+        assertThat(orders.undo(since, until, "--counter", "n")).containsEntry("undone", 0);
+        orders.assertHolds("{_id: 1, k: 1, n: 6}");
     }
 
     @Test
