@@ -161,7 +161,7 @@ class VerifyDuringDdlIT {
         }
     }
 
-    /** Four failures outlast the driver's own retry, and the comparison's tries at newer times. */
+    /** The router answers as it does for a group without a primary, and more often than the comparison tries newer times. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             find            | admin.cutline.state | export --only lasting --out OUT
@@ -176,7 +176,7 @@ class VerifyDuringDdlIT {
         awaitLog();
         Document data = new Document("failCommands", List.of(failing))
                 .append("appName", "cutline")
-                .append("errorCode", 189);
+                .append("errorCode", 133);
         if (namespace != null) {
             data.append("namespace", namespace);
         }
