@@ -47,7 +47,8 @@ public record Window(List<Coverage> groups, ClusterTime floor, List<DirtySpan> d
     /** The shards that count at any time of a restorable {@code span}. One that was removed and added again is there twice. */
     public List<Membership> shardsIn(Span span) {
         return leader().orElseThrow().epochAt(span.from()).orElseThrow().shards().stream()
-                .filter(member -> !member.since().isAfter(span.to()) && member.until().isAfter(span.from()))
+                .filter(member ->
+                        !member.since().isAfter(span.to()) && member.until().isAfter(span.from()))
                 .toList();
     }
 

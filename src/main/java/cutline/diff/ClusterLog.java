@@ -1,27 +1,23 @@
 package cutline.diff;
 
-import static java.util.Objects.requireNonNull;
-
+import com.google.common.base.Suppliers;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Iterables;
 import cutline.archive.ArchiveView;
 import cutline.archive.DirtySpan;
+import cutline.archive.GroupView;
+import cutline.archive.Membership;
 import cutline.archive.Span;
 import cutline.base.ClusterTime;
 import cutline.base.Parallel;
 import cutline.base.Refused;
 import cutline.past.ClusterAt;
 import cutline.run.RunReader;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.ArrayList;
-import com.google.common.base.Suppliers;
-import com.google.common.collect.Iterables;
-import cutline.archive.Membership;
-import cutline.archive.GroupView;
 
 /** Every group's log from just after a span's start through its end, with no gap. Threads may share it. */
 public final class ClusterLog {
@@ -48,15 +44,22 @@ public final class ClusterLog {
         List<GroupView> atStart = view.groupsAt(span.from());
         List<Supplier<GroupLog>> logs = new ArrayList<>(List.of(() -> logOf(atStart.getFirst(), span)));
         for (Membership member : view.window().shardsIn(span)) {
-            Span own = new Span(span.from().max(member.since()), span.to().min(member.until().previous()));
+            Span own = new Span(
+                    span.from().max(member.since()),
+                    span.to().min(member.until().previous()));
             List<GroupView> then = own.from().equals(span.from()) ? atStart : view.groupsAt(own.from());
-            logs.add(() -> logOf(Iterables.find(then, group -> group.group().shard().equals(member.shard())), own));
+            logs.add(() ->
+                    logOf(Iterables.find(then, group -> group.group().shard().equals(member.shard())), own));
         }
         this.groups = Parallel.map(GROUPS_AT_ONCE, logs, Supplier::get);
     }
 
     private GroupLog logOf(GroupView group, Span own) {
-        return new GroupLog(reader, group, own, Suppliers.memoize(() -> at(own.from()).group(group.group().shard())));
+        return new GroupLog(
+                reader,
+                group,
+                own,
+                Suppliers.memoize(() -> at(own.from()).group(group.group().shard())));
     }
 
     /** Refuses if any of the log is missing. Times that an operator or a restore took out of the window still have theirs. */

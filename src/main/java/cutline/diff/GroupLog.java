@@ -84,7 +84,8 @@ public final class GroupLog {
 
     /** The time in the span after which the log has its {@link cutline.oplog.LogNotes}, unless it has them throughout. */
     Optional<ClusterTime> notedAfter() {
-        return Optional.of(requireNonNullElse(view.log().notedAfter(), ClusterTime.MAX).min(span.to()))
+        return Optional.of(requireNonNullElse(view.log().notedAfter(), ClusterTime.MAX)
+                        .min(span.to()))
                 .filter(span.from()::isBefore);
     }
 

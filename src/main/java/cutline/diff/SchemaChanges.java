@@ -13,7 +13,6 @@ import cutline.diff.GroupLog.CatalogChange;
 import cutline.fold.CatalogEntry;
 import cutline.fold.Definitions;
 import cutline.oplog.Namespaces;
-import cutline.past.ClusterAt;
 import cutline.past.Name;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -6,9 +6,9 @@ import cutline.diff.GroupLog.CatalogChange;
 import cutline.past.ClusterAt;
 import cutline.past.CollectionAt;
 import cutline.past.GroupAt;
+import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
-import java.util.Comparator;
 
 /**
  * One collection over a span in which it had one UUID.
@@ -58,7 +58,8 @@ record Stretch(ClusterLog log, Span span, ClusterAt start, CollectionAt collecti
     List<Holder> holders() {
         return log.groups().stream()
                 .filter(group -> owners.shards().contains(group.group().shard()))
-                .filter(group -> !group.span().from().isAfter(span.to()) && !group.span().to().isBefore(span.from()))
+                .filter(group -> !group.span().from().isAfter(span.to())
+                        && !group.span().to().isBefore(span.from()))
                 .sorted(Comparator.comparing(group -> group.group().shard()))
                 .map(group -> new Holder(this, group, dropsIn(group)))
                 .toList();

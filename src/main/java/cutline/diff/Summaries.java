@@ -4,7 +4,6 @@ import com.google.common.collect.Iterators;
 import cutline.archive.RunSet;
 import cutline.archive.Span;
 import cutline.base.Budget;
-import cutline.base.ClusterTime;
 import cutline.base.Failure;
 import cutline.base.Parallel;
 import cutline.oplog.WriteSummary;
@@ -64,7 +63,9 @@ public final class Summaries {
     private List<Named> byName(GroupLog group, Version totals, RunSet runs, Predicate<String> wanted) {
         WriteSummary summary = WriteSummary.of(totals);
         Span whole = new Span(summary.total().first(), summary.total().last());
-        Span asked = new Span(whole.from().max(span.from().max(group.span().from()).next()), whole.to().min(group.span().to()));
+        Span asked = new Span(
+                whole.from().max(span.from().max(group.span().from()).next()),
+                whole.to().min(group.span().to()));
         if (asked.from().isAfter(asked.to())) {
             return List.of();
         }

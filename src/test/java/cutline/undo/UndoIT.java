@@ -16,6 +16,7 @@ import com.mongodb.client.model.changestream.ChangeStreamDocument;
 import cutline.archive.Archive;
 import cutline.base.ClusterTime;
 import cutline.kit.Lab;
+import cutline.lab.sandbox.AgentSpec;
 import cutline.lab.sandbox.Await;
 import cutline.lab.sandbox.Cli;
 import cutline.lab.sandbox.ClusterSpec;
@@ -43,7 +44,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import cutline.lab.sandbox.AgentSpec;
 
 /** The undo command on two shards, with the server as the judge. {@code -Dundo.mongodb} names another version. */
 final class UndoIT {
@@ -719,7 +719,8 @@ final class UndoIT {
     /** The second run must find the first one's writes in the new shard's log, or it would subtract again. */
     @Test
     void theLogOfAShardThatJoinedInTheSpanIsRead() {
-        Sandbox growing = Undoing.backedUp(LAB.sandbox(ClusterSpec.sharded(1).members(1).withoutLogins()));
+        Sandbox growing =
+                Undoing.backedUp(LAB.sandbox(ClusterSpec.sharded(1).members(1).withoutLogins()));
         Undoing orders = new Undoing(growing, "orders");
         growing.cluster().admin(Document.parse("{shardCollection: 'shop.orders', key: {k: 1}}"));
         orders.insert("{_id: 1, k: 1, n: 5}");
@@ -732,7 +733,11 @@ final class UndoIT {
         growing.awaitRestorable(orders.now());
 
         assertThat(growing.cli().json("changes", "--since", since.toString())).containsEntry("updates", 2);
-        assertThat(growing.cli().run("history", "shop.orders", "--id", "1").succeeded().out()).contains("55 -> 56");
+        assertThat(growing.cli()
+                        .run("history", "shop.orders", "--id", "1")
+                        .succeeded()
+                        .out())
+                .contains("55 -> 56");
         assertThat(orders.undo(since, until, "--counter", "n")).containsEntry("undone", 1);
         assertThat(orders.undo(since, until, "--counter", "n")).containsEntry("undone", 0);
         orders.assertHolds("{_id: 1, k: 1, n: 6}");
